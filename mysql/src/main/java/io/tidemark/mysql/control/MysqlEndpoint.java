@@ -1,0 +1,36 @@
+package io.tidemark.mysql.control;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Properties;
+
+/**
+ * The address of a MySQL server on this machine, and a {@code caching_sha2_password} account on it.
+ * Connections use no TLS, so {@code host} must be a loopback address. Immutable.
+ */
+public record MysqlEndpoint(String host, int port, String user, String password) {
+  public String getJdbcUrl() {
+    return "jdbc:mysql://" + host + ":" + port + "/";
+  }
+
+  /** Returns new Connector/J properties that include the credentials. */
+  public Properties createProperties() {
+    Properties properties = new Properties();
+    properties.setProperty("user", user);
+    properties.setProperty("password", password);
+    properties.setProperty("sslMode", "DISABLED");
+    properties.setProperty("allowPublicKeyRetrieval", "true");
+    properties.setProperty("connectTimeout", "5000");
+    return properties;
+  }
+
+  public Connection openConnection() throws SQLException {
+    return DriverManager.getConnection(getJdbcUrl(), createProperties());
+  }
+
+  @Override
+  public String toString() {
+    return user + "@" + host + ":" + port;
+  }
+}

@@ -1,0 +1,89 @@
+package io.tidemark.server.watermark;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The watermarks of one node and the event gate derived from them. Thread-safe. */
+public final class Watermarks {
+  private final Watermark durable = new Watermark(0);
+  private final Watermark primaryVisible = new Watermark(0);
+  private final Watermark emittable = new Watermark(0);
+  private final Watermark fed = new Watermark(0);
+  private final Watermark visible = new Watermark(Watermark.VOID);
+  private final List<VisibilityObserver> observers = new CopyOnWriteArrayList<>();
+  private boolean isPrimary;
+
+  public Watermarks() {
+    Runnable updateEventGate =
+        () -> emittable.advance(Math.min(durable.get(), primaryVisible.get()));
+    durable.addListener(updateEventGate);
+    primaryVisible.addListener(updateEventGate);
+  }
+
+  /** The last position that a quorum has fsynced and that this node's committed log holds. */
+  public Watermark durable() {
+    return durable;
+  }
+
+  /** The last position known to have been visible on a primary. */
+  public Watermark primaryVisible() {
+    return primaryVisible;
+  }
+
+  /** The event gate: min({@link #durable}, {@link #primaryVisible}). */
+  public Watermark emittable() {
+    return emittable;
+  }
+
+  /**
+   * The upper bound of what a local query can return: the last position fed to the applier or, on a
+   * primary, acknowledged. It advances before MySQL is told.
+   */
+  public Watermark fed() {
+    return fed;
+  }
+
+  /**
+   * The read gate: the last position visible on this node's MySQL, or {@link Watermark#VOID}. It
+   * changes only through {@link #publishVisible} and {@link #voidVisible}.
+   */
+  public Watermark visible() {
+    return visible;
+  }
+
+  public void addObserver(VisibilityObserver observer) {
+    observers.add(observer);
+  }
+
+  /** Updates the observers and then advances {@code visible} to {@code position}. */
+  public synchronized void publishVisible(long position) {
+    if (position <= visible.get()) {
+      return;
+    }
+    if (position > fed.get()) {
+      throw new IllegalStateException(
+          "visible position " + position + " exceeds fed position " + fed.get());
+    }
+    for (VisibilityObserver observer : observers) {
+      observer.prepareVisible(position);
+    }
+    visible.advance(position);
+    if (isPrimary) {
+      primaryVisible.advance(position);
+    }
+  }
+
+  /** Closes the read gate until {@link #publishVisible} reports a new server process's position. */
+  public synchronized void voidVisible() {
+    visible.setVoid();
+    observers.forEach(VisibilityObserver::handleVoid);
+  }
+
+  /** Sets whether this node's {@code visible} is also the shard's {@code primary_visible}. */
+  public synchronized void setPrimary(boolean isPrimary) {
+    this.isPrimary = isPrimary;
+    if (isPrimary) {
+      primaryVisible.advance(visible.get());
+    }
+  }
+}
