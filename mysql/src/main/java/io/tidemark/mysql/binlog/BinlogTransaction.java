@@ -1,0 +1,10 @@
+package io.tidemark.mysql.binlog;
+
+/**
+ * A complete transaction in memory. Thread-safe as long as nobody modifies {@code bytes}.
+ *
+ * @param info the transaction's metadata
+ * @param bytes its events as MySQL wrote them, from the GTID event to the commit event
+ */
+@SuppressWarnings("ArrayRecordComponent") // Copying would double the cost of each commit.
+public record BinlogTransaction(TransactionInfo info, byte[] bytes) {}

@@ -1,0 +1,143 @@
+package io.tidemark.mysql.binlog;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+
+/** A statement in the binlog: DDL or transaction control. Immutable. */
+public final class QueryEvent {
+  private static final int THREAD_ID_AND_DURATION_BYTES = 8;
+
+  // The status variables that MySQL writes up to and including the character set.
+  private static final int FLAGS2_CODE = 0;
+  private static final int SQL_MODE_CODE = 1;
+  private static final int AUTO_INCREMENT_CODE = 3;
+  private static final int CHARSET_CODE = 4;
+  private static final int CATALOG_CODE = 6;
+
+  private final String database;
+  private final int errorCode;
+  private final long sqlMode;
+  private final int clientCollationId;
+  private final ByteBuffer statement;
+
+  private QueryEvent(ByteBuffer body) {
+    body.position(THREAD_ID_AND_DURATION_BYTES);
+    byte[] databaseBytes = new byte[Byte.toUnsignedInt(body.get())];
+    errorCode = Short.toUnsignedInt(body.getShort());
+    int statusEnd = Short.toUnsignedInt(body.getShort()) + body.position();
+    long mode = 0;
+    int collationId = 0;
+    while (collationId == 0 && body.position() < statusEnd) {
+      int code = Byte.toUnsignedInt(body.get());
+      switch (code) {
+        case FLAGS2_CODE, AUTO_INCREMENT_CODE -> body.position(body.position() + Integer.BYTES);
+        case SQL_MODE_CODE -> mode = body.getLong();
+        case CATALOG_CODE -> body.position(Byte.toUnsignedInt(body.get()) + body.position());
+        case CHARSET_CODE -> collationId = Short.toUnsignedInt(body.getShort());
+        default ->
+            throw new BinlogFormatException(
+                "Query event has status variable " + code + " before its character set");
+      }
+    }
+    sqlMode = mode;
+    clientCollationId = collationId;
+    body.position(statusEnd).get(databaseBytes);
+    database = new String(databaseBytes, StandardCharsets.UTF_8);
+    statement = body.position(body.position() + 1).slice();
+  }
+
+  /**
+   * Parses an {@link EventType#QUERY} event.
+   *
+   * @throws BinlogFormatException if the event is malformed
+   */
+  public static QueryEvent parse(BinlogEvent event) {
+    return event.parseBody(QueryEvent::new);
+  }
+
+  /** Returns the session's default database, or the empty string. */
+  public String getDatabase() {
+    return database;
+  }
+
+  /** Returns the error with which the statement ended on the primary, or 0. */
+  public int getErrorCode() {
+    return errorCode;
+  }
+
+  /** Returns the session's {@code sql_mode} bit mask. */
+  public long getSqlMode() {
+    return sqlMode;
+  }
+
+  /** Returns the id of a collation of {@code character_set_client}, the statement's encoding. */
+  public int getClientCollationId() {
+    return clientCollationId;
+  }
+
+  /** Returns a copy of the statement's bytes. */
+  public byte[] getStatementBytes() {
+    byte[] bytes = new byte[statement.limit()];
+    statement.get(0, bytes);
+    return bytes;
+  }
+
+  /** Returns the statement decoded with {@code charset}. */
+  public String getStatement(Charset charset) {
+    return new String(getStatementBytes(), charset);
+  }
+
+  /** Returns whether the statement is {@code BEGIN}, {@code SAVEPOINT}, an XA verb or the like. */
+  public boolean isTransactionControl() {
+    return getControl() != Control.NONE;
+  }
+
+  Control getControl() {
+    for (Control control : Control.ALL) {
+      if (startsWith(control.prefix)) {
+        return control;
+      }
+    }
+    return Control.NONE;
+  }
+
+  /** Returns the text after the keywords of a transaction control statement. */
+  String getControlArgument() {
+    return getStatement(StandardCharsets.UTF_8).substring(getControl().prefix.length());
+  }
+
+  private boolean startsWith(String prefix) {
+    if (statement.limit() < prefix.length()) {
+      return false;
+    }
+    for (int index = 0; index < prefix.length(); index++) {
+      if (statement.get(index) != prefix.charAt(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** MySQL generates these statements' text itself, so their spelling is fixed. */
+  enum Control {
+    BEGIN("BEGIN"),
+    COMMIT("COMMIT"),
+    SAVEPOINT("SAVEPOINT "),
+    ROLLBACK_TO("ROLLBACK TO "),
+    ROLLBACK("ROLLBACK"),
+    XA_START("XA START "),
+    XA_END("XA END "),
+    XA_COMMIT("XA COMMIT "),
+    XA_ROLLBACK("XA ROLLBACK "),
+    NONE("");
+
+    private static final Control[] ALL = values();
+
+    private final String prefix;
+
+    Control(String prefix) {
+      this.prefix = prefix;
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.tidemark.mysql.binlog;
+
+import io.tidemark.mysql.gtid.Gtid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata of one complete binlog transaction. Immutable.
+ *
+ * @param gtid the transaction's GTID
+ * @param kind what the transaction does
+ * @param xid for the three XA kinds, the ASCII identifier {@code X'gtrid',X'bqual',formatId}
+ * @param commitTimeMicros the primary's commit time, in microseconds since the epoch
+ * @param sizeBytes the total length of the transaction's events
+ * @param checksum a hash of the events, equal in the binlog file and in the replication stream
+ */
+public record TransactionInfo(
+    Gtid gtid,
+    TransactionKind kind,
+    @Nullable String xid,
+    long commitTimeMicros,
+    long sizeBytes,
+    long checksum) {}
