@@ -1,0 +1,147 @@
+package io.tidemark.mysql.catalog;
+
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads a {@link Catalog} from {@code information_schema}. Thread-safe. */
+public final class CatalogReader {
+  private static final String CONSTRAINTS_SQL =
+      """
+      SELECT CONSTRAINT_SCHEMA, TABLE_NAME, CONSTRAINT_NAME,
+             UNIQUE_CONSTRAINT_SCHEMA, REFERENCED_TABLE_NAME, DELETE_RULE, UPDATE_RULE
+      FROM information_schema.REFERENTIAL_CONSTRAINTS
+      WHERE DELETE_RULE IN ('CASCADE', 'SET NULL') OR UPDATE_RULE IN ('CASCADE', 'SET NULL')
+      ORDER BY 1, 2, 3
+      """;
+  private static final String CONSTRAINT_COLUMNS_SQL =
+      """
+      SELECT TABLE_SCHEMA, TABLE_NAME, CONSTRAINT_NAME, COLUMN_NAME, REFERENCED_COLUMN_NAME
+      FROM information_schema.KEY_COLUMN_USAGE
+      WHERE REFERENCED_COLUMN_NAME IS NOT NULL
+      ORDER BY ORDINAL_POSITION
+      """;
+  private static final String VIRTUAL_COLUMN_TABLES_SQL =
+      """
+      SELECT DISTINCT TABLE_SCHEMA, TABLE_NAME FROM information_schema.COLUMNS
+      WHERE GENERATION_EXPRESSION <> '' AND EXTRA LIKE '%VIRTUAL GENERATED%'
+        AND TABLE_SCHEMA NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')
+      """;
+
+  private record ConstraintName(TableName table, String name) {}
+
+  private record Constraint(
+      TableName parentTable,
+      ReferentialAction deleteAction,
+      ReferentialAction updateAction,
+      List<Column> childColumns,
+      List<String> parentColumnNames) {}
+
+  private CatalogReader() {}
+
+  /**
+   * Reads the server's current catalog. The result is consistent only if no DDL statement commits
+   * during the call.
+   */
+  public static Catalog read(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return new Catalog(
+          readForeignKeys(statement),
+          readVirtualColumnTables(statement),
+          hasLowerCaseNames(statement));
+    }
+  }
+
+  private static List<ForeignKey> readForeignKeys(Statement statement) throws SQLException {
+    Map<ConstraintName, Constraint> constraints = new LinkedHashMap<>();
+    try (ResultSet result = statement.executeQuery(CONSTRAINTS_SQL)) {
+      while (result.next()) {
+        constraints.put(
+            getConstraintName(result),
+            new Constraint(
+                getTableName(result, 4),
+                parseAction(result.getString(6)),
+                parseAction(result.getString(7)),
+                new ArrayList<>(),
+                new ArrayList<>()));
+      }
+    }
+    if (!constraints.isEmpty()) {
+      addConstraintColumns(statement, constraints);
+    }
+    List<ForeignKey> foreignKeys = new ArrayList<>();
+    constraints.forEach(
+        (name, constraint) ->
+            foreignKeys.add(
+                new ForeignKey(
+                    new TableSchema(name.table(), constraint.childColumns(), List.of()),
+                    constraint.parentTable(),
+                    constraint.parentColumnNames(),
+                    constraint.deleteAction(),
+                    constraint.updateAction())));
+    return foreignKeys;
+  }
+
+  private static void addConstraintColumns(
+      Statement statement, Map<ConstraintName, Constraint> constraints) throws SQLException {
+    Map<TableName, List<ColumnDefinition>> definitionsByTable = new HashMap<>();
+    try (ResultSet result = statement.executeQuery(CONSTRAINT_COLUMNS_SQL)) {
+      while (result.next()) {
+        ConstraintName name = getConstraintName(result);
+        Constraint constraint = constraints.get(name);
+        if (constraint == null) {
+          continue;
+        }
+        List<ColumnDefinition> definitions = definitionsByTable.get(name.table());
+        if (definitions == null) {
+          definitions = ColumnDefinition.readColumns(statement.getConnection(), name.table());
+          definitionsByTable.put(name.table(), definitions);
+        }
+        int index = ColumnDefinition.getColumnIndex(definitions, result.getString(4));
+        constraint.childColumns().add(definitions.get(index).column());
+        constraint.parentColumnNames().add(result.getString(5));
+      }
+    }
+  }
+
+  private static List<TableName> readVirtualColumnTables(Statement statement) throws SQLException {
+    List<TableName> tables = new ArrayList<>();
+    try (ResultSet result = statement.executeQuery(VIRTUAL_COLUMN_TABLES_SQL)) {
+      while (result.next()) {
+        tables.add(getTableName(result, 1));
+      }
+    }
+    return tables;
+  }
+
+  private static boolean hasLowerCaseNames(Statement statement) throws SQLException {
+    try (ResultSet result = statement.executeQuery("SELECT @@lower_case_table_names = 1")) {
+      return result.next() && result.getBoolean(1);
+    }
+  }
+
+  private static ConstraintName getConstraintName(ResultSet result) throws SQLException {
+    return new ConstraintName(getTableName(result, 1), result.getString(3));
+  }
+
+  private static TableName getTableName(ResultSet result, int databaseIndex) throws SQLException {
+    return new TableName(result.getString(databaseIndex), result.getString(databaseIndex + 1));
+  }
+
+  private static ReferentialAction parseAction(String rule) {
+    return switch (rule) {
+      case "CASCADE" -> ReferentialAction.CASCADE;
+      case "SET NULL" -> ReferentialAction.SET_NULL;
+      default -> ReferentialAction.NONE;
+    };
+  }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.mysql.catalog;
+
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
+import io.tidemark.protocol.row.TableName;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTransientException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column as {@code information_schema.COLUMNS} describes it. Immutable.
+ *
+ * @param column equal to the column that the binlog's row metadata gives
+ * @param characterSet the character set of a column with a collation, otherwise null
+ * @param collation the column's collation, or null
+ * @param isVirtual whether MySQL computes the value on each read
+ */
+public record ColumnDefinition(
+    Column column, @Nullable String characterSet, @Nullable String collation, boolean isVirtual) {
+
+  private static final String COLUMNS_SQL =
+      """
+      SELECT COLUMN_NAME, DATA_TYPE, COLUMN_TYPE LIKE '% unsigned%' AS IS_UNSIGNED, IS_NULLABLE,
+             NUMERIC_PRECISION, NUMERIC_SCALE, DATETIME_PRECISION,
+             CHARACTER_SET_NAME, COLLATION_NAME, EXTRA LIKE '%VIRTUAL GENERATED%' AS IS_VIRTUAL
+      FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
+      ORDER BY ORDINAL_POSITION
+      """;
+
+  /** Returns the columns of {@code table} in table order; empty if the table does not exist. */
+  public static List<ColumnDefinition> readColumns(Connection connection, TableName table)
+      throws SQLException {
+    List<ColumnDefinition> definitions = new ArrayList<>();
+    try (PreparedStatement statement = connection.prepareStatement(COLUMNS_SQL)) {
+      statement.setString(1, table.database());
+      statement.setString(2, table.table());
+      try (ResultSet result = statement.executeQuery()) {
+        while (result.next()) {
+          definitions.add(
+              new ColumnDefinition(
+                  readColumn(result),
+                  result.getString("CHARACTER_SET_NAME"),
+                  result.getString("COLLATION_NAME"),
+                  result.getBoolean("IS_VIRTUAL")));
+        }
+      }
+    }
+    return definitions;
+  }
+
+  /**
+   * Returns the index in {@code definitions} of a column that another dictionary query named.
+   *
+   * @throws SQLTransientException if it is missing, because DDL committed between the queries
+   */
+  public static int getColumnIndex(List<ColumnDefinition> definitions, String name)
+      throws SQLTransientException {
+    for (int index = 0; index < definitions.size(); index++) {
+      if (definitions.get(index).column().name().equalsIgnoreCase(name)) {
+        return index;
+      }
+    }
+    throw new SQLTransientException("column '" + name + "' was changed by concurrent DDL");
+  }
+
+  private static Column readColumn(ResultSet result) throws SQLException {
+    String dataType = result.getString("DATA_TYPE");
+    ColumnType type = parseType(dataType);
+    boolean hasPrecision = type == ColumnType.DECIMAL || type == ColumnType.BIT;
+    return new Column(
+        result.getString("COLUMN_NAME"),
+        type,
+        dataType.endsWith("int") && result.getBoolean("IS_UNSIGNED"),
+        result.getString("IS_NULLABLE").equals("YES"),
+        hasPrecision ? result.getInt("NUMERIC_PRECISION") : 0,
+        result.getInt(type == ColumnType.DECIMAL ? "NUMERIC_SCALE" : "DATETIME_PRECISION"));
+  }
+
+  private static ColumnType parseType(String dataType) throws SQLException {
+    return switch (dataType) {
+      case "tinytext", "mediumtext", "longtext" -> ColumnType.TEXT;
+      case "tinyblob", "mediumblob", "longblob" -> ColumnType.BLOB;
+      case "point",
+          "linestring",
+          "polygon",
+          "multipoint",
+          "multilinestring",
+          "multipolygon",
+          "geomcollection" ->
+          ColumnType.GEOMETRY;
+      default -> {
+        try {
+          yield ColumnType.valueOf(dataType.toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException e) {
+          throw new SQLFeatureNotSupportedException("unsupported column type " + dataType, e);
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,191 @@
+package io.tidemark.protocol.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.NumberOutput;
+import com.fasterxml.jackson.core.json.UTF8JsonGenerator;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.RowWriter;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.row.ValueKind;
+import io.tidemark.protocol.row.ValueReader;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts rows and keys to and from JSON objects with one field per column, without loss. Input
+ * that does not fit the schema throws {@link IllegalArgumentException}. Thread-safe.
+ */
+public final class RowJson {
+  private static final JsonFactory JSON_FACTORY = new JsonFactory();
+
+  /** The widest integer that a JavaScript number represents exactly. */
+  private static final int MAX_SAFE_INTEGER_BITS = 53;
+
+  private RowJson() {}
+
+  /**
+   * Writes {@code row} as an object, or as null.
+   *
+   * @param int64AsString whether BIGINT columns and BIT columns above 53 bits become strings
+   */
+  public static void writeRow(JsonGenerator generator, @Nullable Row row, boolean int64AsString)
+      throws IOException {
+    if (row == null) {
+      generator.writeNull();
+    } else {
+      writeFields(generator, row.getSchema().getColumns(), row.openReader(), int64AsString);
+    }
+  }
+
+  /** Writes {@code key} as an object of the primary key columns of {@code schema}, or as null. */
+  public static void writeKey(
+      JsonGenerator generator, TableSchema schema, @Nullable Key key, boolean int64AsString)
+      throws IOException {
+    if (key == null) {
+      generator.writeNull();
+    } else {
+      writeFields(generator, schema.getPrimaryKeyColumns(), key.openReader(), int64AsString);
+    }
+  }
+
+  /** Parses one JSON object as {@link #readKey} does. */
+  public static Key parseKey(String json, TableSchema schema) {
+    try (JsonParser parser = JSON_FACTORY.createParser(json)) {
+      Key key = readKey(parser, schema);
+      if (parser.nextToken() != null) {
+        throw new IllegalArgumentException("key has content after its JSON object");
+      }
+      return key;
+    } catch (IOException e) {
+      throw new IllegalArgumentException("key is not valid JSON: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Reads the object at the parser's current (or first) token as a normalized key. The object must
+   * have exactly the primary key columns, in any order. Numbers may be given as strings.
+   */
+  public static Key readKey(JsonParser parser, TableSchema schema) throws IOException {
+    schema.checkPrimaryKey();
+    RowWriter writer = new RowWriter();
+    for (Object value : readFields(parser, schema, schema.getPrimaryKeyColumns())) {
+      writer.writeObject(value);
+    }
+    return schema.normalizeKey(writer.toKey());
+  }
+
+  /** Reads the object at the parser's current (or first) token, which must have every column. */
+  public static Row readRow(JsonParser parser, TableSchema schema) throws IOException {
+    return Row.of(schema, readFields(parser, schema, schema.getColumns()));
+  }
+
+  private static void writeFields(
+      JsonGenerator generator, List<Column> columns, ValueReader reader, boolean int64AsString)
+      throws IOException {
+    generator.writeStartObject();
+    for (Column column : columns) {
+      generator.writeFieldName(column.name());
+      if (reader.next() != ValueKind.NULL && int64AsString && isWideInteger(column)) {
+        generator.writeString(reader.getString());
+      } else {
+        writeValue(generator, reader);
+      }
+    }
+    generator.writeEndObject();
+  }
+
+  private static boolean isWideInteger(Column column) {
+    return column.type() == ColumnType.BIGINT
+        || (column.type() == ColumnType.BIT && column.precision() > MAX_SAFE_INTEGER_BITS);
+  }
+
+  private static void writeValue(JsonGenerator generator, ValueReader reader) throws IOException {
+    switch (reader.getKind()) {
+      case NULL -> generator.writeNull();
+      case INTEGER -> generator.writeNumber(reader.getLong());
+      case LARGE_UNSIGNED -> generator.writeNumber(reader.getString());
+      // Before Java 19, Double.toString does not always return the shortest representation.
+      case FLOAT -> generator.writeNumber(NumberOutput.toString((float) reader.getDouble(), true));
+      case DOUBLE -> generator.writeNumber(NumberOutput.toString(reader.getDouble(), true));
+      case DECIMAL, TEXT -> {
+        if (generator instanceof UTF8JsonGenerator) {
+          generator.writeUTF8String(
+              reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+        } else {
+          generator.writeString(reader.getString());
+        }
+      }
+      case BYTES ->
+          generator.writeBinary(
+              reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+    }
+  }
+
+  private static @Nullable Object[] readFields(
+      JsonParser parser, TableSchema schema, List<Column> columns) throws IOException {
+    JsonToken firstToken = parser.hasCurrentToken() ? parser.currentToken() : parser.nextToken();
+    if (firstToken != JsonToken.START_OBJECT) {
+      throw createFieldException("value is not a JSON object", columns);
+    }
+    @Nullable Object[] values = new Object[columns.size()];
+    BitSet presentIndexes = new BitSet();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      int columnIndex = schema.findColumnIndex(name);
+      int index = columnIndex < 0 ? -1 : columns.indexOf(schema.getColumn(columnIndex));
+      if (index < 0 || presentIndexes.get(index)) {
+        throw createFieldException("field '" + name + "' is unexpected or repeated", columns);
+      }
+      presentIndexes.set(index);
+      values[index] = readValue(parser, columns.get(index));
+    }
+    int missingIndex = presentIndexes.nextClearBit(0);
+    if (missingIndex < columns.size()) {
+      throw createFieldException(
+          "field '" + columns.get(missingIndex).name() + "' is missing", columns);
+    }
+    return values;
+  }
+
+  private static @Nullable Object readValue(JsonParser parser, Column column) throws IOException {
+    ValueKind kind = column.type().getValueKind();
+    return switch (parser.nextToken()) {
+      case VALUE_NULL -> null;
+      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+      case VALUE_NUMBER_INT -> parser.getNumberValue();
+      // As text for FLOAT and DOUBLE, because BigDecimal has no negative zero.
+      case VALUE_NUMBER_FLOAT ->
+          kind == ValueKind.FLOAT || kind == ValueKind.DOUBLE
+              ? parser.getText()
+              : parser.getDecimalValue();
+      case VALUE_STRING ->
+          kind == ValueKind.BYTES ? decodeBase64(parser.getText(), column) : parser.getText();
+      default ->
+          throw new IllegalArgumentException(
+              "field '" + column.name() + "' must be a number or a string");
+    };
+  }
+
+  private static byte[] decodeBase64(String text, Column column) {
+    try {
+      return Base64.getDecoder().decode(text);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "field '" + column.name() + "' is not valid base64: " + e.getMessage(), e);
+    }
+  }
+
+  private static IllegalArgumentException createFieldException(
+      String problem, List<Column> columns) {
+    return new IllegalArgumentException(
+        problem + "; expected the fields " + columns.stream().map(Column::name).toList());
+  }
+}

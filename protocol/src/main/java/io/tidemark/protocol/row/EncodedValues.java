@@ -1,0 +1,77 @@
+package io.tidemark.protocol.row;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A byte range that holds a sequence of encoded values. Immutable if its array is not modified. */
+public abstract sealed class EncodedValues permits Row, Key {
+  private final byte[] array;
+  private final int offset;
+  private final int length;
+
+  EncodedValues(byte[] array, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, array.length);
+    this.array = array;
+    this.offset = offset;
+    this.length = length;
+  }
+
+  /** Returns the backing array, which the caller must not modify. */
+  public final byte[] getArray() {
+    return array;
+  }
+
+  /** Returns the offset of the first encoded byte in {@link #getArray}. */
+  public final int getOffset() {
+    return offset;
+  }
+
+  /** Returns the number of encoded bytes. */
+  public final int getLength() {
+    return length;
+  }
+
+  /** Returns a copy of the encoded bytes. */
+  public final byte[] toByteArray() {
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  /** Returns a cursor before the first value. */
+  public final ValueReader openReader() {
+    return new ValueReader(array, offset, length);
+  }
+
+  /** Returns all values, with the Java types of {@link ValueReader#getObject}. */
+  public final List<@Nullable Object> getValues() {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (ValueReader reader = openReader(); reader.hasNext(); ) {
+      reader.next();
+      values.add(reader.getObject());
+    }
+    return values;
+  }
+
+  final boolean hasEqualBytes(EncodedValues other) {
+    return Arrays.equals(
+        array, offset, offset + length, other.array, other.offset, other.offset + other.length);
+  }
+
+  /** FNV-1a: the usual multiplier 31 collides heavily on the varints of consecutive integers. */
+  final int hashBytes() {
+    int hash = 0x811C9DC5;
+    for (int index = offset; index < offset + length; index++) {
+      hash = (hash ^ (array[index] & 0xFF)) * 0x01000193;
+    }
+    return hash;
+  }
+
+  static String formatValue(@Nullable Object value) {
+    return value instanceof byte[] bytes
+        ? "0x" + HexFormat.of().formatHex(bytes)
+        : String.valueOf(value);
+  }
+}

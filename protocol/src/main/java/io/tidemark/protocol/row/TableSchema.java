@@ -1,0 +1,218 @@
+package io.tidemark.protocol.row;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The columns and primary key of a table at one time. Immutable. */
+public final class TableSchema {
+  private static final int FORMAT_VERSION = 1;
+
+  private final TableName table;
+  private final List<Column> columns;
+  private final List<Integer> primaryKeyIndexes;
+  private final List<Column> primaryKeyColumns;
+  private final Map<String, Integer> indexesByName = new HashMap<>();
+  private final byte[] encoded;
+  private final long fingerprint;
+
+  /**
+   * Creates a schema.
+   *
+   * @param primaryKeyIndexes indexes into {@code columns} in key order; empty without a primary key
+   */
+  public TableSchema(TableName table, List<Column> columns, List<Integer> primaryKeyIndexes) {
+    for (int index : primaryKeyIndexes) {
+      if (index < 0 || index >= columns.size()) {
+        throw new IllegalArgumentException(
+            "primary key index " + index + " is outside the " + columns.size() + " columns");
+      }
+    }
+    this.table = table;
+    this.columns = List.copyOf(columns);
+    this.primaryKeyIndexes = List.copyOf(primaryKeyIndexes);
+    this.primaryKeyColumns = primaryKeyIndexes.stream().map(columns::get).toList();
+    for (int index = 0; index < columns.size(); index++) {
+      indexesByName.put(columns.get(index).name(), index);
+    }
+    this.encoded = encodeSchema(table, columns, primaryKeyIndexes);
+    this.fingerprint = computeFingerprint(encoded);
+  }
+
+  /** Returns the table's name. */
+  public TableName getTable() {
+    return table;
+  }
+
+  /** Returns the columns in table order, generated and invisible ones included. */
+  public List<Column> getColumns() {
+    return columns;
+  }
+
+  /** Returns the number of columns. */
+  public int getColumnCount() {
+    return columns.size();
+  }
+
+  /** Returns the column at {@code index}, which starts at 0. */
+  public Column getColumn(int index) {
+    return columns.get(index);
+  }
+
+  /** Returns the index of the column with the case-insensitive {@code name}, or -1. */
+  public int findColumnIndex(String name) {
+    Integer exactIndex = indexesByName.get(name);
+    if (exactIndex != null) {
+      return exactIndex;
+    }
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).name().equalsIgnoreCase(name)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /**
+   * Returns the index of the column with the case-insensitive {@code name}.
+   *
+   * @throws IllegalArgumentException if there is no such column
+   */
+  public int getColumnIndex(String name) {
+    int index = findColumnIndex(name);
+    if (index < 0) {
+      throw new IllegalArgumentException("table " + table + " has no column '" + name + "'");
+    }
+    return index;
+  }
+
+  /** Returns whether the table has a primary key. */
+  public boolean hasPrimaryKey() {
+    return !primaryKeyIndexes.isEmpty();
+  }
+
+  /** Returns the indexes of the primary key columns, in key order. */
+  public List<Integer> getPrimaryKeyIndexes() {
+    return primaryKeyIndexes;
+  }
+
+  /** Returns the primary key columns, in key order. */
+  public List<Column> getPrimaryKeyColumns() {
+    return primaryKeyColumns;
+  }
+
+  /** Returns the first 64 bits of the SHA-256 hash of {@link #toByteArray}. */
+  public long getFingerprint() {
+    return fingerprint;
+  }
+
+  /**
+   * Validates a key from a client and converts its values to the form in which rows hold them, such
+   * as the integer 5 to 5.00 for a DECIMAL(4,2) column. Collations are not applied.
+   *
+   * @throws IllegalArgumentException if the table has no primary key, or {@code key} is malformed,
+   *     contains NULL or does not match the key columns in number or type
+   */
+  public Key normalizeKey(Key key) {
+    checkPrimaryKey();
+    for (ValueReader reader = key.openReader(); reader.hasNext(); ) {
+      if (reader.next() == ValueKind.NULL) {
+        throw new IllegalArgumentException("key for table " + table + " contains NULL");
+      }
+    }
+    return ValueNormalizer.normalizeValues(primaryKeyColumns, key.openReader()).toKey();
+  }
+
+  /** Throws {@link IllegalArgumentException} if the table has no primary key. */
+  public void checkPrimaryKey() {
+    if (!hasPrimaryKey()) {
+      throw new IllegalArgumentException(
+          "table " + table + " has no primary key, so its rows cannot be read by key");
+    }
+  }
+
+  /** Returns the versioned binary form of this schema. */
+  public byte[] toByteArray() {
+    return encoded.clone();
+  }
+
+  /**
+   * Decodes the result of {@link #toByteArray}.
+   *
+   * @throws IllegalArgumentException if {@code bytes} is malformed or has an unknown version
+   */
+  public static TableSchema fromByteArray(byte[] bytes) {
+    ValueReader reader = new ValueReader(bytes);
+    int version = reader.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalArgumentException("unsupported schema format version " + version);
+    }
+    TableName table = new TableName(reader.readString(), reader.readString());
+    List<Column> columns = new ArrayList<>();
+    for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
+      columns.add(
+          new Column(
+              reader.readString(),
+              ColumnType.valueOf(reader.readString()),
+              reader.readBoolean(),
+              reader.readBoolean(),
+              reader.readInt(),
+              reader.readInt()));
+    }
+    List<Integer> primaryKeyIndexes = new ArrayList<>();
+    while (reader.hasNext()) {
+      primaryKeyIndexes.add(reader.readInt());
+    }
+    return new TableSchema(table, columns, primaryKeyIndexes);
+  }
+
+  private static byte[] encodeSchema(
+      TableName table, List<Column> columns, List<Integer> primaryKeyIndexes) {
+    RowWriter writer = new RowWriter();
+    writer.writeLong(FORMAT_VERSION);
+    writer.writeString(table.database());
+    writer.writeString(table.table());
+    writer.writeLong(columns.size());
+    for (Column column : columns) {
+      writer.writeString(column.name());
+      writer.writeString(column.type().name());
+      writer.writeBoolean(column.unsigned());
+      writer.writeBoolean(column.nullable());
+      writer.writeLong(column.precision());
+      writer.writeLong(column.scale());
+    }
+    primaryKeyIndexes.forEach(writer::writeLong);
+    return writer.toByteArray();
+  }
+
+  private static long computeFingerprint(byte[] encoded) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(encoded)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JVM does not provide SHA-256", e);
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof TableSchema schema
+        && fingerprint == schema.fingerprint
+        && Arrays.equals(encoded, schema.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(fingerprint);
+  }
+
+  @Override
+  public String toString() {
+    return table + " " + columns + " primary key " + primaryKeyIndexes;
+  }
+}
