@@ -1,0 +1,70 @@
+package io.tidemark.server.config;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * The content of {@code cluster.yaml}, which is the same on every machine and holds no secret.
+ * Immutable.
+ *
+ * @param markerDirectory memory-backed parent of each node's recovery marker directory
+ * @param mysqlOptions the user's own {@code mysqld} options
+ * @param settings overrides of the components' defaults
+ */
+public record ClusterConfig(
+    Path credentialsDirectory,
+    Path markerDirectory,
+    ConfigValue mysqlOptions,
+    ConfigValue settings,
+    List<ShardSpec> shards) {
+  public static final String FILE_NAME = "cluster.yaml";
+
+  public ClusterConfig {
+    shards = List.copyOf(shards);
+  }
+
+  /**
+   * Reads {@code file}. Relative paths in it are resolved against its directory.
+   *
+   * @throws ConfigException if the file is unreadable or invalid
+   */
+  public static ClusterConfig load(Path file) {
+    return ClusterConfigFile.read(file);
+  }
+
+  /** Replaces {@code file} atomically. Comments in it are lost. */
+  public void save(Path file) throws IOException {
+    ClusterConfigFile.write(this, file);
+  }
+
+  public List<NodeSpec> getNodes() {
+    return shards.stream().flatMap(shard -> shard.nodes().stream()).toList();
+  }
+
+  public NodeSpec getNode(String nodeId) {
+    return getNodes().stream()
+        .filter(node -> node.id().equals(nodeId))
+        .findFirst()
+        .orElseThrow(() -> new ConfigException("the cluster has no node '" + nodeId + "'"));
+  }
+
+  /** Returns a copy in which each node is replaced by the result of {@code mapper}. */
+  public ClusterConfig mapNodes(UnaryOperator<NodeSpec> mapper) {
+    return withShards(
+        shards.stream()
+            .map(
+                shard ->
+                    new ShardSpec(
+                        shard.shard(),
+                        shard.seedNodeId(),
+                        shard.nodes().stream().map(mapper).toList()))
+            .toList());
+  }
+
+  public ClusterConfig withShards(List<ShardSpec> newShards) {
+    return new ClusterConfig(
+        credentialsDirectory, markerDirectory, mysqlOptions, settings, newShards);
+  }
+}

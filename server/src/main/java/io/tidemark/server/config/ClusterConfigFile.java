@@ -1,0 +1,175 @@
+package io.tidemark.server.config;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Reads and writes {@code cluster.yaml}. An instance handles one file once, on one thread. */
+final class ClusterConfigFile {
+  private static final int FORMAT_VERSION = 1;
+  private static final List<String> ROOT_KEYS =
+      List.of(
+          "version",
+          "credentials_directory",
+          "marker_directory",
+          "mysql_options",
+          "settings",
+          "shards");
+  private static final List<String> NODE_KEYS =
+      List.of("id", "host", "bind_host", "ports", "data_directory", "raft_addresses");
+
+  private final Path baseDirectory;
+  private final Set<String> nodeIds = new HashSet<>();
+  private final Map<String, String> ownerByResource = new HashMap<>();
+
+  private ClusterConfigFile(Path file) {
+    this.baseDirectory = PrivateFiles.getDirectory(file);
+  }
+
+  static ClusterConfig read(Path file) {
+    ConfigValue root = ConfigValue.load(file);
+    return new ClusterConfigFile(file).readCluster(root);
+  }
+
+  static void write(ClusterConfig config, Path file) throws IOException {
+    PrivateFiles.write(
+        file, ConfigValue.formatYaml(new ClusterConfigFile(file).formatCluster(config)));
+  }
+
+  private ClusterConfig readCluster(ConfigValue root) {
+    root.checkKeys(ROOT_KEYS);
+    if (root.get("version").asInt() != FORMAT_VERSION) {
+      throw root.get("version").createError("this release reads only version " + FORMAT_VERSION);
+    }
+    Path markerDirectory = readPath(root.get("marker_directory"));
+    List<ShardSpec> shards = new ArrayList<>();
+    for (ConfigValue shard : root.get("shards").asList()) {
+      shards.add(readShard(shard, shards.size(), markerDirectory));
+    }
+    if (shards.isEmpty()) {
+      throw root.get("shards").createError("at least one shard is required");
+    }
+    return new ClusterConfig(
+        readPath(root.get("credentials_directory")),
+        markerDirectory,
+        root.get("mysql_options"),
+        root.get("settings"),
+        shards);
+  }
+
+  private ShardSpec readShard(ConfigValue value, int shard, Path markerDirectory) {
+    value.checkKeys(List.of("shard", "seed", "nodes"));
+    if (value.get("shard").asInt() != shard) {
+      throw value.get("shard").createError("expected " + shard + ": list shards in order from 0");
+    }
+    List<ConfigValue> nodeValues = value.get("nodes").asList();
+    List<String> shardNodeIds = nodeValues.stream().map(node -> node.get("id").asString()).toList();
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (ConfigValue nodeValue : nodeValues) {
+      nodeValue.get("raft_addresses").checkKeys(shardNodeIds);
+      NodeSpec node = readNode(nodeValue, shard);
+      checkConflicts(node, nodeValue, markerDirectory);
+      nodes.add(node);
+    }
+    return value.construct(() -> new ShardSpec(shard, value.get("seed").asString(), nodes));
+  }
+
+  private NodeSpec readNode(ConfigValue value, int shard) {
+    value.checkKeys(NODE_KEYS);
+    String host = value.get("host").parse(NodeSpec::checkHost);
+    ConfigValue bindHost = value.get("bind_host");
+    Map<String, HostPort> raftAddresses = new HashMap<>();
+    value
+        .get("raft_addresses")
+        .asMap()
+        .forEach((peerId, address) -> raftAddresses.put(peerId, address.parse(HostPort::parse)));
+    return new NodeSpec(
+        value.get("id").parse(NodeSpec::checkId),
+        shard,
+        host,
+        bindHost.isPresent() ? bindHost.parse(NodeSpec::checkHost) : host,
+        SettingsBinder.bind(value.get("ports"), Ports.DEFAULTS),
+        readPath(value.get("data_directory")),
+        raftAddresses);
+  }
+
+  private void checkConflicts(NodeSpec node, ConfigValue value, Path markerDirectory) {
+    if (!nodeIds.add(node.id())) {
+      throw value.get("id").createError("duplicate node id '" + node.id() + "'");
+    }
+    for (int port : node.ports().toList()) {
+      claimResource("port " + port, node, value.get("ports"));
+    }
+    claimResource("directory " + node.dataDirectory(), node, value.get("data_directory"));
+    // A marker that is restored together with an old disk cannot reveal that the disk is old.
+    if (markerDirectory.resolve(node.id()).startsWith(node.dataDirectory())) {
+      throw value.get("data_directory").createError("must not contain marker_directory");
+    }
+  }
+
+  private void claimResource(String resource, NodeSpec node, ConfigValue value) {
+    String description = resource + " on " + node.host().toLowerCase(Locale.ROOT);
+    String owner = ownerByResource.putIfAbsent(description, node.id());
+    if (owner != null) {
+      throw value.createError(description + " is already used by node " + owner);
+    }
+  }
+
+  private Path readPath(ConfigValue value) {
+    if (value.asString().isBlank() || value.asString().startsWith("~")) {
+      throw value.createError("expected an absolute path or a path relative to this file");
+    }
+    return value.parse(text -> baseDirectory.resolve(text).normalize());
+  }
+
+  private Map<String, Object> formatCluster(ClusterConfig config) {
+    Map<String, Object> entries = new LinkedHashMap<>();
+    entries.put("version", FORMAT_VERSION);
+    entries.put("credentials_directory", formatPath(config.credentialsDirectory()));
+    entries.put("marker_directory", config.markerDirectory().toString());
+    entries.put("mysql_options", config.mysqlOptions().toPlainValue());
+    entries.put("settings", config.settings().toPlainValue());
+    entries.put("shards", config.shards().stream().map(this::formatShard).toList());
+    return entries;
+  }
+
+  private Map<String, Object> formatShard(ShardSpec shard) {
+    Map<String, Object> entries = new LinkedHashMap<>();
+    entries.put("shard", shard.shard());
+    entries.put("seed", shard.seedNodeId());
+    entries.put("nodes", shard.nodes().stream().map(this::formatNode).toList());
+    return entries;
+  }
+
+  private Map<String, Object> formatNode(NodeSpec node) {
+    Map<String, Object> entries = new LinkedHashMap<>();
+    entries.put("id", node.id());
+    entries.put("host", node.host());
+    if (!node.bindHost().equals(node.host())) {
+      entries.put("bind_host", node.bindHost());
+    }
+    entries.put("data_directory", formatPath(node.dataDirectory()));
+    if (!node.ports().equals(Ports.DEFAULTS)) {
+      entries.put("ports", SettingsBinder.flatten(node.ports()));
+    }
+    if (!node.raftAddresses().isEmpty()) {
+      Map<String, String> addresses = new TreeMap<>();
+      node.raftAddresses().forEach((peerId, address) -> addresses.put(peerId, address.toString()));
+      entries.put("raft_addresses", addresses);
+    }
+    return entries;
+  }
+
+  private String formatPath(Path path) {
+    boolean isInside = path.startsWith(baseDirectory) && !path.equals(baseDirectory);
+    return (isInside ? baseDirectory.relativize(path) : path).toString();
+  }
+}

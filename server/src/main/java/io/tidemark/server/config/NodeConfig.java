@@ -1,0 +1,56 @@
+package io.tidemark.server.config;
+
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One node's view of the cluster configuration, with the cluster's secrets. Immutable. */
+public record NodeConfig(ClusterConfig cluster, NodeSpec self, Credentials credentials) {
+  /**
+   * Reads the cluster configuration and the credentials that it refers to.
+   *
+   * @throws ConfigException if a file is unreadable or invalid, or {@code nodeId} is unknown
+   */
+  public static NodeConfig load(Path clusterConfigFile, String nodeId) {
+    ClusterConfig cluster = ClusterConfig.load(clusterConfigFile);
+    return new NodeConfig(
+        cluster, cluster.getNode(nodeId), Credentials.load(cluster.credentialsDirectory()));
+  }
+
+  /** Returns this node's shard, whose node list includes this node. */
+  public ShardSpec getShardSpec() {
+    return cluster.shards().get(self.shard());
+  }
+
+  /** Returns the other two nodes of the shard. */
+  public List<NodeSpec> getPeers() {
+    return getShardSpec().nodes().stream().filter(node -> !node.id().equals(self.id())).toList();
+  }
+
+  public boolean isSeed() {
+    return getShardSpec().seedNodeId().equals(self.id());
+  }
+
+  /** Returns this node's own memory-backed directory, which may not exist yet. */
+  public Path getMarkerDirectory() {
+    return cluster.markerDirectory().resolve(self.id());
+  }
+
+  /** Returns the user's {@code mysqld} options by name, in file order. */
+  public Map<String, String> getMysqlOptions() {
+    Map<String, String> options = new LinkedHashMap<>();
+    cluster.mysqlOptions().asMap().forEach((name, value) -> options.put(name, value.asString()));
+    return options;
+  }
+
+  /**
+   * Returns {@code defaults} overridden by the file's {@code settings} section.
+   *
+   * @throws ConfigException for an unknown key or an invalid value
+   * @see SettingsBinder
+   */
+  public <T extends Record> T bindSettings(T defaults) {
+    return SettingsBinder.bind(cluster.settings(), defaults);
+  }
+}

@@ -1,0 +1,84 @@
+package io.tidemark.server.config;
+
+import io.netty.util.NetUtil;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * One node's entry in the cluster configuration. Immutable.
+ *
+ * @param host the address that clients and peers connect to
+ * @param bindHost the address that the listeners bind
+ * @param dataDirectory all persistent state of the node, on its own machine
+ * @param raftAddresses by peer id, the address that this node dials instead of the peer's own
+ */
+public record NodeSpec(
+    String id,
+    int shard,
+    String host,
+    String bindHost,
+    Ports ports,
+    Path dataDirectory,
+    Map<String, HostPort> raftAddresses) {
+  private static final Pattern ID = Pattern.compile("[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?");
+  private static final Pattern HOST_NAME =
+      Pattern.compile("(?=.*[A-Za-z])[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?");
+
+  public NodeSpec {
+    checkId(id);
+    checkHost(host);
+    checkHost(bindHost);
+    raftAddresses = Map.copyOf(raftAddresses);
+  }
+
+  static String checkId(String id) {
+    if (!ID.matcher(id).matches()) {
+      throw new IllegalArgumentException(
+          "node id '" + id + "' must be 1 to 63 lower-case letters, digits and inner hyphens");
+    }
+    return id;
+  }
+
+  /** Returns {@code host} if it is a host name or an IP address, and throws otherwise. */
+  public static String checkHost(String host) {
+    boolean isLiteral =
+        NetUtil.isValidIpV4Address(host)
+            || (NetUtil.isValidIpV6Address(host) && !host.startsWith("["));
+    if (!isLiteral && !HOST_NAME.matcher(host).matches()) {
+      throw new IllegalArgumentException(
+          "expected a host name or an IP address without a port, found '" + host + "'");
+    }
+    return host;
+  }
+
+  /** Returns whether the HTTP and binary listeners use TLS, as they do everywhere off loopback. */
+  public boolean usesClientTls() {
+    return !HostPort.isLoopback(bindHost);
+  }
+
+  public HostPort getMysqlAddress() {
+    return new HostPort(host, ports.mysql());
+  }
+
+  public HostPort getBinaryAddress() {
+    return new HostPort(host, ports.binary());
+  }
+
+  public String getHttpUrl() {
+    return (usesClientTls() ? "https://" : "http://") + new HostPort(host, ports.http());
+  }
+
+  /** Returns the address at which this node dials the Raft listener of {@code peer}. */
+  public HostPort getRaftAddressOf(NodeSpec peer) {
+    return raftAddresses.getOrDefault(peer.id, new HostPort(peer.host, peer.ports.raft()));
+  }
+
+  public NodeSpec withHosts(String newHost, String newBindHost) {
+    return new NodeSpec(id, shard, newHost, newBindHost, ports, dataDirectory, raftAddresses);
+  }
+
+  public NodeSpec withRaftAddresses(Map<String, HostPort> newRaftAddresses) {
+    return new NodeSpec(id, shard, host, bindHost, ports, dataDirectory, newRaftAddresses);
+  }
+}

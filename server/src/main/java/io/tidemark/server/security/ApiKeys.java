@@ -1,0 +1,76 @@
+package io.tidemark.server.security;
+
+import io.tidemark.server.config.Credentials;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authenticates API keys: the cluster's two built-in keys and the services' revocable ones.
+ * Thread-safe.
+ *
+ * <p>Keys are looked up by their SHA-256 hash, so the time of a lookup reveals nothing about them.
+ */
+public final class ApiKeys {
+  private static final String DEFAULT_KEY_NAME = "default";
+  private static final String ADMIN_KEY_NAME = "admin";
+
+  private final Map<String, Principal> builtInPrincipals = new HashMap<>();
+  private final Map<String, Principal> servicePrincipals = new ConcurrentHashMap<>();
+  private Set<ApiKeyRecord> serviceKeys = Set.of();
+
+  public ApiKeys(Credentials credentials) {
+    List<String> allTables = List.of(Principal.ALL_TABLES);
+    builtInPrincipals.put(
+        hashKey(credentials.adminKey()), new Principal(ADMIN_KEY_NAME, allTables, true));
+    builtInPrincipals.put(
+        hashKey(credentials.apiKey()), new Principal(DEFAULT_KEY_NAME, allTables, false));
+  }
+
+  /** Returns the principal of {@code key}, or null if the key is unknown or revoked. */
+  public @Nullable Principal authenticate(String key) {
+    String hash = hashKey(key);
+    Principal builtIn = builtInPrincipals.get(hash);
+    return builtIn != null ? builtIn : servicePrincipals.get(hash);
+  }
+
+  /** Replaces the services' keys, and revokes the principals of those that are no longer listed. */
+  public synchronized void setServiceKeys(Collection<ApiKeyRecord> records) {
+    Set<ApiKeyRecord> newKeys = Set.copyOf(records);
+    for (ApiKeyRecord previous : serviceKeys) {
+      Principal removed =
+          newKeys.contains(previous) ? null : servicePrincipals.remove(previous.sha256());
+      if (removed != null) {
+        removed.revoke();
+      }
+    }
+    for (ApiKeyRecord key : newKeys) {
+      servicePrincipals.computeIfAbsent(key.sha256(), hash -> key.toPrincipal());
+    }
+    serviceKeys = newKeys;
+  }
+
+  /** Returns whether {@code name} belongs to one of the two keys in the secrets file. */
+  public static boolean isBuiltIn(String name) {
+    return name.equals(DEFAULT_KEY_NAME) || name.equals(ADMIN_KEY_NAME);
+  }
+
+  /** Returns the SHA-256 hash of {@code key} in hexadecimal. Random keys need no salt. */
+  public static String hashKey(String key) {
+    try {
+      return HexFormat.of()
+          .formatHex(
+              MessageDigest.getInstance("SHA-256").digest(key.getBytes(StandardCharsets.UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this JVM has no SHA-256", e);
+    }
+  }
+}

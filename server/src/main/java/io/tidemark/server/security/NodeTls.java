@@ -1,0 +1,155 @@
+package io.tidemark.server.security;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+
+/**
+ * Creates the TLS handlers of one node from its current certificate. Create one handler per
+ * connection, so that new connections use a rotated certificate. Thread-safe.
+ */
+public final class NodeTls {
+  private static final String PEER_NAME_SUFFIX = ".node.tidemark.internal";
+
+  private record Contexts(
+      String identityPem,
+      String authorityPem,
+      Instant expiryTime,
+      SslContext listener,
+      SslContext peerServer,
+      SslContext peerClient) {}
+
+  private final CertificateFiles files;
+  private volatile Contexts contexts;
+
+  private NodeTls(CertificateFiles files) throws IOException {
+    this.files = files;
+    this.contexts = loadContexts(files);
+  }
+
+  /** Loads the files, and verifies that the certificate is valid, trusted and matches its key. */
+  public static NodeTls load(CertificateFiles files) throws IOException {
+    return new NodeTls(files);
+  }
+
+  /** Returns the handler for a connection accepted by the HTTP or binary listener. */
+  public SslHandler newListenerHandler(ByteBufAllocator allocator) {
+    return contexts.listener.newHandler(allocator);
+  }
+
+  /** Returns the handler for an accepted peer connection. It requires a node certificate. */
+  public SslHandler newPeerServerHandler(ByteBufAllocator allocator) {
+    return contexts.peerServer.newHandler(allocator);
+  }
+
+  /** Returns the handler for a connection to a peer. It accepts only {@code peerNodeId}. */
+  public SslHandler newPeerClientHandler(ByteBufAllocator allocator, String peerNodeId) {
+    return contexts.peerClient.newHandler(allocator, getPeerName(peerNodeId), 0);
+  }
+
+  /** Returns the node id in the peer's certificate, after a successful mutual handshake. */
+  public static String getPeerNodeId(SSLSession session) throws SSLPeerUnverifiedException {
+    Collection<List<?>> names;
+    try {
+      names = ((X509Certificate) session.getPeerCertificates()[0]).getSubjectAlternativeNames();
+    } catch (CertificateParsingException e) {
+      throw new SSLPeerUnverifiedException("invalid subject alternative names: " + e.getMessage());
+    }
+    for (List<?> entry : names == null ? List.<List<?>>of() : names) {
+      if (entry.get(1) instanceof String name && name.endsWith(PEER_NAME_SUFFIX)) {
+        return name.substring(0, name.length() - PEER_NAME_SUFFIX.length());
+      }
+    }
+    throw new SSLPeerUnverifiedException("the certificate has no name *" + PEER_NAME_SUFFIX);
+  }
+
+  /** Returns when the certificate in use expires. */
+  public Instant getExpiryTime() {
+    return contexts.expiryTime;
+  }
+
+  /**
+   * Loads the files again if their content changed, and returns whether it did. Blocks on disk.
+   *
+   * @throws IOException if the new content is invalid; the previous certificate stays in use
+   */
+  public synchronized boolean reloadIfChanged() throws IOException {
+    if (Files.readString(files.identityFile()).equals(contexts.identityPem)
+        && Files.readString(files.authorityFile()).equals(contexts.authorityPem)) {
+      return false;
+    }
+    contexts = loadContexts(files);
+    return true;
+  }
+
+  static String getPeerName(String nodeId) {
+    return nodeId + PEER_NAME_SUFFIX;
+  }
+
+  private static Contexts loadContexts(CertificateFiles files) throws IOException {
+    String identityPem = Files.readString(files.identityFile());
+    String authorityPem = Files.readString(files.authorityFile());
+    try {
+      return buildContexts(identityPem, authorityPem);
+    } catch (GeneralSecurityException | IOException | RuntimeException e) {
+      throw new IOException(
+          "cannot use %s with %s: %s"
+              .formatted(files.identityFile(), files.authorityFile(), e.getMessage()),
+          e);
+    }
+  }
+
+  private static Contexts buildContexts(String identityPem, String authorityPem)
+      throws GeneralSecurityException, IOException {
+    List<X509Certificate> chain = Pem.parseCertificates(identityPem);
+    List<X509Certificate> authorities = Pem.parseCertificates(authorityPem);
+    PrivateKey key = Pem.parsePrivateKey(identityPem);
+    validateChain(chain, authorities);
+    return new Contexts(
+        identityPem,
+        authorityPem,
+        chain.get(0).getNotAfter().toInstant(),
+        SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2").build(),
+        SslContextBuilder.forServer(key, chain)
+            .protocols("TLSv1.3")
+            .trustManager(authorities)
+            .clientAuth(ClientAuth.REQUIRE)
+            .build(),
+        SslContextBuilder.forClient()
+            .protocols("TLSv1.3")
+            .keyManager(key, chain)
+            .trustManager(authorities)
+            .endpointIdentificationAlgorithm("HTTPS")
+            .build());
+  }
+
+  private static void validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)
+      throws GeneralSecurityException {
+    PKIXParameters parameters =
+        new PKIXParameters(
+            authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet()));
+    parameters.setRevocationEnabled(false);
+    CertPathValidator.getInstance("PKIX")
+        .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
+  }
+}

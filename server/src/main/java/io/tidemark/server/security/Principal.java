@@ -1,0 +1,72 @@
+package io.tidemark.server.security;
+
+import io.tidemark.protocol.row.TableName;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The identity and permissions behind one API key. Thread-safe.
+ *
+ * <p>There is one instance per key, so it can index per-client quotas. Its permissions never
+ * change, but it can be revoked: a connection or stream that outlives one request checks {@link
+ * #isRevoked()} at least once a second, and closes with {@code UNAUTHENTICATED}.
+ */
+public final class Principal {
+  /** The table pattern that matches every table. */
+  public static final String ALL_TABLES = "*";
+
+  private final String name;
+  private final boolean isAdmin;
+  private final boolean canReadAllTables;
+  private final Set<String> databases = new HashSet<>();
+  private final Set<TableName> tables = new HashSet<>();
+  private volatile boolean isRevoked;
+
+  /** Creates a principal; each table pattern is {@code *}, {@code db.*} or {@code db.table}. */
+  public Principal(String name, List<String> tablePatterns, boolean isAdmin) {
+    this.name = name;
+    this.isAdmin = isAdmin;
+    this.canReadAllTables = tablePatterns.contains(ALL_TABLES) || tablePatterns.contains("*.*");
+    for (String pattern : tablePatterns) {
+      if (pattern.endsWith(".*")) {
+        databases.add(TableName.parse(pattern).database());
+      } else if (!pattern.equals(ALL_TABLES)) {
+        tables.add(TableName.parse(pattern));
+      }
+    }
+  }
+
+  /** Returns the key's name, which is safe for logs and metric labels. */
+  public String getName() {
+    return name;
+  }
+
+  /** Returns whether operator requests are allowed. */
+  public boolean isAdmin() {
+    return isAdmin;
+  }
+
+  public boolean canReadAllTables() {
+    return canReadAllTables;
+  }
+
+  /** Returns whether reads and events of {@code table} are allowed. */
+  public boolean canRead(TableName table) {
+    return canReadAllTables || tables.contains(table) || databases.contains(table.database());
+  }
+
+  /** Returns whether the key has been revoked. Costs one volatile read. */
+  public boolean isRevoked() {
+    return isRevoked;
+  }
+
+  void revoke() {
+    isRevoked = true;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
