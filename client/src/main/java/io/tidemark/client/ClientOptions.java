@@ -1,0 +1,67 @@
+package io.tidemark.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link TidemarkClient}. Start from {@link #DEFAULTS}. Immutable and
+ * thread-safe.
+ *
+ * @param clientName identifies this client in the servers' logs
+ * @param requestTimeout how long a read or wait is retried before it fails with a retryable error
+ * @param hedgeDelay how long a read may be unanswered before it is also sent to the other replica
+ * @param maxPendingRequests the limit on unanswered requests per shard; further ones fail with
+ *     {@code OVERLOADED}
+ * @param eventLoops I/O threads shared with other clients; null for a thread of this client's own
+ */
+public record ClientOptions(
+    String clientName,
+    Duration requestTimeout,
+    Duration hedgeDelay,
+    int maxPendingRequests,
+    @Nullable EventLoops eventLoops) {
+
+  /** A 30 s request timeout, a 50 ms hedge delay and 65,536 pending requests per shard. */
+  public static final ClientOptions DEFAULTS =
+      new ClientOptions("java", Duration.ofSeconds(30), Duration.ofMillis(50), 65_536, null);
+
+  private static final int MAX_CLIENT_NAME_LENGTH = 200;
+
+  /** Rejects invalid values with {@link IllegalArgumentException}. */
+  public ClientOptions {
+    if (clientName.length() > MAX_CLIENT_NAME_LENGTH) {
+      throw new IllegalArgumentException(
+          "clientName is longer than " + MAX_CLIENT_NAME_LENGTH + " characters");
+    }
+    if (requestTimeout.toMillis() < 1 || hedgeDelay.toMillis() < 1 || maxPendingRequests < 1) {
+      throw new IllegalArgumentException(
+          "requestTimeout=%s, hedgeDelay=%s and maxPendingRequests=%d must be positive"
+              .formatted(requestTimeout, hedgeDelay, maxPendingRequests));
+    }
+  }
+
+  /** Returns these options with another {@code clientName}. */
+  public ClientOptions withClientName(String value) {
+    return new ClientOptions(value, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops);
+  }
+
+  /** Returns these options with another {@code requestTimeout}. */
+  public ClientOptions withRequestTimeout(Duration value) {
+    return new ClientOptions(clientName, value, hedgeDelay, maxPendingRequests, eventLoops);
+  }
+
+  /** Returns these options with another {@code hedgeDelay}. */
+  public ClientOptions withHedgeDelay(Duration value) {
+    return new ClientOptions(clientName, requestTimeout, value, maxPendingRequests, eventLoops);
+  }
+
+  /** Returns these options with another {@code maxPendingRequests}. */
+  public ClientOptions withMaxPendingRequests(int value) {
+    return new ClientOptions(clientName, requestTimeout, hedgeDelay, value, eventLoops);
+  }
+
+  /** Returns these options with shared {@code eventLoops}. */
+  public ClientOptions withEventLoops(EventLoops value) {
+    return new ClientOptions(clientName, requestTimeout, hedgeDelay, maxPendingRequests, value);
+  }
+}

@@ -1,0 +1,254 @@
+package io.tidemark.client;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.collection.LongObjectHashMap;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.FrameType;
+import io.tidemark.protocol.wire.Frames;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.SchemaLookup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One socket to one node. It matches responses to requests, and collects the frames written during
+ * one event loop iteration into one socket write. Confined to its event loop.
+ */
+final class Connection extends ChannelInboundHandlerAdapter implements SchemaLookup {
+  /** Observes the connection's state. */
+  interface Listener {
+    void onRole(NodeRole role);
+
+    void onBytesReceived();
+
+    /** Called once, before the open exchanges fail. */
+    void onClosed(TidemarkException cause);
+  }
+
+  /** Receives the responses to one request or subscription. */
+  interface Exchange {
+    /** Handles a result or a batch; an exception closes the connection. */
+    void onFrame(Connection connection, ByteBuf frame);
+
+    void onFailure(Connection connection, TidemarkException error);
+  }
+
+  private static final int INITIAL_OUTPUT_BYTES = 1024;
+  private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
+
+  private final int node;
+  private final Message.Hello hello;
+  private final Listener listener;
+  // Not IntObjectHashMap: its linear probing makes removal O(n) when keys are consecutive.
+  private final Map<Integer, Exchange> exchanges = new HashMap<>();
+  private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
+  private final Map<TableName, Integer> tableIds = new HashMap<>();
+  private final FrameAssembler assembler = new FrameAssembler();
+  private final Runnable flushTask = this::flushOutput;
+  private @Nullable ChannelHandlerContext context;
+  private @Nullable ByteBuf output;
+  private String nodeId;
+  private int lastExchangeId;
+  private boolean isReading;
+  private boolean closed;
+
+  Connection(int node, String address, Message.Hello hello, Listener listener) {
+    this.node = node;
+    this.nodeId = address;
+    this.hello = hello;
+    this.listener = listener;
+  }
+
+  /** Returns the node's index in its {@link NodeSelector}. */
+  int getNode() {
+    return node;
+  }
+
+  /** Returns the id that the node reported, or its address before that. */
+  String getNodeId() {
+    return nodeId;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public @Nullable TableSchema findSchema(long fingerprint) {
+    return schemas.get(fingerprint);
+  }
+
+  /** Returns the id for the frame that starts {@code exchange}. */
+  int registerExchange(Exchange exchange) {
+    // Ids wrap around within hours at full rate, while a subscription keeps its id.
+    do {
+      lastExchangeId = lastExchangeId == Integer.MAX_VALUE ? 1 : lastExchangeId + 1;
+    } while (exchanges.putIfAbsent(lastExchangeId, exchange) != null);
+    return lastExchangeId;
+  }
+
+  void cancelSubscription(int id) {
+    if (exchanges.remove(id) != null && !closed) {
+      sendMessage(new Message.Cancel(id));
+    }
+  }
+
+  /** Returns the id of {@code table}, and sends its definition on first use. */
+  int defineTable(TableName table) {
+    Integer tableId = tableIds.get(table);
+    if (tableId == null) {
+      if (tableIds.size() == Message.DefineTable.TABLE_ID_LIMIT) {
+        tableIds.clear();
+      }
+      tableId = tableIds.size();
+      tableIds.put(table, tableId);
+      sendMessage(new Message.DefineTable(tableId, table));
+    }
+    return tableId;
+  }
+
+  void sendMessage(Message message) {
+    MessageCodec.writeMessage(getOutput(), message);
+  }
+
+  /** Returns the buffer for one more frame, with a flush scheduled. */
+  ByteBuf getOutput() {
+    if (output != null && output.readableBytes() >= FLUSH_THRESHOLD_BYTES) {
+      flushOutput();
+    }
+    if (output == null) {
+      ChannelHandlerContext activeContext = Objects.requireNonNull(context);
+      output = activeContext.alloc().ioBuffer(INITIAL_OUTPUT_BYTES);
+      if (!isReading) {
+        activeContext.executor().execute(flushTask);
+      }
+    }
+    return output;
+  }
+
+  void closeAsUnavailable(String reason) {
+    close(TidemarkException.of(ErrorCode.UNAVAILABLE, "connection to " + nodeId + ": " + reason));
+  }
+
+  void close(TidemarkException cause) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    if (context != null) {
+      context.close();
+    }
+    listener.onClosed(cause);
+    for (Integer id : List.copyOf(exchanges.keySet())) {
+      failExchange(id, cause);
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext activeContext) {
+    context = activeContext;
+    if (closed) {
+      activeContext.close();
+    } else {
+      sendMessage(hello);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext activeContext, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    isReading = true;
+    try {
+      if (!closed) {
+        listener.onBytesReceived();
+      }
+      ByteBuf frame;
+      while (!closed && (frame = assembler.readFrame(input)) != null) {
+        handleFrame(frame);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext activeContext) {
+    isReading = false;
+    flushOutput();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext activeContext) {
+    closeAsUnavailable("closed by the node");
+    channelReadComplete(activeContext);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext activeContext, Throwable cause) {
+    closeAsUnavailable(cause.toString());
+  }
+
+  private void handleFrame(ByteBuf frame) {
+    byte type = Frames.getType(frame, 0);
+    if (type != FrameType.EVENTS
+        && type != FrameType.READ_RESULT
+        && type != FrameType.WAIT_RESULT) {
+      handleMessage(MessageCodec.readMessage(frame));
+      return;
+    }
+    Integer id = Frames.getId(frame, 0);
+    Exchange exchange = exchanges.get(id);
+    if (exchange != null) {
+      // Removed afterwards, so that a malformed result fails the exchange with its connection.
+      exchange.onFrame(this, frame);
+      if (type != FrameType.EVENTS) {
+        exchanges.remove(id);
+      }
+    }
+  }
+
+  private void handleMessage(Message message) {
+    if (message instanceof Message.Welcome welcome) {
+      nodeId = welcome.nodeId();
+      listener.onRole(welcome.role());
+    } else if (message instanceof Message.Pong pong) {
+      listener.onRole(pong.role());
+    } else if (message instanceof Message.Schema definition) {
+      schemas.put(definition.schema().getFingerprint(), definition.schema());
+    } else if (message instanceof Message.Failure failure) {
+      TidemarkException error = TidemarkException.of(failure.code(), failure.message());
+      if (failure.id() == Frames.CONNECTION_ID) {
+        close(error);
+      } else {
+        failExchange(failure.id(), error);
+      }
+    } else {
+      closeAsUnavailable("unexpected frame " + message);
+    }
+  }
+
+  private void failExchange(int id, TidemarkException error) {
+    Exchange exchange = exchanges.remove(id);
+    if (exchange != null) {
+      exchange.onFailure(this, error);
+    }
+  }
+
+  private void flushOutput() {
+    ByteBuf frames = output;
+    if (frames != null && context != null) {
+      output = null;
+      context.writeAndFlush(frames, context.voidPromise());
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidemark.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Daemon I/O threads that several clients can share. Each client runs on one of them and keeps its
+ * own connections. Close the clients first. Thread-safe.
+ */
+public final class EventLoops implements AutoCloseable {
+  private final EventLoopGroup group;
+
+  /** Creates {@code threadCount} threads, which use epoll where it is available. */
+  public EventLoops(int threadCount) {
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("tidemark-client", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  EventLoop selectEventLoop() {
+    return group.next();
+  }
+
+  static Class<? extends SocketChannel> getChannelClass() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  /** Stops the threads after their queued tasks, without waiting for them. */
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 5, TimeUnit.SECONDS);
+  }
+}

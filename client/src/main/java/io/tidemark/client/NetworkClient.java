@@ -1,0 +1,180 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import io.tidemark.client.Connector.Endpoint;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.Frames;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.ReadRequestCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** The client of a real cluster: one {@link Router} per shard on one event loop. Thread-safe. */
+final class NetworkClient extends TidemarkClient {
+  private static final long MIN_TICK_MS = 1;
+  private static final long MAX_TICK_MS = 25;
+  private static final int GATEWAYS_PER_CLIENT = 3;
+
+  /** Text up to this length fits in a frame at three UTF-8 bytes per character. */
+  private static final int MAX_TEXT_LENGTH = Frames.MAX_REQUEST_BYTES / 4;
+
+  private final int shardCount;
+  private final List<Router> routers = new ArrayList<>();
+  private final @Nullable EventLoops ownedEventLoops;
+  private final EventLoop eventLoop;
+  private final TickClock clock;
+  private final long tickNs;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  NetworkClient(ClientConfig config, ClientOptions options) {
+    super(options.requestTimeout());
+    shardCount = config.shards().size();
+    EventLoops eventLoops = options.eventLoops() == null ? new EventLoops(1) : options.eventLoops();
+    ownedEventLoops = options.eventLoops() == null ? eventLoops : null;
+    eventLoop = eventLoops.selectEventLoop();
+    long tickMs = Math.max(MIN_TICK_MS, Math.min(MAX_TICK_MS, options.hedgeDelay().toMillis() / 2));
+    tickNs = MILLISECONDS.toNanos(tickMs);
+    clock = new TickClock(MILLISECONDS.toNanos(2 * MAX_TICK_MS), System.nanoTime());
+    Connector connector = new Connector(eventLoop, config, options.clientName());
+    for (List<Endpoint> endpoints : listEndpointSets(config)) {
+      routers.add(new Router(endpoints, connector, clock, options));
+    }
+    scheduleTick();
+  }
+
+  @Override
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  @Override
+  public Subscription subscribe(SubscriptionRequest request) {
+    checkTextLength("the table list", request.getTables().toString().length());
+    Map<Integer, StartPosition> starts = request.resolveStartPositions(shardCount);
+    Subscription subscription = new Subscription(starts);
+    starts.forEach(
+        (shard, start) -> getRouter(shard).openStream(shard, start, request, subscription));
+    return subscription;
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> readAsync(
+      Token token, TableName table, List<Key> keys, Duration timeout) {
+    try {
+      checkTextLength("the table name", table.database().length() + table.table().length());
+      ReadRequestCodec.checkKeys(keys);
+      return submitRequest(
+          token.shard(), new Request.Read(token, table, List.copyOf(keys)), timeout);
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<VisiblePosition> waitForTokenAsync(Token token, Duration timeout) {
+    Request.Wait wait = (id, timeoutMs) -> new Message.WaitForToken(id, token, timeoutMs);
+    try {
+      return submitRequest(token.shard(), wait, timeout);
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<VisiblePosition> waitForGtidAsync(
+      int shard, String gtid, Duration timeout) {
+    Request.Wait wait = (id, timeoutMs) -> new Message.WaitForGtid(id, shard, gtid, timeoutMs);
+    try {
+      checkTextLength("gtid", gtid.length());
+      return submitRequest(shard, wait, timeout);
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (closed.getAndSet(true) || eventLoop.isShuttingDown()) {
+      return;
+    }
+    Future<?> routersClosed = eventLoop.submit(() -> routers.forEach(Router::close));
+    if (!isIoThread()) {
+      routersClosed.awaitUninterruptibly();
+    }
+    if (ownedEventLoops != null) {
+      ownedEventLoops.close();
+    }
+  }
+
+  @Override
+  boolean isIoThread() {
+    return eventLoop.inEventLoop();
+  }
+
+  private <T> CompletableFuture<T> submitRequest(int shard, Request<T> request, Duration timeout) {
+    return getRouter(shard).submitRequest(request, Math.max(0, NANOSECONDS.convert(timeout)));
+  }
+
+  private Router getRouter(int shard) {
+    ClientConfig.checkShard(shard, shardCount);
+    return routers.get(routers.size() == 1 ? 0 : shard);
+  }
+
+  /** Aligns ticks to multiples of the period, so that clients on one event loop share a wake-up. */
+  private void scheduleTick() {
+    long delayNs = tickNs - Math.floorMod(System.nanoTime(), tickNs);
+    eventLoop.schedule(this::runTick, delayNs, NANOSECONDS);
+  }
+
+  private void runTick() {
+    if (!closed.get()) {
+      scheduleTick();
+      clock.advanceTime(System.nanoTime());
+      routers.forEach(Router::onTick);
+    }
+  }
+
+  /** An oversized frame would end the connection, and with it other callers' requests. */
+  private static void checkTextLength(String name, int length) {
+    if (length > MAX_TEXT_LENGTH) {
+      throw TidemarkException.of(
+          ErrorCode.REQUEST_TOO_LARGE,
+          name + " has " + length + " characters; the limit is " + MAX_TEXT_LENGTH);
+    }
+  }
+
+  /** Returns one set per shard, or one random set of gateways that serves every shard. */
+  private static List<List<Endpoint>> listEndpointSets(ClientConfig config) {
+    if (config.gateways().isEmpty()) {
+      return config.shards().stream().map(NetworkClient::listEndpoints).toList();
+    }
+    List<Endpoint> gateways = new ArrayList<>();
+    for (ClientConfig.Gateway gateway : config.gateways()) {
+      gateways.add(new Endpoint(gateway.address(), gateway.tls()));
+    }
+    Collections.shuffle(gateways);
+    return List.of(gateways.subList(0, Math.min(gateways.size(), GATEWAYS_PER_CLIENT)));
+  }
+
+  private static List<Endpoint> listEndpoints(ClientConfig.Shard shard) {
+    return shard.nodes().stream()
+        .map(node -> new Endpoint(node.address(), node.usesTls()))
+        .toList();
+  }
+}

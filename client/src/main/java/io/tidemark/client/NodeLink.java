@@ -1,0 +1,136 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tidemark.client.NodeSelector.NodeState;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.Message;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one connection to a node open and reports whether the node responds. A silent node is
+ * reported long before its connection is closed, so that a short stall causes no new handshakes.
+ * Confined to the client's event loop.
+ */
+final class NodeLink implements Connection.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeLink.class);
+  private static final long ACTIVE_PING_INTERVAL_NS = MILLISECONDS.toNanos(200);
+  private static final long STANDBY_PING_INTERVAL_NS = SECONDS.toNanos(5);
+  private static final long PING_TIMEOUT_NS = MILLISECONDS.toNanos(400);
+  private static final long CLOSE_TIMEOUT_S = 10;
+
+  private final Function<Connection.Listener, Connection> connectionFactory;
+  private final TickClock clock;
+  private final Consumer<NodeState> stateListener;
+  private @Nullable Connection connection;
+  private @Nullable NodeRole role;
+  private @Nullable TidemarkException lastError;
+  private long silenceStartNs;
+  private long reconnectTimeNs;
+  private boolean isAwaitingResponse;
+  private boolean isSilent;
+  private int failureCount;
+
+  NodeLink(
+      Function<Connection.Listener, Connection> connectionFactory,
+      TickClock clock,
+      Consumer<NodeState> stateListener) {
+    this.connectionFactory = connectionFactory;
+    this.clock = clock;
+    this.stateListener = stateListener;
+  }
+
+  /** Returns the connection of a node that was last reported as a replica or primary. */
+  Connection getConnection() {
+    return Objects.requireNonNull(connection);
+  }
+
+  /** Returns why the last connection ended, or null if one was established since. */
+  @Nullable TidemarkException getLastError() {
+    return lastError;
+  }
+
+  /** Connects, pings and applies timeouts; {@code isActive} shortens the ping interval. */
+  void onTick(boolean isActive) {
+    long nowNs = clock.getTimeNs();
+    long silenceNs = nowNs - silenceStartNs;
+    if (connection == null) {
+      if (nowNs >= reconnectTimeNs) {
+        connection = connectionFactory.apply(this);
+        startAwaitingResponse();
+      }
+    } else if (!isAwaitingResponse && role != null) {
+      if (silenceNs >= (isActive ? ACTIVE_PING_INTERVAL_NS : STANDBY_PING_INTERVAL_NS)) {
+        connection.sendMessage(new Message.Ping());
+        startAwaitingResponse();
+      }
+    } else if (silenceNs >= SECONDS.toNanos(CLOSE_TIMEOUT_S)) {
+      connection.closeAsUnavailable("no response within " + CLOSE_TIMEOUT_S + " s");
+    } else if (silenceNs >= PING_TIMEOUT_NS && role != null && !isSilent) {
+      isSilent = true;
+      reportState();
+    }
+  }
+
+  void close(TidemarkException cause) {
+    reconnectTimeNs = Long.MAX_VALUE;
+    lastError = cause;
+    if (connection != null) {
+      connection.close(cause);
+    }
+  }
+
+  @Override
+  public void onRole(NodeRole newRole) {
+    if (newRole != role) {
+      role = newRole;
+      lastError = null;
+      failureCount = 0;
+      reportState();
+    }
+  }
+
+  @Override
+  public void onBytesReceived() {
+    silenceStartNs = clock.getTimeNs();
+    isAwaitingResponse = false;
+    if (isSilent) {
+      isSilent = false;
+      reportState();
+    }
+  }
+
+  @Override
+  public void onClosed(TidemarkException cause) {
+    if (lastError == null) {
+      LOGGER.info("{}; reconnecting", cause.getMessage());
+    }
+    connection = null;
+    role = null;
+    isSilent = false;
+    lastError = cause;
+    long delayNs = Backoff.computeDelayNs(failureCount++, 1000);
+    reconnectTimeNs = Math.max(reconnectTimeNs, clock.getTimeNs() + delayNs);
+    reportState();
+  }
+
+  private void startAwaitingResponse() {
+    isAwaitingResponse = true;
+    silenceStartNs = clock.getTimeNs();
+  }
+
+  private void reportState() {
+    if (isSilent || role == null || !role.isServing()) {
+      stateListener.accept(NodeState.UNUSABLE);
+    } else {
+      stateListener.accept(role == NodeRole.PRIMARY ? NodeState.PRIMARY : NodeState.REPLICA);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.tidemark.client;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.ReadRequestCodec;
+import io.tidemark.protocol.wire.ReadResultCodec;
+import java.util.List;
+
+/** An idempotent request with one result, which any copy of a shard can answer. Immutable. */
+interface Request<T> {
+  void writeTo(Connection connection, int id, int timeoutMs);
+
+  T readResult(Connection connection, ByteBuf frame);
+
+  Token getToken(T result);
+
+  /** Reads rows by key. */
+  record Read(Token token, TableName table, List<Key> keys) implements Request<ReadResult> {
+    @Override
+    public void writeTo(Connection connection, int id, int timeoutMs) {
+      int tableId = connection.defineTable(table);
+      ReadRequestCodec.writeRequest(connection.getOutput(), id, token, timeoutMs, tableId, keys);
+    }
+
+    @Override
+    public ReadResult readResult(Connection connection, ByteBuf frame) {
+      ReadResult result =
+          ReadResultCodec.readResult(frame, connection, token, connection.getNodeId());
+      if (result.rows().size() != keys.size() || result.token().position() < token.position()) {
+        throw new IllegalStateException(
+            "a read of %d keys at position %d returned %d rows at position %d"
+                .formatted(
+                    keys.size(),
+                    token.position(),
+                    result.rows().size(),
+                    result.token().position()));
+      }
+      return result;
+    }
+
+    @Override
+    public Token getToken(ReadResult result) {
+      return result.token();
+    }
+  }
+
+  /** Waits until a MySQL server shows a transaction. */
+  @FunctionalInterface
+  interface Wait extends Request<VisiblePosition> {
+    Message createMessage(int id, int timeoutMs);
+
+    @Override
+    default void writeTo(Connection connection, int id, int timeoutMs) {
+      connection.sendMessage(createMessage(id, timeoutMs));
+    }
+
+    @Override
+    default VisiblePosition readResult(Connection connection, ByteBuf frame) {
+      Message.WaitResult result = (Message.WaitResult) MessageCodec.readMessage(frame);
+      return new VisiblePosition(result.token(), result.mysqlAddress());
+    }
+
+    @Override
+    default Token getToken(VisiblePosition result) {
+      return result.token();
+    }
+  }
+}

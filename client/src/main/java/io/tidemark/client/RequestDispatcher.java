@@ -1,0 +1,194 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one node set's requests, and retries, hedges and expires them. A request has no timer of
+ * its own; {@link #processCalls} visits all of them. Confined to the client's event loop.
+ */
+final class RequestDispatcher {
+  /** How long one node may wait for visibility before it must answer NOT_VISIBLE_YET. */
+  private static final int ATTEMPT_TIMEOUT_MS = 700;
+
+  /** A node lags if it has not answered this long after another node answered the same request. */
+  private static final long LAG_THRESHOLD_NS = MILLISECONDS.toNanos(250);
+
+  // Each request earns one unit and each hedge costs ten, so that hedges add at most 10% of load to
+  // a shard whose replicas are both slow.
+  private static final int HEDGE_COST = 10;
+  private static final int MAX_HEDGE_BUDGET = 256 * HEDGE_COST;
+
+  private final NodeSet nodes;
+  private final long hedgeDelayNs;
+  private final Runnable onCallFinished;
+  private final Queue<Call<?>> calls = new ArrayDeque<>();
+  private int hedgeBudget = MAX_HEDGE_BUDGET;
+
+  RequestDispatcher(NodeSet nodes, long hedgeDelayNs, Runnable onCallFinished) {
+    this.nodes = nodes;
+    this.hedgeDelayNs = hedgeDelayNs;
+    this.onCallFinished = onCallFinished;
+  }
+
+  <T> void startCall(Request<T> request, long timeoutNs, CompletableFuture<T> future) {
+    long nowNs = System.nanoTime();
+    Call<T> call = new Call<>(request, future, nowNs, timeoutNs);
+    calls.add(call);
+    hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + 1);
+    call.startAttempt(nowNs);
+  }
+
+  /** Handles every call whose time has come; returns the nodes that have attempts in flight. */
+  int processCalls() {
+    long nowNs = System.nanoTime();
+    int inFlightMask = 0;
+    for (int remainingCount = calls.size(); remainingCount > 0; remainingCount--) {
+      Call<?> call = calls.remove();
+      if (call.checkTimeouts(nowNs)) {
+        calls.add(call);
+        inFlightMask |= call.inFlightMask;
+      }
+    }
+    return inFlightMask;
+  }
+
+  void failCalls(TidemarkException error) {
+    for (int remainingCount = calls.size(); remainingCount > 0; remainingCount--) {
+      calls.remove().fail(error);
+    }
+  }
+
+  /** A request and the state of its attempts. */
+  private final class Call<T> implements Connection.Exchange {
+    private final Request<T> request;
+    private final RetryState retryState = new RetryState();
+    private final long deadlineNs;
+    private @Nullable CompletableFuture<T> pendingFuture;
+    private @Nullable TidemarkException lastError;
+    private long nextActionNs;
+    private int inFlightMask;
+    private int servingNode = NodeSelector.NO_NODE;
+
+    Call(Request<T> request, CompletableFuture<T> future, long nowNs, long timeoutNs) {
+      this.request = request;
+      pendingFuture = future;
+      deadlineNs = nowNs + timeoutNs;
+      nextActionNs = nowNs;
+    }
+
+    /** Returns whether this call needs another visit. */
+    boolean checkTimeouts(long nowNs) {
+      if (pendingFuture == null) {
+        return checkLag(nowNs);
+      }
+      if (nowNs - deadlineNs >= 0 || pendingFuture.isDone()) {
+        fail(createTimeoutError());
+        return false;
+      }
+      if (nowNs - nextActionNs >= 0 || (inFlightMask != 0 && !hasHealthyAttempt())) {
+        startAttempt(nowNs);
+      }
+      return true;
+    }
+
+    void startAttempt(long nowNs) {
+      boolean isHedge = inFlightMask != 0 && hasHealthyAttempt();
+      if (isHedge && hedgeBudget < HEDGE_COST) {
+        return;
+      }
+      int node = retryState.selectNode(nodes.getSelector(), inFlightMask);
+      if (node == NodeSelector.NO_NODE) {
+        if (!isHedge && retryState.hasFailures()) {
+          nextActionNs = nowNs + retryState.endRound();
+        }
+        return;
+      }
+      hedgeBudget -= isHedge ? HEDGE_COST : 0;
+      inFlightMask |= 1 << node;
+      nextActionNs = nowNs + hedgeDelayNs;
+      long remainingMs = Math.max(1, NANOSECONDS.toMillis(deadlineNs - nowNs));
+      Connection connection = nodes.getConnection(node);
+      int id = connection.registerExchange(this);
+      request.writeTo(connection, id, (int) Math.min(remainingMs, ATTEMPT_TIMEOUT_MS));
+    }
+
+    @Override
+    public void onFrame(Connection connection, ByteBuf frame) {
+      inFlightMask &= ~(1 << connection.getNode());
+      CompletableFuture<T> future = pendingFuture;
+      if (future == null) {
+        return;
+      }
+      T result = request.readResult(connection, frame);
+      servingNode = connection.getNode();
+      nodes.recordToken(request.getToken(result));
+      nodes.markLagging(retryState.getFailedMask(), servingNode);
+      if (inFlightMask != 0) {
+        nextActionNs = System.nanoTime() + LAG_THRESHOLD_NS;
+      }
+      pendingFuture = null;
+      onCallFinished.run();
+      future.complete(result);
+    }
+
+    @Override
+    public void onFailure(Connection connection, TidemarkException error) {
+      inFlightMask &= ~(1 << connection.getNode());
+      if (!error.isRetryable()) {
+        fail(error);
+      } else if (pendingFuture != null) {
+        lastError = error;
+        retryState.recordFailure(connection.getNode(), error.getCode());
+        nextActionNs = System.nanoTime();
+        checkTimeouts(nextActionNs);
+      }
+    }
+
+    void fail(TidemarkException error) {
+      CompletableFuture<T> future = pendingFuture;
+      if (future != null) {
+        pendingFuture = null;
+        onCallFinished.run();
+        future.completeExceptionally(error);
+      }
+    }
+
+    private boolean hasHealthyAttempt() {
+      return (inFlightMask & nodes.getSelector().getHealthyMask()) != 0;
+    }
+
+    private boolean checkLag(long nowNs) {
+      if (inFlightMask == 0 || servingNode == NodeSelector.NO_NODE) {
+        return false;
+      }
+      if (nowNs - nextActionNs < 0) {
+        return true;
+      }
+      nodes.markLagging(inFlightMask, servingNode);
+      return false;
+    }
+
+    private TidemarkException createTimeoutError() {
+      if (lastError != null) {
+        return lastError;
+      }
+      if (hasHealthyAttempt()) {
+        return TidemarkException.of(
+            ErrorCode.NOT_VISIBLE_YET, "no copy answered for the position within the timeout");
+      }
+      TidemarkException cause = nodes.findConnectionError();
+      return TidemarkException.of(
+          ErrorCode.UNAVAILABLE,
+          "no node of the shard is serving" + (cause == null ? "" : "; " + cause.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ErrorCode;
+
+/**
+ * The nodes that have refused a request or subscription. A round tries each eligible node once, and
+ * a delay separates rounds. Not thread-safe.
+ */
+final class RetryState {
+  private static final long MAX_DELAY_MS = 300;
+
+  private int failedMask;
+  private int overloadedMask;
+  private int roundCount;
+
+  void recordFailure(int node, ErrorCode code) {
+    if (code == ErrorCode.OVERLOADED) {
+      overloadedMask |= 1 << node;
+    } else {
+      failedMask |= 1 << node;
+    }
+  }
+
+  int getFailedMask() {
+    return failedMask;
+  }
+
+  boolean hasFailures() {
+    return (failedMask | overloadedMask) != 0;
+  }
+
+  int selectNode(NodeSelector selector, int inFlightMask) {
+    return selector.selectNode(failedMask, overloadedMask | inFlightMask);
+  }
+
+  /** Makes every node eligible again and returns the delay before the next round. */
+  long endRound() {
+    failedMask = 0;
+    overloadedMask = 0;
+    return Backoff.computeDelayNs(roundCount++, MAX_DELAY_MS);
+  }
+}

@@ -1,0 +1,142 @@
+package io.tidemark.client;
+
+import io.netty.channel.EventLoop;
+import io.tidemark.client.Connector.Endpoint;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Runs the requests and streams of one {@link NodeSet}, which it connects on first use. {@link
+ * #submitRequest} and {@link #openStream} are thread-safe; the other methods and all state are
+ * confined to the client's event loop.
+ */
+final class Router {
+  private final EventLoop eventLoop;
+  private final TickClock clock;
+  private final NodeSet nodes;
+  private final RequestDispatcher dispatcher;
+  private final List<ShardStream> streams = new ArrayList<>();
+  private final AtomicInteger pendingRequestCount = new AtomicInteger();
+  private final int maxPendingRequests;
+  private boolean started;
+  private boolean closed;
+
+  Router(List<Endpoint> endpoints, Connector connector, TickClock clock, ClientOptions options) {
+    this.clock = clock;
+    eventLoop = connector.getEventLoop();
+    maxPendingRequests = options.maxPendingRequests();
+    // A state change is handled in a task of its own, because it can occur inside onTick.
+    nodes = new NodeSet(endpoints, connector, clock, () -> tryExecute(this::onTick));
+    long hedgeDelayNs = TimeUnit.NANOSECONDS.convert(options.hedgeDelay());
+    dispatcher = new RequestDispatcher(nodes, hedgeDelayNs, pendingRequestCount::decrementAndGet);
+  }
+
+  <T> CompletableFuture<T> submitRequest(Request<T> request, long timeoutNs) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    if (pendingRequestCount.incrementAndGet() > maxPendingRequests) {
+      rejectRequest(
+          future,
+          TidemarkException.of(
+              ErrorCode.OVERLOADED,
+              "the client has reached maxPendingRequests=" + maxPendingRequests));
+    } else if (eventLoop.inEventLoop()) {
+      startCall(request, timeoutNs, future);
+    } else if (!tryExecute(() -> startCall(request, timeoutNs, future))) {
+      rejectRequest(future, TidemarkClient.createClosedError());
+    }
+    return future;
+  }
+
+  void openStream(
+      int shard, StartPosition start, SubscriptionRequest request, Subscription subscription) {
+    var stream =
+        new ShardStream(shard, start, request, subscription, nodes, clock, this::tryExecute);
+    if (!tryExecute(() -> addStream(stream))) {
+      stream.fail(TidemarkClient.createClosedError());
+    }
+    subscription.whenTerminated().thenRun(() -> tryExecute(() -> removeStream(stream)));
+  }
+
+  void onTick() {
+    if (!started || closed) {
+      return;
+    }
+    int activeMask = dispatcher.processCalls();
+    for (ShardStream stream : streams) {
+      stream.updateNode();
+      activeMask |= stream.getNodeMask();
+    }
+    nodes.onTick(activeMask);
+    TidemarkException rejection = nodes.findRejection();
+    if (rejection != null) {
+      failAll(rejection);
+    }
+  }
+
+  void close() {
+    closed = true;
+    if (started) {
+      TidemarkException error = TidemarkClient.createClosedError();
+      failAll(error);
+      nodes.close(error);
+    }
+  }
+
+  private <T> void startCall(Request<T> request, long timeoutNs, CompletableFuture<T> future) {
+    if (closed) {
+      rejectRequest(future, TidemarkClient.createClosedError());
+      return;
+    }
+    connectOnce();
+    dispatcher.startCall(request, timeoutNs, future);
+  }
+
+  private void addStream(ShardStream stream) {
+    if (closed) {
+      stream.fail(TidemarkClient.createClosedError());
+      return;
+    }
+    connectOnce();
+    streams.add(stream);
+    stream.updateNode();
+  }
+
+  private void removeStream(ShardStream stream) {
+    streams.remove(stream);
+    stream.cancelSubscription();
+  }
+
+  private void connectOnce() {
+    if (!started) {
+      started = true;
+      nodes.onTick(0);
+    }
+  }
+
+  private void rejectRequest(CompletableFuture<?> future, TidemarkException error) {
+    pendingRequestCount.decrementAndGet();
+    future.completeExceptionally(error);
+  }
+
+  private void failAll(TidemarkException error) {
+    dispatcher.failCalls(error);
+    streams.forEach(stream -> stream.fail(error));
+  }
+
+  /** Queues {@code task}; returns false if the event loop has stopped. */
+  private boolean tryExecute(Runnable task) {
+    try {
+      eventLoop.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.wire.EventCodec;
+import io.tidemark.protocol.wire.Message;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's part of a subscription. It follows the selected node, resumes after the last received
+ * batch and returns credit as batches are consumed. Confined to the client's event loop, except
+ * {@link #recordConsumed}.
+ */
+final class ShardStream implements Connection.Exchange {
+  private static final long HEARTBEAT_TIMEOUT_S = 10;
+
+  /** How long the stream avoids the nodes that refused it once another one serves it. */
+  private static final long FAILURE_RETENTION_NS = SECONDS.toNanos(5);
+
+  private final int shard;
+  private final SubscriptionRequest request;
+  private final Subscription subscription;
+  private final NodeSet nodes;
+  private final TickClock clock;
+  private final Executor eventLoop;
+  private final long creditStepBytes;
+  private final AtomicLong consumedBytes = new AtomicLong();
+  private RetryState retryState = new RetryState();
+  private StartPosition resumePosition;
+  private @Nullable Connection connection;
+  private int subscriptionId;
+  private boolean isConfirmed;
+  private int expiredMask;
+  private long receivedBytes;
+  private long serverCreditBytes;
+  private long lastActivityNs;
+  private long nextActionNs;
+
+  ShardStream(
+      int shard,
+      StartPosition start,
+      SubscriptionRequest request,
+      Subscription subscription,
+      NodeSet nodes,
+      TickClock clock,
+      Executor eventLoop) {
+    this.shard = shard;
+    this.request = request;
+    this.subscription = subscription;
+    this.nodes = nodes;
+    this.clock = clock;
+    this.eventLoop = eventLoop;
+    resumePosition = start;
+    creditStepBytes = Math.max(1, request.getBufferBytes() / 4);
+  }
+
+  /** Returns the bit of the node that this stream uses, or 0. */
+  int getNodeMask() {
+    return connection == null ? 0 : 1 << connection.getNode();
+  }
+
+  /** Subscribes at the selected node unless the stream is already there or must wait. */
+  void updateNode() {
+    long nowNs = clock.getTimeNs();
+    if (connection != null) {
+      checkTimeouts(connection, nowNs);
+    } else if (nowNs < nextActionNs || subscription.whenTerminated().isDone()) {
+      return;
+    }
+    int node = retryState.selectNode(nodes.getSelector(), 0);
+    if (node == NodeSelector.NO_NODE) {
+      if (retryState.hasFailures() && (getNodeMask() & nodes.getSelector().getUsableMask()) == 0) {
+        nextActionNs = nowNs + retryState.endRound();
+      }
+    } else if (getNodeMask() != 1 << node && getFreeBytes() > 0) {
+      cancelSubscription();
+      openSubscription(nodes.getConnection(node));
+    }
+  }
+
+  void cancelSubscription() {
+    if (connection != null) {
+      connection.cancelSubscription(subscriptionId);
+      connection = null;
+    }
+  }
+
+  void fail(TidemarkException error) {
+    subscription.fail(error);
+  }
+
+  @Override
+  public void onFrame(Connection source, ByteBuf frame) {
+    int frameBytes = frame.readableBytes();
+    EventBatch batch = dropDuplicates(EventCodec.readBatch(frame, source), resumePosition);
+    resumePosition = batch.getResumePosition();
+    receivedBytes += frameBytes;
+    serverCreditBytes -= frameBytes;
+    lastActivityNs = clock.getTimeNs();
+    nodes.recordToken(batch.resumeToken());
+    if (!isConfirmed) {
+      isConfirmed = true;
+      nextActionNs = lastActivityNs + FAILURE_RETENTION_NS;
+      nodes.markLagging(retryState.getFailedMask() & ~expiredMask, source.getNode());
+    }
+    subscription.addBatch(batch, () -> recordConsumed(frameBytes));
+  }
+
+  @Override
+  public void onFailure(Connection source, TidemarkException error) {
+    connection = null;
+    boolean isFinal = !error.isRetryable();
+    if (error.getCode() == ErrorCode.POSITION_EXPIRED) {
+      // Copies retain different amounts of log.
+      NodeSelector selector = nodes.getSelector();
+      expiredMask |= 1 << source.getNode();
+      isFinal =
+          (selector.getUsableMask() & ~expiredMask) == 0 && !selector.hasPendingFirstConnect();
+    }
+    if (isFinal) {
+      fail(error);
+    } else {
+      retryState.recordFailure(source.getNode(), error.getCode());
+      nextActionNs = 0;
+      updateNode();
+    }
+  }
+
+  /** Removes what a node sent from before {@code position}, so that the stream never regresses. */
+  static EventBatch dropDuplicates(EventBatch batch, StartPosition position) {
+    Token delivered = position.getLogToken();
+    if (delivered == null) {
+      return batch;
+    }
+    List<ChangeEvent> events = batch.events();
+    for (ChangeEvent event : batch.events()) {
+      if (isDuplicate(event, delivered)) {
+        events = events.stream().filter(other -> !isDuplicate(other, delivered)).toList();
+        break;
+      }
+    }
+    Token resumeToken = delivered.isAfter(batch.resumeToken()) ? delivered : batch.resumeToken();
+    return new EventBatch(events, resumeToken, batch.snapshot());
+  }
+
+  private static boolean isDuplicate(ChangeEvent event, Token delivered) {
+    return event.operation() != Operation.READ && !event.token().isAfter(delivered);
+  }
+
+  private void checkTimeouts(Connection current, long nowNs) {
+    if (serverCreditBytes > 0 && nowNs - lastActivityNs >= SECONDS.toNanos(HEARTBEAT_TIMEOUT_S)) {
+      retryState.recordFailure(current.getNode(), ErrorCode.UNAVAILABLE);
+      nextActionNs = 0;
+      cancelSubscription();
+    } else if (isConfirmed && nowNs >= nextActionNs) {
+      nextActionNs = Long.MAX_VALUE;
+      retryState = new RetryState();
+      expiredMask = 0;
+    }
+  }
+
+  private void openSubscription(Connection target) {
+    connection = target;
+    subscriptionId = target.registerExchange(this);
+    isConfirmed = false;
+    lastActivityNs = clock.getTimeNs();
+    serverCreditBytes = getFreeBytes();
+    target.sendMessage(
+        new Message.Subscribe(
+            subscriptionId,
+            shard,
+            resumePosition,
+            request.getTables(),
+            request.isKeysOnly(),
+            (int) serverCreditBytes));
+  }
+
+  private long getFreeBytes() {
+    return request.getBufferBytes() - (receivedBytes - consumedBytes.get());
+  }
+
+  /** Called by the consuming thread. Returns credit once per {@code creditStepBytes}. */
+  private void recordConsumed(int frameBytes) {
+    long totalBytes = consumedBytes.addAndGet(frameBytes);
+    if (totalBytes / creditStepBytes != (totalBytes - frameBytes) / creditStepBytes) {
+      eventLoop.execute(this::grantCredit);
+    }
+  }
+
+  private void grantCredit() {
+    long creditBytes = Math.min(getFreeBytes() - serverCreditBytes, Integer.MAX_VALUE);
+    if (connection != null && creditBytes > 0) {
+      serverCreditBytes += creditBytes;
+      lastActivityNs = clock.getTimeNs();
+      connection.sendMessage(new Message.Credit(subscriptionId, (int) creditBytes));
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream of events from one or more shards. Each shard's events arrive in commit order, without
+ * gaps or duplicates, across reconnects and failovers. Retryable failures are retried without a
+ * time limit; any other failure is thrown by the poll methods, after the events that preceded it.
+ *
+ * <p>Thread-safe, but order is meaningful only if one thread polls at a time.
+ */
+public final class Subscription implements AutoCloseable {
+  private static final int TARGET_POLL_EVENT_COUNT = 1000;
+
+  private record QueuedBatch(EventBatch batch, Runnable onConsumed) {}
+
+  // Bounded by flow control: a shard's credit returns only when its batches are consumed.
+  private final Queue<QueuedBatch> queue = new ArrayDeque<>();
+  private final Map<Integer, StartPosition> resumePositions;
+  private final Set<Integer> unstartedShards;
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private final CompletableFuture<Void> terminated = new CompletableFuture<>();
+  private volatile Runnable readableListener = () -> {};
+  private @Nullable TidemarkException failure;
+  private boolean closed;
+
+  Subscription(Map<Integer, StartPosition> startPositions) {
+    resumePositions = new TreeMap<>(startPositions);
+    unstartedShards = new HashSet<>(startPositions.keySet());
+  }
+
+  /**
+   * Returns the available events, waiting up to {@code timeout} for the first. The result is empty
+   * on timeout and after {@link #close}.
+   *
+   * @throws TidemarkException if the subscription has failed
+   */
+  public List<ChangeEvent> poll(Duration timeout) throws InterruptedException {
+    long startNs = System.nanoTime();
+    List<ChangeEvent> events = new ArrayList<>();
+    EventBatch batch = pollBatch(timeout);
+    while (batch != null) {
+      events.addAll(batch.events());
+      if (events.size() >= TARGET_POLL_EVENT_COUNT) {
+        break;
+      }
+      batch =
+          events.isEmpty()
+              ? pollBatch(timeout.minusNanos(System.nanoTime() - startNs))
+              : removeBatch();
+    }
+    return events;
+  }
+
+  /**
+   * Returns the next batch or heartbeat, or null after {@code timeout} or {@link #close}.
+   *
+   * @throws TidemarkException if the subscription has failed
+   */
+  public synchronized @Nullable EventBatch pollBatch(Duration timeout) throws InterruptedException {
+    long remainingNs = TimeUnit.NANOSECONDS.convert(timeout);
+    while (queue.isEmpty() && failure == null && !closed && remainingNs > 0) {
+      long startNs = System.nanoTime();
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNs);
+      remainingNs -= System.nanoTime() - startNs;
+    }
+    return pollBatch();
+  }
+
+  /**
+   * Returns the next batch or heartbeat without waiting, or null if there is none.
+   *
+   * @throws TidemarkException if the subscription has failed
+   */
+  public synchronized @Nullable EventBatch pollBatch() {
+    if (queue.isEmpty() && failure != null && !closed) {
+      throw TidemarkException.of(failure.getCode(), failure.getMessage(), failure);
+    }
+    return removeBatch();
+  }
+
+  /**
+   * Sets a listener that runs once now, and then on the client's I/O thread whenever a batch or a
+   * failure arrives. It may call {@link #pollBatch()} and asynchronous methods, which avoids a
+   * thread hand-off, but it must not block. An exception from it fails the subscription.
+   */
+  public void setReadableListener(Runnable listener) {
+    Object listenerLock = new Object();
+    Runnable serializedListener =
+        () -> {
+          synchronized (listenerLock) {
+            listener.run();
+          }
+        };
+    readableListener = serializedListener;
+    serializedListener.run();
+  }
+
+  /**
+   * Returns a future that completes once every shard has fixed its start. A subscription from
+   * latest receives every transaction that commits after that.
+   */
+  public CompletableFuture<Void> whenStarted() {
+    return started.copy();
+  }
+
+  /**
+   * Returns one position per shard that resumes after everything polled so far. Store their string
+   * forms after processing those events.
+   */
+  public synchronized List<StartPosition> getResumePositions() {
+    return List.copyOf(resumePositions.values());
+  }
+
+  /** Ends the subscription, discards unconsumed events and wakes a blocked poll. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      queue.clear();
+      notifyAll();
+    }
+    started.cancel(false);
+    terminated.complete(null);
+  }
+
+  /** Returns a future that completes when the subscription is closed or fails. */
+  CompletableFuture<Void> whenTerminated() {
+    return terminated;
+  }
+
+  void addBatch(EventBatch batch, Runnable onConsumed) {
+    boolean isLastStart;
+    synchronized (this) {
+      if (closed || failure != null) {
+        return;
+      }
+      queue.add(new QueuedBatch(batch, onConsumed));
+      isLastStart = unstartedShards.remove(batch.getShard()) && unstartedShards.isEmpty();
+      notifyAll();
+    }
+    if (isLastStart) {
+      started.complete(null);
+    }
+    notifyListener();
+  }
+
+  void fail(TidemarkException error) {
+    synchronized (this) {
+      if (closed || failure != null) {
+        return;
+      }
+      failure = error;
+      notifyAll();
+    }
+    started.completeExceptionally(error);
+    terminated.complete(null);
+    notifyListener();
+  }
+
+  private void notifyListener() {
+    try {
+      readableListener.run();
+    } catch (RuntimeException | Error e) {
+      fail(TidemarkException.of(ErrorCode.INTERNAL, "the readable listener threw " + e, e));
+    }
+  }
+
+  private synchronized @Nullable EventBatch removeBatch() {
+    QueuedBatch queued = queue.poll();
+    if (queued == null) {
+      return null;
+    }
+    resumePositions.put(queued.batch().getShard(), queued.batch().getResumePosition());
+    queued.onConsumed().run();
+    return queued.batch();
+  }
+}

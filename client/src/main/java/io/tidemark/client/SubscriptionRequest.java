@@ -1,0 +1,170 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards, tables and start positions of a subscription. By default: all shards, all tables,
+ * full rows, from the latest event. Immutable and thread-safe.
+ */
+public final class SubscriptionRequest {
+  private final Set<Integer> shards;
+  private final List<TableName> tables;
+  private final boolean keysOnly;
+  private final int bufferBytes;
+  private final @Nullable StartPosition defaultStart;
+  private final Map<Integer, StartPosition> startsByShard;
+
+  private SubscriptionRequest(Builder builder) {
+    shards = Set.copyOf(builder.shards);
+    tables = List.copyOf(builder.tables);
+    keysOnly = builder.keysOnly;
+    bufferBytes = builder.bufferBytes;
+    startsByShard = Map.copyOf(builder.startsByShard);
+    defaultStart =
+        builder.defaultStart == null && startsByShard.isEmpty()
+            ? StartPosition.latest()
+            : builder.defaultStart;
+  }
+
+  /** Returns a builder with the defaults. */
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Returns the tables to deliver; empty for all. */
+  public List<TableName> getTables() {
+    return tables;
+  }
+
+  /** Returns whether events omit their rows. */
+  public boolean isKeysOnly() {
+    return keysOnly;
+  }
+
+  /** Returns the limit on received, unconsumed bytes per shard. One batch may exceed it. */
+  public int getBufferBytes() {
+    return bufferBytes;
+  }
+
+  /** Returns this request for only {@code shard}, starting at {@code start}. */
+  public SubscriptionRequest restrictToShard(int shard, StartPosition start) {
+    Builder builder = builder().shard(shard).from(start);
+    tables.forEach(builder::table);
+    return builder.keysOnly(keysOnly).bufferBytes(bufferBytes).build();
+  }
+
+  /**
+   * Returns each subscribed shard's start position in a cluster of {@code shardCount} shards.
+   *
+   * @throws TidemarkException if a shard does not exist, or the tokens do not match the shards
+   */
+  public SortedMap<Integer, StartPosition> resolveStartPositions(int shardCount) {
+    SortedMap<Integer, StartPosition> positions = new TreeMap<>();
+    for (int shard : shards.isEmpty() ? IntStream.range(0, shardCount).boxed().toList() : shards) {
+      ClientConfig.checkShard(shard, shardCount);
+      StartPosition start = startsByShard.getOrDefault(shard, defaultStart);
+      if (start == null) {
+        throw TidemarkException.of(
+            ErrorCode.INVALID_REQUEST,
+            "shard " + shard + " has no start position; resuming takes one token per shard");
+      }
+      positions.put(shard, start);
+    }
+    if (!positions.keySet().containsAll(startsByShard.keySet())) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_TOKEN,
+          "the tokens are of shards %s, but the subscription is to shards %s"
+              .formatted(new TreeSet<>(startsByShard.keySet()), positions.keySet()));
+    }
+    return positions;
+  }
+
+  /** Builds a {@link SubscriptionRequest}. Not thread-safe. */
+  public static final class Builder {
+    private final Set<Integer> shards = new TreeSet<>();
+    private final List<TableName> tables = new ArrayList<>();
+    private final Map<Integer, StartPosition> startsByShard = new HashMap<>();
+    private @Nullable StartPosition defaultStart;
+    private boolean keysOnly;
+    private int bufferBytes = 2 << 20;
+
+    private Builder() {}
+
+    /** Adds a shard. Without any, the subscription is to all shards. */
+    public Builder shard(int shard) {
+      shards.add(shard);
+      return this;
+    }
+
+    /** Adds a table, given as {@code database.table}. */
+    public Builder table(String table) {
+      return table(TableName.parse(table));
+    }
+
+    /** Adds a table. Without any, the subscription is to all tables that the API key allows. */
+    public Builder table(TableName table) {
+      tables.add(table);
+      return this;
+    }
+
+    /** Sets whether events omit their rows. */
+    public Builder keysOnly(boolean value) {
+      keysOnly = value;
+      return this;
+    }
+
+    /** Sets the limit on received, unconsumed bytes per shard. The default is 2 MiB. */
+    public Builder bufferBytes(int value) {
+      if (value < 1) {
+        throw new IllegalArgumentException("bufferBytes=" + value + " must be positive");
+      }
+      bufferBytes = value;
+      return this;
+    }
+
+    /**
+     * Sets a start position. A token or cursor applies to its own shard; earliest, latest and
+     * snapshot apply to every shard that has no token or cursor.
+     */
+    public Builder from(StartPosition start) {
+      Token token = start.getLogToken();
+      if (token == null) {
+        defaultStart = start;
+      } else {
+        startsByShard.put(token.shard(), start);
+      }
+      return this;
+    }
+
+    /** Resumes the shard of {@code token} after that event. */
+    public Builder from(Token token) {
+      return from(StartPosition.after(token));
+    }
+
+    /** Sets several start positions, such as those of {@link Subscription#getResumePositions}. */
+    public Builder from(Collection<StartPosition> starts) {
+      starts.forEach(this::from);
+      return this;
+    }
+
+    /** Returns the request. */
+    public SubscriptionRequest build() {
+      return new SubscriptionRequest(this);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.tidemark.client;
+
+/**
+ * A clock that stands still while the client itself does not run. Failure detection uses it, so
+ * that a garbage collection pause or an overloaded event loop is not taken for a silent node. Not
+ * thread-safe.
+ */
+final class TickClock {
+  private final long maxStepNs;
+  private long lastTickNs;
+  private long timeNs;
+
+  TickClock(long maxStepNs, long systemTimeNs) {
+    this.maxStepNs = maxStepNs;
+    lastTickNs = systemTimeNs;
+  }
+
+  void advanceTime(long systemTimeNs) {
+    timeNs += Math.min(systemTimeNs - lastTickNs, maxStepNs);
+    lastTickNs = systemTimeNs;
+  }
+
+  long getTimeNs() {
+    return timeNs;
+  }
+}

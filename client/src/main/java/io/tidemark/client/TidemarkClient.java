@@ -1,0 +1,161 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Subscribes to changes and reads rows with their tokens.
+ *
+ * <pre>{@code
+ * try (var client = TidemarkClient.connect(Path.of("client.json"));
+ *     var orders = client.subscribe(SubscriptionRequest.builder().table("shop.orders").build())) {
+ *   while (true) {
+ *     for (ChangeEvent event : orders.poll(Duration.ofSeconds(1))) {
+ *       if (event.key() != null) {
+ *         Row order = client.readRow(event); // this change or a newer version
+ *       }
+ *     }
+ *   }
+ * }
+ * }</pre>
+ *
+ * <p>The client connects on first use, batches concurrent reads, and moves between replicas by
+ * itself. A request fails with {@link TidemarkException}, which is a {@link RetryableException} if
+ * no copy could answer within the timeout. Futures complete on the client's I/O thread, so their
+ * callbacks must not block.
+ *
+ * <p>Thread-safe. One instance serves a whole process.
+ */
+public abstract sealed class TidemarkClient implements AutoCloseable permits NetworkClient {
+  private final Duration requestTimeout;
+
+  TidemarkClient(Duration requestTimeout) {
+    this.requestTimeout = requestTimeout;
+  }
+
+  /** Creates a client from a {@code client.json} file, with default options. */
+  public static TidemarkClient connect(Path configFile) throws IOException {
+    return connect(ClientConfig.load(configFile));
+  }
+
+  /** Creates a client with default options. */
+  public static TidemarkClient connect(ClientConfig config) {
+    return connect(config, ClientOptions.DEFAULTS);
+  }
+
+  /** Creates a client. */
+  public static TidemarkClient connect(ClientConfig config, ClientOptions options) {
+    return new NetworkClient(config, options);
+  }
+
+  /** Returns the number of shards, which are numbered from 0. */
+  public abstract int getShardCount();
+
+  /** Opens a subscription without waiting for it; see {@link Subscription#whenStarted}. */
+  public abstract Subscription subscribe(SubscriptionRequest request);
+
+  /**
+   * Reads rows of any table in the token's shard, from one committed state at or after the token.
+   *
+   * @param timeout how long to wait for visibility and to retry
+   */
+  public abstract CompletableFuture<ReadResult> readAsync(
+      Token token, TableName table, List<Key> keys, Duration timeout);
+
+  /** Reads rows with the default timeout. */
+  public CompletableFuture<ReadResult> readAsync(Token token, TableName table, List<Key> keys) {
+    return readAsync(token, table, keys, requestTimeout);
+  }
+
+  /** Reads the row of {@code event}, which must have a key. */
+  public CompletableFuture<ReadResult> readAsync(ChangeEvent event) {
+    if (event.key() == null) {
+      throw new IllegalArgumentException(
+          event.operation() + " event of " + event.table() + " has no key to read");
+    }
+    return readAsync(event.token(), event.table(), List.of(event.key()));
+  }
+
+  /** Reads rows with the default timeout and waits for the result. */
+  public ReadResult read(Token token, TableName table, List<Key> keys) throws InterruptedException {
+    return awaitResult(readAsync(token, table, keys));
+  }
+
+  /** Returns one row of {@code database.table} in the token's shard, or null if it is absent. */
+  public @Nullable Row readRow(Token token, String table, Key key) throws InterruptedException {
+    return read(token, TableName.parse(table), List.of(key)).getFirstRow();
+  }
+
+  /** Returns the row of {@code event} at that change or a newer one, or null if it is deleted. */
+  public @Nullable Row readRow(ChangeEvent event) throws InterruptedException {
+    return awaitResult(readAsync(event)).getFirstRow();
+  }
+
+  /** Returns {@link #readRow(ChangeEvent)} of each event, reading them concurrently. */
+  public List<@Nullable Row> readRows(List<ChangeEvent> events) throws InterruptedException {
+    List<@Nullable Row> rows = new ArrayList<>(events.size());
+    for (CompletableFuture<ReadResult> result : events.stream().map(this::readAsync).toList()) {
+      rows.add(awaitResult(result).getFirstRow());
+    }
+    return rows;
+  }
+
+  /** Finds a MySQL server, normally a replica, that shows the position of {@code token}. */
+  public abstract CompletableFuture<VisiblePosition> waitForTokenAsync(
+      Token token, Duration timeout);
+
+  /** Calls {@link #waitForTokenAsync} with the default timeout and waits for the result. */
+  public VisiblePosition waitForToken(Token token) throws InterruptedException {
+    return awaitResult(waitForTokenAsync(token, requestTimeout));
+  }
+
+  /** Finds a MySQL server that shows the transaction {@code gtid}, and a token that covers it. */
+  public abstract CompletableFuture<VisiblePosition> waitForGtidAsync(
+      int shard, String gtid, Duration timeout);
+
+  /** Calls {@link #waitForGtidAsync} with the default timeout and waits for the result. */
+  public VisiblePosition waitForGtid(int shard, String gtid) throws InterruptedException {
+    return awaitResult(waitForGtidAsync(shard, gtid, requestTimeout));
+  }
+
+  /** Closes all connections. Open subscriptions and pending requests fail. */
+  @Override
+  public abstract void close();
+
+  abstract boolean isIoThread();
+
+  static TidemarkException createClosedError() {
+    return TidemarkException.of(ErrorCode.INVALID_REQUEST, "the client is closed");
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException {
+    if (isIoThread()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's I/O thread would deadlock; use the asynchronous method");
+    }
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof TidemarkException error) {
+        // The ExecutionException carries the caller's stack trace.
+        throw TidemarkException.of(error.getCode(), error.getMessage(), e);
+      }
+      throw new IllegalStateException("request failed unexpectedly", e);
+    }
+  }
+}

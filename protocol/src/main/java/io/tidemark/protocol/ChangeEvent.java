@@ -1,0 +1,50 @@
+package io.tidemark.protocol;
+
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One committed change, or one snapshot row. Immutable and thread-safe.
+ *
+ * @param token a read with this token returns this change or a newer version
+ * @param operation the kind of change
+ * @param table the changed table; for DDL, the parts that the statement does not name are empty
+ * @param schema the columns at the time of the change, shared by {@code before} and {@code after};
+ *     for a cascade, the foreign key columns; null if the event has neither key nor row
+ * @param key the primary key; null if the table has none or the event concerns no single row
+ * @param before the old row of an update or delete; null in a keys-only subscription
+ * @param after the new row of an insert, update or snapshot; null in a keys-only subscription
+ * @param ddl the statement of a schema change
+ * @param transaction the transaction that caused the event
+ */
+public record ChangeEvent(
+    Token token,
+    Operation operation,
+    TableName table,
+    @Nullable TableSchema schema,
+    @Nullable Key key,
+    @Nullable Row before,
+    @Nullable Row after,
+    @Nullable String ddl,
+    TransactionInfo transaction) {
+
+  /** Rejects a key or row without a schema with {@link IllegalArgumentException}. */
+  public ChangeEvent {
+    if (schema == null && (key != null || before != null || after != null)) {
+      throw new IllegalArgumentException("event of " + table + " has a key or row but no schema");
+    }
+  }
+
+  /**
+   * Returns this event as a keys-only subscription delivers it. A cascade keeps its rows, because
+   * they hold only the foreign key values.
+   */
+  public ChangeEvent withoutRows() {
+    return operation == Operation.CASCADE
+        ? this
+        : new ChangeEvent(token, operation, table, schema, key, null, null, ddl, transaction);
+  }
+}

@@ -1,0 +1,25 @@
+package io.tidemark.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's status: the body of {@code GET /v1/status} and the node object of {@code cluster
+ * status --json}. Unknown values are null. Immutable and thread-safe.
+ *
+ * @param term the Raft term
+ * @param detail the current step of the role state machine or the cause of a failure; may be empty
+ */
+public record NodeStatus(
+    String id,
+    int shard,
+    NodeRole role,
+    @Nullable Long pid,
+    @Nullable Long mysqlPid,
+    @Nullable String dataDirectory,
+    String mysqlAddress,
+    String httpUrl,
+    @Nullable Long durablePosition,
+    @Nullable Long primaryVisiblePosition,
+    @Nullable Long visiblePosition,
+    @Nullable Long term,
+    String detail) {}

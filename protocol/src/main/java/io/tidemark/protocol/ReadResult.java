@@ -1,0 +1,24 @@
+package io.tidemark.protocol;
+
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a read, from one committed state at or after the request's token. Immutable and
+ * thread-safe.
+ *
+ * @param rows one element per key, in order; null where the row is absent
+ * @param schema the table's columns in that state; a read of zero keys returns only this
+ * @param token a read with this token, on any copy, returns this state or a newer one
+ * @param nodeId the node that answered
+ * @param cacheable whether the table's events describe every change to its rows
+ */
+public record ReadResult(
+    List<@Nullable Row> rows, TableSchema schema, Token token, String nodeId, boolean cacheable) {
+  /** Returns the row of the first key, or null if it is absent. */
+  public @Nullable Row getFirstRow() {
+    return rows.get(0);
+  }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A failed request. It is a {@link RetryableException} exactly when its code is retryable. Safe to
+ * share between threads.
+ */
+public class TidemarkException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final ErrorCode code;
+
+  TidemarkException(ErrorCode code, String message, @Nullable Throwable cause) {
+    // Refusals must stay cheap under overload, so retryable errors capture no stack trace.
+    super(message, cause, true, !code.isRetryable());
+    this.code = code;
+  }
+
+  /** Creates the exception type that matches {@code code}. */
+  public static TidemarkException of(ErrorCode code, String message) {
+    return of(code, message, null);
+  }
+
+  /** Creates the exception type that matches {@code code}, with a cause. */
+  public static TidemarkException of(ErrorCode code, String message, @Nullable Throwable cause) {
+    return code.isRetryable()
+        ? new RetryableException(code, message, cause)
+        : new TidemarkException(code, message, cause);
+  }
+
+  /** Returns the cause of the failure. */
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  /** Returns whether the same request can succeed later or on another copy. */
+  public boolean isRetryable() {
+    return code.isRetryable();
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+
+  @Override
+  @SuppressWarnings("OverrideThrowableToString") // The transmitted message excludes the code.
+  public String toString() {
+    return getClass().getName() + ": " + code + ": " + getMessage();
+  }
+}

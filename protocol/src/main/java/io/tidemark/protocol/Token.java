@@ -1,0 +1,86 @@
+package io.tidemark.protocol;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Identifies one event, or the end of one transaction, in a shard's committed log. Tokens are equal
+ * on every copy and after every failover. Within a shard, {@link #compareTo} and the string order
+ * of {@link #toString()} are both commit order. Immutable and thread-safe.
+ *
+ * @param historyId the random id chosen at the shard's genesis
+ * @param shard the shard number, from 0 to {@link #MAX_SHARD}
+ * @param position the transaction's number in the log; 0 precedes the first transaction
+ * @param index the event's zero-based index in its transaction, or {@link #END_INDEX}
+ */
+public record Token(long historyId, int shard, long position, int index)
+    implements Comparable<Token> {
+  /** The reserved index that follows every event of a position. */
+  public static final int END_INDEX = Integer.MAX_VALUE;
+
+  /** The highest shard number. */
+  public static final int MAX_SHARD = 0xffff;
+
+  static final int BYTES = 22;
+  private static final ChecksummedText TEXT_FORMAT = new ChecksummedText("t1", "token");
+
+  /** Rejects out-of-range components with {@link IllegalArgumentException}. */
+  public Token {
+    if (shard < 0 || shard > MAX_SHARD || position < 0 || index < 0) {
+      throw new IllegalArgumentException(
+          "token component out of range: shard=%d, position=%d, index=%d"
+              .formatted(shard, position, index));
+    }
+  }
+
+  /** Returns the token that follows every event of {@code position}. */
+  public static Token endOf(long historyId, int shard, long position) {
+    return new Token(historyId, shard, position, END_INDEX);
+  }
+
+  /**
+   * Parses the result of {@link #toString()}.
+   *
+   * @throws TidemarkException with {@link ErrorCode#INVALID_TOKEN} if {@code text} is malformed
+   */
+  public static Token parse(String text) {
+    return TEXT_FORMAT.decode(text, Token::readFrom);
+  }
+
+  /** Returns whether this token follows every event of its position. */
+  public boolean isEndOfPosition() {
+    return index == END_INDEX;
+  }
+
+  /** Returns whether this token follows {@code other}, a token of the same shard and history. */
+  public boolean isAfter(Token other) {
+    return compareTo(other) > 0;
+  }
+
+  @Override
+  public int compareTo(Token other) {
+    if (shard != other.shard) {
+      return Integer.compare(shard, other.shard);
+    }
+    if (historyId != other.historyId) {
+      return Long.compareUnsigned(historyId, other.historyId);
+    }
+    return position != other.position
+        ? Long.compare(position, other.position)
+        : Integer.compare(index, other.index);
+  }
+
+  /** Returns the opaque, URL-safe, lower-case text form. */
+  @Override
+  public String toString() {
+    return TEXT_FORMAT.encode(BYTES, this::writeTo);
+  }
+
+  void writeTo(ByteBuffer output) {
+    output.putShort((short) shard).putLong(historyId).putLong(position).putInt(index);
+  }
+
+  static Token readFrom(ByteBuffer input) {
+    int shard = Short.toUnsignedInt(input.getShort());
+    return new Token(input.getLong(), shard, input.getLong(), input.getInt());
+  }
+}

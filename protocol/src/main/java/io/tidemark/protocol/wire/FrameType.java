@@ -1,0 +1,24 @@
+package io.tidemark.protocol.wire;
+
+/** The type byte of a frame. Types below 0x40 travel from client to server. */
+public final class FrameType {
+  public static final byte HELLO = 0x01;
+  public static final byte PING = 0x02;
+  public static final byte SUBSCRIBE = 0x03;
+  public static final byte CREDIT = 0x04;
+  public static final byte CANCEL = 0x05;
+  public static final byte DEFINE_TABLE = 0x06;
+  public static final byte READ = 0x07;
+  public static final byte WAIT_FOR_TOKEN = 0x08;
+  public static final byte WAIT_FOR_GTID = 0x09;
+
+  public static final byte WELCOME = 0x41;
+  public static final byte PONG = 0x42;
+  public static final byte ERROR = 0x43;
+  public static final byte SCHEMA = 0x44;
+  public static final byte EVENTS = 0x45;
+  public static final byte READ_RESULT = 0x46;
+  public static final byte WAIT_RESULT = 0x47;
+
+  private FrameType() {}
+}

@@ -1,0 +1,95 @@
+package io.tidemark.protocol.wire;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import java.util.List;
+
+/**
+ * A control frame, encoded by {@link MessageCodec}. The frequent frames have their own codecs:
+ * {@link ReadRequestCodec}, {@link ReadResultCodec} and {@link EventCodec}. Immutable and
+ * thread-safe.
+ */
+public sealed interface Message {
+  /** Returns the id of the request or subscription, which the client chooses. */
+  default int id() {
+    return Frames.CONNECTION_ID;
+  }
+
+  /** The client's first frame. It sends nothing else until {@link Welcome} arrives. */
+  record Hello(int protocolVersion, String apiKey, String clientName) implements Message {
+    @Override
+    public String toString() {
+      return "Hello[protocolVersion=" + protocolVersion + ", clientName=" + clientName + "]";
+    }
+  }
+
+  /** Accepts a {@link Hello}, in any role. A gateway reports {@link NodeRole#REPLICA}. */
+  record Welcome(int protocolVersion, String nodeId, NodeRole role) implements Message {}
+
+  /** Requests a {@link Pong}. */
+  record Ping() implements Message {}
+
+  /** Answers a {@link Ping}. The server also sends it unrequested when its role changes. */
+  record Pong(NodeRole role) implements Message {}
+
+  /**
+   * Opens a subscription. The server sends one EVENTS frame without events at once, and at least
+   * one frame a second while credit remains.
+   *
+   * @param tables the tables to deliver; empty for all that the API key allows
+   * @param creditBytes the initial credit. Each EVENTS frame consumes its whole length. The server
+   *     sends while credit is positive, so one frame may overdraw it
+   */
+  record Subscribe(
+      int id,
+      int shard,
+      StartPosition start,
+      List<TableName> tables,
+      boolean keysOnly,
+      int creditBytes)
+      implements Message {}
+
+  /** Adds credit to a subscription. An unknown id is ignored. */
+  record Credit(int id, int creditBytes) implements Message {}
+
+  /** Ends a subscription without a response. An unknown id is ignored. */
+  record Cancel(int id) implements Message {}
+
+  /** Binds or rebinds {@code tableId} for this connection's later READ frames. */
+  record DefineTable(int tableId, TableName table) implements Message {
+    /** Table ids are less than this value. */
+    public static final int TABLE_ID_LIMIT = 1024;
+
+    /** Rejects an out-of-range id with {@link IllegalArgumentException}. */
+    public DefineTable {
+      if (tableId < 0 || tableId >= TABLE_ID_LIMIT) {
+        throw new IllegalArgumentException("tableId " + tableId + " is out of range");
+      }
+    }
+  }
+
+  /** Requests a {@link WaitResult} once the node's MySQL server shows the token's position. */
+  record WaitForToken(int id, Token token, int timeoutMs) implements Message {}
+
+  /** Requests a {@link WaitResult} once the node's MySQL server shows the transaction. */
+  record WaitForGtid(int id, int shard, String gtid, int timeoutMs) implements Message {}
+
+  /** The MySQL server at {@code mysqlAddress} shows the position of {@code token}. */
+  record WaitResult(int id, Token token, String mysqlAddress) implements Message {}
+
+  /** Precedes the connection's first frame that refers to this schema's fingerprint. */
+  record Schema(TableSchema schema) implements Message {}
+
+  /** Ends a request or subscription, or with {@link Frames#CONNECTION_ID} the connection. */
+  record Failure(int id, ErrorCode code, String message) implements Message {
+    /** Returns the frame that reports {@code error}. */
+    public static Failure of(int id, TidemarkException error) {
+      return new Failure(id, error.getCode(), error.getMessage());
+    }
+  }
+}

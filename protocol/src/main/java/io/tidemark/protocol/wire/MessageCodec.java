@@ -1,0 +1,145 @@
+package io.tidemark.protocol.wire;
+
+import static io.tidemark.protocol.wire.Fields.readString;
+import static io.tidemark.protocol.wire.Fields.readToken;
+import static io.tidemark.protocol.wire.Fields.writeString;
+import static io.tidemark.protocol.wire.Fields.writeToken;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes and decodes control frames. Stateless and thread-safe. */
+public final class MessageCodec {
+  private MessageCodec() {}
+
+  /** Appends {@code message} as one complete frame. */
+  public static void writeMessage(ByteBuf output, Message message) {
+    int frameIndex = Frames.beginFrame(output, (byte) 0, message.id());
+    output.setByte(frameIndex + Integer.BYTES, writePayload(output, message));
+    Frames.endFrame(output, frameIndex);
+  }
+
+  /**
+   * Decodes the readable bytes of {@code frame}, which are exactly one frame with its header.
+   *
+   * @throws TidemarkException if the frame is malformed or is not a control frame
+   */
+  public static Message readMessage(ByteBuf frame) {
+    try {
+      frame.skipBytes(Integer.BYTES);
+      Message message = readPayload(frame.readByte(), frame.readInt(), frame);
+      Fields.checkConsumed(frame);
+      return message;
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw Fields.createMalformedError(e);
+    }
+  }
+
+  private static Message readPayload(byte type, int id, ByteBuf input) {
+    return switch (type) {
+      case FrameType.HELLO ->
+          new Message.Hello(input.readUnsignedShort(), readString(input), readString(input));
+      case FrameType.PING -> new Message.Ping();
+      case FrameType.SUBSCRIBE -> readSubscribe(id, input);
+      case FrameType.CREDIT -> new Message.Credit(id, input.readInt());
+      case FrameType.CANCEL -> new Message.Cancel(id);
+      case FrameType.DEFINE_TABLE ->
+          new Message.DefineTable(input.readUnsignedShort(), Fields.readTable(input));
+      case FrameType.WAIT_FOR_TOKEN ->
+          new Message.WaitForToken(id, readToken(input), input.readInt());
+      case FrameType.WAIT_FOR_GTID ->
+          new Message.WaitForGtid(
+              id, input.readUnsignedShort(), readString(input), input.readInt());
+      case FrameType.WELCOME ->
+          new Message.Welcome(
+              input.readUnsignedShort(), readString(input), NodeRole.parse(readString(input)));
+      case FrameType.PONG -> new Message.Pong(NodeRole.parse(readString(input)));
+      case FrameType.ERROR ->
+          new Message.Failure(id, ErrorCode.valueOf(readString(input)), readString(input));
+      case FrameType.SCHEMA ->
+          new Message.Schema(TableSchema.fromByteArray(Fields.readBytes(input)));
+      case FrameType.WAIT_RESULT -> new Message.WaitResult(id, readToken(input), readString(input));
+      default -> throw Fields.createMalformedError("unexpected type " + type);
+    };
+  }
+
+  private static Message readSubscribe(int id, ByteBuf input) {
+    int shard = input.readUnsignedShort();
+    boolean keysOnly = input.readBoolean();
+    int creditBytes = input.readInt();
+    StartPosition start = StartPosition.parse(readString(input));
+    List<TableName> tables = new ArrayList<>();
+    while (input.isReadable()) {
+      tables.add(Fields.readTable(input));
+    }
+    return new Message.Subscribe(id, shard, start, List.copyOf(tables), keysOnly, creditBytes);
+  }
+
+  /** Writes the payload and returns the frame type. */
+  private static byte writePayload(ByteBuf output, Message message) {
+    if (message instanceof Message.Hello hello) {
+      output.writeShort(hello.protocolVersion());
+      writeString(output, hello.apiKey());
+      writeString(output, hello.clientName());
+      return FrameType.HELLO;
+    } else if (message instanceof Message.Ping) {
+      return FrameType.PING;
+    } else if (message instanceof Message.Subscribe subscribe) {
+      output.writeShort(subscribe.shard()).writeBoolean(subscribe.keysOnly());
+      output.writeInt(subscribe.creditBytes());
+      writeString(output, subscribe.start().toString());
+      subscribe.tables().forEach(table -> Fields.writeTable(output, table));
+      return FrameType.SUBSCRIBE;
+    } else if (message instanceof Message.Credit credit) {
+      output.writeInt(credit.creditBytes());
+      return FrameType.CREDIT;
+    } else if (message instanceof Message.Cancel) {
+      return FrameType.CANCEL;
+    } else if (message instanceof Message.DefineTable definition) {
+      output.writeShort(definition.tableId());
+      Fields.writeTable(output, definition.table());
+      return FrameType.DEFINE_TABLE;
+    } else if (message instanceof Message.WaitForToken wait) {
+      writeToken(output, wait.token());
+      output.writeInt(wait.timeoutMs());
+      return FrameType.WAIT_FOR_TOKEN;
+    } else if (message instanceof Message.WaitForGtid wait) {
+      output.writeShort(wait.shard());
+      writeString(output, wait.gtid());
+      output.writeInt(wait.timeoutMs());
+      return FrameType.WAIT_FOR_GTID;
+    }
+    return writeServerPayload(output, message);
+  }
+
+  private static byte writeServerPayload(ByteBuf output, Message message) {
+    if (message instanceof Message.Welcome welcome) {
+      output.writeShort(welcome.protocolVersion());
+      writeString(output, welcome.nodeId());
+      writeString(output, welcome.role().toString());
+      return FrameType.WELCOME;
+    } else if (message instanceof Message.Pong pong) {
+      writeString(output, pong.role().toString());
+      return FrameType.PONG;
+    } else if (message instanceof Message.Failure failure) {
+      writeString(output, failure.code().name());
+      writeString(output, failure.message());
+      return FrameType.ERROR;
+    } else if (message instanceof Message.Schema schema) {
+      Fields.writeBytes(output, schema.schema().toByteArray());
+      return FrameType.SCHEMA;
+    } else if (message instanceof Message.WaitResult result) {
+      writeToken(output, result.token());
+      writeString(output, result.mysqlAddress());
+      return FrameType.WAIT_RESULT;
+    }
+    throw new IllegalArgumentException("no encoding for " + message);
+  }
+}

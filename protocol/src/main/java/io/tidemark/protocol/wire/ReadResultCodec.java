@@ -1,0 +1,80 @@
+package io.tidemark.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableSchema;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes and decodes READ_RESULT frames. To encode, call {@link #beginResult}, then {@code
+ * writeRow} once per key, then {@link Frames#endFrame}. Stateless and thread-safe.
+ */
+public final class ReadResultCodec {
+  /** The size of a frame without rows. */
+  public static final int HEADER_BYTES = Frames.HEADER_BYTES + 2 * Long.BYTES + 1;
+
+  /** The size of the length that precedes each row. */
+  public static final int ROW_HEADER_BYTES = Integer.BYTES;
+
+  private static final int ABSENT_ROW_LENGTH = -1;
+  private static final int CACHEABLE_FLAG = 1;
+
+  private ReadResultCodec() {}
+
+  /**
+   * Writes the header and returns the frame index.
+   *
+   * @param position the upper bound of the state from which the rows come
+   * @param schemaFingerprint the table's schema, which the connection must have sent before
+   */
+  public static int beginResult(
+      ByteBuf output, int id, long position, long schemaFingerprint, boolean cacheable) {
+    int frameIndex = Frames.beginFrame(output, FrameType.READ_RESULT, id);
+    output.writeLong(position).writeLong(schemaFingerprint);
+    output.writeByte(cacheable ? CACHEABLE_FLAG : 0);
+    return frameIndex;
+  }
+
+  /** Appends a row, or the marker of an absent row for null. */
+  public static void writeRow(ByteBuf output, @Nullable Row row) {
+    if (row == null) {
+      output.writeInt(ABSENT_ROW_LENGTH);
+    } else {
+      writeRow(output, row.getArray(), row.getOffset(), row.getLength());
+    }
+  }
+
+  /** Appends a row from its canonical bytes. */
+  public static void writeRow(ByteBuf output, byte[] array, int offset, int length) {
+    output.writeInt(length).writeBytes(array, offset, length);
+  }
+
+  /**
+   * Decodes one complete frame. The rows share the array of {@code frame}, which must be an
+   * unpooled heap buffer.
+   *
+   * @param requestToken supplies the shard and history of the result's token
+   */
+  public static ReadResult readResult(
+      ByteBuf frame, SchemaLookup schemas, Token requestToken, String nodeId) {
+    try {
+      frame.skipBytes(Frames.HEADER_BYTES);
+      Token token = Token.endOf(requestToken.historyId(), requestToken.shard(), frame.readLong());
+      TableSchema schema = schemas.getSchema(frame.readLong());
+      boolean cacheable = (frame.readByte() & CACHEABLE_FLAG) != 0;
+      List<@Nullable Row> rows = new ArrayList<>(1);
+      while (frame.isReadable()) {
+        int length = frame.readInt();
+        rows.add(length == ABSENT_ROW_LENGTH ? null : Fields.sliceRow(frame, schema, length));
+      }
+      return new ReadResult(Collections.unmodifiableList(rows), schema, token, nodeId, cacheable);
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw Fields.createMalformedError(e);
+    }
+  }
+}
