@@ -1,0 +1,60 @@
+package io.tidemark.mysql.control;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The accounts that Tidemark creates on a server. Immutable. */
+public record MysqlAccounts(
+    String nodePassword, String applicationUser, String applicationPassword) {
+  /** The node's administrative account. It can log in only from {@value #LOOPBACK_HOST}. */
+  public static final String NODE_USER = "tidemark_node";
+
+  /** The account with which a peer clones this server, over TLS. It has the node's password. */
+  public static final String CLONE_USER = "tidemark_clone";
+
+  public static final String LOOPBACK_HOST = "127.0.0.1";
+
+  private static final String SCHEMA_PRIVILEGES =
+      "INSERT, UPDATE, DELETE, CREATE, DROP, ALTER, INDEX, REFERENCES, TRIGGER, EVENT, EXECUTE,"
+          + " CREATE VIEW, SHOW VIEW, CREATE ROUTINE, ALTER ROUTINE, CREATE TEMPORARY TABLES,"
+          + " LOCK TABLES";
+
+  /** Returns the statements that create the accounts. They need {@code partial_revokes=ON}. */
+  public List<String> getCreationStatements() {
+    String node = quote(NODE_USER) + "@" + quote(LOOPBACK_HOST);
+    String clone = quote(CLONE_USER) + "@'%'";
+    String application = quote(applicationUser) + "@'%'";
+    List<String> statements = new ArrayList<>();
+    statements.add(formatCreateUser(node, nodePassword, ""));
+    statements.add("GRANT ALL ON *.* TO " + node + " WITH GRANT OPTION");
+    statements.add(formatCreateUser(clone, nodePassword, " REQUIRE SSL"));
+    statements.add("GRANT BACKUP_ADMIN ON *.* TO " + clone);
+    statements.add(formatCreateUser(application, applicationPassword, ""));
+    statements.add("GRANT " + SCHEMA_PRIVILEGES + " ON *.* TO " + application);
+    statements.add("GRANT SELECT, REPLICATION CLIENT, XA_RECOVER_ADMIN ON *.* TO " + application);
+    statements.add("REVOKE SELECT, " + SCHEMA_PRIVILEGES + " ON mysql.* FROM " + application);
+    statements.add("REVOKE " + SCHEMA_PRIVILEGES + " ON sys.* FROM " + application);
+    statements.add(
+        "REVOKE INSERT, UPDATE, DELETE, CREATE, DROP ON performance_schema.* FROM " + application);
+    return statements;
+  }
+
+  private static String formatCreateUser(String account, String password, String tlsClause) {
+    return "CREATE USER %s IDENTIFIED WITH caching_sha2_password BY %s%s PASSWORD EXPIRE NEVER"
+        .formatted(account, quote(password), tlsClause);
+  }
+
+  /** Quotes {@code text} so that it means the same under every {@code sql_mode}. */
+  private static String quote(String text) {
+    if (text.chars().anyMatch(character -> character == '\\' || character < ' ')) {
+      throw new IllegalArgumentException(
+          "a MySQL user name or password must not contain a backslash or a control character");
+    }
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  @Override
+  public String toString() {
+    return "MysqlAccounts[applicationUser=" + applicationUser + "]";
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.mysql.control;
+
+import io.tidemark.mysql.control.AdminSession.ResultRow;
+import io.tidemark.mysql.gtid.GtidSet;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The statements that change a server's role. Not thread-safe. */
+public final class MysqlAdmin {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final AdminSession session;
+
+  public MysqlAdmin(AdminSession session) {
+    this.session = session;
+  }
+
+  public GtidSet readExecutedGtids() throws SQLException {
+    ResultRow row = session.execute(TIMEOUT, "SELECT @@global.gtid_executed AS gtids").get(0);
+    return GtidSet.parse(row.get("gtids"));
+  }
+
+  /** Offline mode disconnects and refuses every account without {@code CONNECTION_ADMIN}. */
+  public void setOffline(boolean isOffline, Duration timeout) throws SQLException {
+    session.execute(timeout, "SET GLOBAL offline_mode = ?", isOffline);
+  }
+
+  /** Returns once no commit is in progress and none can start. */
+  public void refuseWrites(Duration timeout) throws SQLException {
+    session.execute(timeout, "SET GLOBAL super_read_only = ON");
+  }
+
+  public void allowWrites() throws SQLException {
+    session.execute(TIMEOUT, "SET GLOBAL read_only = OFF, GLOBAL offline_mode = OFF");
+  }
+
+  /**
+   * Makes all applied transactions durable, and all later commits durable and dependent on an
+   * acknowledgment. The new binlog file spares the acknowledger a scan of older transactions.
+   */
+  public void enableSemiSync() throws SQLException {
+    session.execute(TIMEOUT, "SET GLOBAL innodb_flush_log_at_trx_commit = 1");
+    session.execute(TIMEOUT, "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS, BINARY LOGS");
+    session.execute(TIMEOUT, "SET GLOBAL rpl_semi_sync_source_enabled = ON");
+  }
+
+  /** Call only after {@link #refuseWrites} returned, because this confirms any waiting commit. */
+  public void disableSemiSync() throws SQLException {
+    session.execute(
+        TIMEOUT,
+        "SET GLOBAL rpl_semi_sync_source_enabled = OFF, GLOBAL innodb_flush_log_at_trx_commit = "
+            + MysqlOptions.REPLICA_FLUSH_MODE);
+  }
+
+  /** Discards any relay log and inherited channel, and replicates from {@code source}. */
+  public void startReplica(MysqlEndpoint source) throws SQLException {
+    session.execute(TIMEOUT, "RESET REPLICA ALL");
+    session.execute(
+        TIMEOUT,
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_AUTO_POSITION = 1,"
+            + " GTID_ONLY = 1, REQUIRE_ROW_FORMAT = 1, SOURCE_CONNECT_RETRY = 1,"
+            + " SOURCE_RETRY_COUNT = 10",
+        source.host(),
+        source.port());
+    session.execute(
+        TIMEOUT, "START REPLICA USER = ? PASSWORD = ?", source.user(), source.password());
+  }
+
+  public void stopReplica() throws SQLException {
+    session.execute(TIMEOUT, "STOP REPLICA");
+  }
+
+  public Set<String> readSchemaNames() throws SQLException {
+    return session.execute(TIMEOUT, "SHOW DATABASES").stream()
+        .map(row -> row.get("Database"))
+        .collect(Collectors.toSet());
+  }
+
+  /** Copies the donor's data over TLS into {@code targetDirectory}, which must not exist. */
+  public void cloneInstance(
+      String donorHost,
+      int donorPort,
+      String password,
+      @Nullable Path caCertificate,
+      Path targetDirectory)
+      throws SQLException {
+    session.execute(TIMEOUT, "SET GLOBAL clone_valid_donor_list = ?", donorHost + ":" + donorPort);
+    if (caCertificate != null) {
+      session.execute(
+          TIMEOUT, "SET GLOBAL clone_ssl_ca = ?", caCertificate.toAbsolutePath().toString());
+    }
+    session.execute(
+        Duration.ZERO,
+        "CLONE INSTANCE FROM ?@?:? IDENTIFIED BY ? DATA DIRECTORY = ? REQUIRE SSL",
+        MysqlAccounts.CLONE_USER,
+        donorHost,
+        donorPort,
+        password,
+        targetDirectory.toAbsolutePath().toString());
+  }
+}

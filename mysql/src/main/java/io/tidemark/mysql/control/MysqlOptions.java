@@ -1,0 +1,139 @@
+package io.tidemark.mysql.control;
+
+import static java.util.Map.entry;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** The MySQL options that a node owns, and defaults for those that users may tune. Stateless. */
+public final class MysqlOptions {
+  /** Settings on which the promises depend in every role, as {@code SELECT @@name} prints them. */
+  static final Map<String, String> SAFETY_SETTINGS =
+      Map.ofEntries(
+          entry("gtid_mode", "ON"),
+          entry("enforce_gtid_consistency", "ON"),
+          entry("binlog_format", "ROW"),
+          entry("binlog_row_image", "FULL"),
+          entry("binlog_row_metadata", "FULL"),
+          entry("binlog_row_value_options", ""),
+          entry("binlog_checksum", "CRC32"),
+          entry("binlog_order_commits", "1"),
+          entry("binlog_encryption", "0"),
+          entry("binlog_error_action", "ABORT_SERVER"),
+          entry("sync_binlog", "1"),
+          entry("replica_preserve_commit_order", "1"),
+          entry("replica_exec_mode", "STRICT"),
+          entry("show_gipk_in_create_table_and_information_schema", "1"),
+          entry("rpl_semi_sync_source_wait_point", "AFTER_SYNC"),
+          entry("rpl_semi_sync_source_wait_no_replica", "1"),
+          entry("rpl_semi_sync_source_wait_for_replica_count", "1"),
+          entry("rpl_semi_sync_source_timeout", "4294967295"));
+
+  /** Settings that must hold while the server accepts writes. */
+  static final Map<String, String> PRIMARY_SETTINGS =
+      Map.of(
+          "rpl_semi_sync_source_enabled", "1",
+          "innodb_flush_log_at_trx_commit", "1",
+          "read_only", "0",
+          "offline_mode", "0");
+
+  /** Settings that must hold at all other times. */
+  static final Map<String, String> REPLICA_SETTINGS =
+      Map.of("rpl_semi_sync_source_enabled", "0", "super_read_only", "1");
+
+  /**
+   * A replica does not fsync its commits. It has no binlog and stores each GTID in the transaction
+   * itself, so a crash leaves a prefix of the log and the feed supplies the rest.
+   */
+  static final String REPLICA_FLUSH_MODE = "0";
+
+  /** Further owned options. They start the server fenced. */
+  static final Map<String, String> STARTUP_OPTIONS =
+      Map.ofEntries(
+          entry("offline_mode", "1"),
+          entry("skip_replica_start", "1"),
+          entry("persisted_globals_load", "0"),
+          entry("innodb_flush_log_at_trx_commit", REPLICA_FLUSH_MODE),
+          entry("log_bin", "binlog"),
+          entry("relay_log", "relay"),
+          entry("log_replica_updates", "0"),
+          entry("plugin_load", "semisync_source.so;mysql_clone.so"),
+          entry("disabled_storage_engines", "MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE"),
+          entry("loose_mysqlx", "OFF"),
+          entry("socket", ""),
+          entry("pid_file", "mysqld.pid"));
+
+  private static final Map<String, String> TUNING_DEFAULTS =
+      Map.ofEntries(
+          entry("character_set_server", "utf8mb4"),
+          entry("skip_name_resolve", "1"),
+          entry("partial_revokes", "1"),
+          entry("log_bin_trust_function_creators", "1"),
+          entry("secure_file_priv", "NULL"),
+          entry("performance_schema", "0"),
+          entry("max_connections", "1000"),
+          entry("max_allowed_packet", "256M"),
+          entry("max_binlog_size", "128M"),
+          entry("binlog_expire_logs_seconds", "3600"),
+          entry("sync_relay_log", "0"),
+          entry("replica_parallel_workers", "4"));
+
+  /** Options that bypass a safety setting, or that move files or listeners that the node owns. */
+  private static final Pattern UNSAFE_OPTIONS =
+      Pattern.compile(
+          "replicate_.*|binlog_(do|ignore)_db|rpl_semi_sync_.*|group_replication_.*|clone"
+              + "|(replica|slave)_(skip_errors|type_conversions|start)|sql_(replica|slave)_skip_.*"
+              + "|slave_(exec_mode|preserve_commit_order)|log_slave_updates|grant_tables|networking"
+              + "|init_(file|replica|slave)|initialize.*|innodb_(force_recovery|read_only)"
+              + "|innodb_(data_home_dir|log_group_home_dir|undo_directory)|(log_bin|relay_log)_index"
+              + "|datadir|basedir|port|bind_address|server_id|user|daemonize|log_error|chroot"
+              + "|ssl_(ca|cert|key)|require_secure_transport|defaults_.*");
+
+  private static final Pattern OPTION_NAME = Pattern.compile("[a-z][a-z0-9_.]*");
+  private static final Pattern MODIFIERS =
+      Pattern.compile("^((loose|skip|enable|disable|maximum)_)+");
+
+  private MysqlOptions() {}
+
+  /** Returns whether users may not set {@code name}, in any spelling that MySQL accepts. */
+  public static boolean isReserved(String name) {
+    String baseName = MODIFIERS.matcher(normalizeName(name)).replaceFirst("");
+    return SAFETY_SETTINGS.containsKey(baseName)
+        || PRIMARY_SETTINGS.containsKey(baseName)
+        || REPLICA_SETTINGS.containsKey(baseName)
+        || STARTUP_OPTIONS.containsKey(baseName)
+        || UNSAFE_OPTIONS.matcher(baseName).matches();
+  }
+
+  /** Throws {@link IllegalArgumentException} unless users may set the option {@code name}. */
+  public static void checkUserOption(String name) {
+    if (!OPTION_NAME.matcher(normalizeName(name)).matches()) {
+      throw new IllegalArgumentException("'" + name + "' is not a MySQL option name");
+    }
+    if (isReserved(name)) {
+      throw new IllegalArgumentException(
+          "MySQL option " + name + " is controlled by Tidemark or unsafe with it; remove it");
+    }
+  }
+
+  /** Returns the tuning defaults overridden by the checked {@code userOptions}. */
+  static Map<String, String> mergeTuningOptions(Map<String, String> userOptions) {
+    Map<String, String> options = new TreeMap<>(TUNING_DEFAULTS);
+    userOptions.forEach(
+        (name, value) -> {
+          checkUserOption(name);
+          options.put(normalizeName(name), value);
+        });
+    if ("utf8mb4".equals(options.get("character_set_server"))) {
+      // Some builds have a compiled-in utf8mb3 default collation.
+      options.putIfAbsent("collation_server", "utf8mb4_0900_ai_ci");
+    }
+    return options;
+  }
+
+  private static String normalizeName(String name) {
+    return name.toLowerCase(Locale.ROOT).replace('-', '_');
+  }
+}

@@ -1,0 +1,194 @@
+package io.tidemark.mysql.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * One {@code mysqld} process, which the kernel kills when this JVM ends. For a data directory
+ * {@code D}, its option file is {@code D.cnf} and its log {@code D.log}. Thread-safe.
+ */
+public final class MysqlProcess {
+  private static final Duration CONNECT_RETRY_INTERVAL = Duration.ofMillis(25);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The parent-death signal fires when the forking thread ends, so this thread never does. */
+  private static final ExecutorService LAUNCHER =
+      Executors.newSingleThreadExecutor(
+          task -> {
+            Thread thread = new Thread(task, "mysql-launcher");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private final Process process;
+  private final Path logFile;
+  private final long logOffset;
+
+  private MysqlProcess(Process process, Path logFile, long logOffset) {
+    this.process = process;
+    this.logFile = logFile;
+    this.logOffset = logOffset;
+  }
+
+  /** Creates a database in {@code dataDirectory} whose only usable accounts are Tidemark's. */
+  public static void initialize(MysqlServerConfig config, Path dataDirectory)
+      throws IOException, InterruptedException {
+    Path initFile = appendSuffix(dataDirectory, ".sql");
+    Files.deleteIfExists(initFile);
+    Files.createFile(
+        initFile,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      Files.writeString(
+          initFile,
+          String.join(";\n", config.accounts().getCreationStatements())
+              + ";\nDROP USER root@localhost;\n");
+      Map<String, String> options = config.createInitializationOptions(dataDirectory);
+      options.put("init_file", initFile.toString());
+      options.put("initialize_insecure", "1");
+      MysqlProcess initializer = start(config.installation(), dataDirectory, options);
+      try {
+        if (initializer.process.waitFor() != 0) {
+          throw new IOException(initializer.describeExit());
+        }
+      } finally {
+        initializer.kill();
+      }
+    } finally {
+      Files.deleteIfExists(initFile);
+    }
+  }
+
+  /** Starts a fenced server. It accepts connections once {@link #awaitReady} returns. */
+  public static MysqlProcess start(MysqlServerConfig config, Path dataDirectory)
+      throws IOException, InterruptedException {
+    return start(config.installation(), dataDirectory, config.createServerOptions(dataDirectory));
+  }
+
+  /** Starts a server with exactly the given {@code options}. */
+  public static MysqlProcess start(
+      MysqlInstallation installation, Path dataDirectory, Map<String, String> options)
+      throws IOException, InterruptedException {
+    Path optionFile =
+        Files.writeString(appendSuffix(dataDirectory, ".cnf"), formatOptionFile(options));
+    Path logFile = appendSuffix(dataDirectory, ".log");
+    long logOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
+    String program = installation.serverProgram().toString();
+    // A session of its own keeps signals to the node's process group from shutting the server down,
+    // which would confirm commits that wait for their acknowledgment.
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                List.of(
+                    "setsid",
+                    "setpriv",
+                    "--pdeathsig",
+                    "KILL",
+                    program,
+                    "--defaults-file=" + optionFile))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    var launch = LAUNCHER.submit(builder::start);
+    try {
+      return new MysqlProcess(launch.get(), logFile, logOffset);
+    } catch (InterruptedException e) {
+      LAUNCHER.submit(() -> launch.get().destroyForcibly());
+      throw e;
+    } catch (ExecutionException e) {
+      throw new IOException("cannot run " + builder.command() + "; is util-linux installed?", e);
+    }
+  }
+
+  /**
+   * Waits until {@code endpoint} can log in. Crash recovery has no time limit, but a process that
+   * uses no CPU time for 60 s counts as hung.
+   */
+  public void awaitReady(MysqlEndpoint endpoint) throws IOException, InterruptedException {
+    Duration lastCpuTime = Duration.ZERO;
+    long lastProgressNs = System.nanoTime();
+    while (!process.waitFor(CONNECT_RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+      try (AdminSession session = new AdminSession(endpoint)) {
+        session.execute(Duration.ofSeconds(5), "DO 0");
+        return;
+      } catch (SQLException e) {
+        Duration cpuTime = process.info().totalCpuDuration().orElse(lastCpuTime);
+        if (!cpuTime.equals(lastCpuTime)) {
+          lastCpuTime = cpuTime;
+          lastProgressNs = System.nanoTime();
+        }
+        boolean isAccessDenied = "28000".equals(e.getSQLState());
+        if (isAccessDenied || System.nanoTime() - lastProgressNs > STALL_TIMEOUT.toNanos()) {
+          throw new IOException("cannot log in as " + endpoint + ": " + e.getMessage(), e);
+        }
+      }
+    }
+    throw new IOException(describeExit());
+  }
+
+  public long getPid() {
+    return process.pid();
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  /** Sends SIGKILL and waits for the process to end. */
+  public void kill() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  /**
+   * Shuts down cleanly, or with SIGKILL after {@code timeout}. No commit may be waiting for its
+   * acknowledgment, because a clean shutdown confirms it.
+   */
+  public void shutDown(Duration timeout) throws InterruptedException {
+    process.destroy();
+    try {
+      process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } finally {
+      kill();
+    }
+  }
+
+  private String describeExit() throws IOException {
+    try (InputStream log = Files.newInputStream(logFile)) {
+      log.skipNBytes(logOffset);
+      String errors =
+          new String(log.readNBytes(1 << 20), UTF_8)
+              .lines()
+              .filter(line -> line.contains("[ERROR]"))
+              .limit(3)
+              .collect(Collectors.joining(" "));
+      return "mysqld exited with status " + process.exitValue() + " (" + logFile + ") " + errors;
+    }
+  }
+
+  private static String formatOptionFile(Map<String, String> options) {
+    StringBuilder text = new StringBuilder("# Generated at each start.\n[mysqld]\n");
+    options.forEach(
+        (name, value) -> {
+          String escaped = value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
+          text.append(name).append("=\"").append(escaped).append("\"\n");
+        });
+    return text.toString();
+  }
+
+  private static Path appendSuffix(Path path, String suffix) {
+    return Path.of(path.toAbsolutePath() + suffix);
+  }
+}

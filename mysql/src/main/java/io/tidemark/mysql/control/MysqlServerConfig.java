@@ -1,0 +1,64 @@
+package io.tidemark.mysql.control;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one server needs to start, except for its data directory. Immutable.
+ *
+ * @param tlsFiles the server's certificate, or null to let MySQL generate a self-signed one
+ * @param userOptions tuning options, subject to {@link MysqlOptions#checkUserOption}
+ */
+public record MysqlServerConfig(
+    MysqlInstallation installation,
+    String bindHost,
+    int port,
+    long serverId,
+    MysqlAccounts accounts,
+    @Nullable TlsFiles tlsFiles,
+    Map<String, String> userOptions) {
+  private static final Set<String> HOSTS_WITH_LOOPBACK =
+      Set.of(MysqlAccounts.LOOPBACK_HOST, "localhost", "0.0.0.0", "::", "*");
+
+  /** PEM files for the server's TLS listener. */
+  public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {}
+
+  /** Returns the endpoint of the node's administrative account. */
+  public MysqlEndpoint getNodeEndpoint() {
+    return new MysqlEndpoint(
+        MysqlAccounts.LOOPBACK_HOST, port, MysqlAccounts.NODE_USER, accounts.nodePassword());
+  }
+
+  /** Returns the options for {@code mysqld --initialize}, as a mutable map. */
+  Map<String, String> createInitializationOptions(Path dataDirectory) {
+    Map<String, String> options = MysqlOptions.mergeTuningOptions(userOptions);
+    options.put("basedir", installation.getHomeDirectory().toString());
+    options.put("datadir", dataDirectory.toAbsolutePath().toString());
+    // mysqld refuses to run as root unless the user is named.
+    options.put("user", System.getProperty("user.name"));
+    if (tlsFiles != null) {
+      options.put("ssl_ca", tlsFiles.caCertificate().toAbsolutePath().toString());
+      options.put("ssl_cert", tlsFiles.certificate().toAbsolutePath().toString());
+      options.put("ssl_key", tlsFiles.privateKey().toAbsolutePath().toString());
+    }
+    return options;
+  }
+
+  /** Returns the options of a fenced server, as a mutable map. */
+  public Map<String, String> createServerOptions(Path dataDirectory) {
+    Map<String, String> options = createInitializationOptions(dataDirectory);
+    options.putAll(MysqlOptions.SAFETY_SETTINGS);
+    options.putAll(MysqlOptions.REPLICA_SETTINGS);
+    options.putAll(MysqlOptions.STARTUP_OPTIONS);
+    options.put("port", Integer.toString(port));
+    options.put("server_id", Long.toString(serverId));
+    options.put(
+        "bind_address",
+        HOSTS_WITH_LOOPBACK.contains(bindHost)
+            ? bindHost
+            : bindHost + "," + MysqlAccounts.LOOPBACK_HOST);
+    return options;
+  }
+}

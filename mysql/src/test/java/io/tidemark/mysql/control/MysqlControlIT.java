@@ -1,0 +1,69 @@
+package io.tidemark.mysql.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.mysql.testing.TestMysqlServer;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MysqlControlIT {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static TestMysqlServer server;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = TestMysqlServer.start();
+    assertThat(server.getAdmin().readExecutedGtids().toString()).isEmpty();
+  }
+
+  @AfterAll
+  static void stopServer() throws Exception {
+    server.close();
+  }
+
+  @Test
+  void createsNoPasswordlessAccount() throws Exception {
+    String sql = "SELECT user FROM mysql.user WHERE authentication_string = ''";
+    assertThat(server.getSession().execute(TIMEOUT, sql)).isEmpty();
+  }
+
+  @Test
+  void letsApplicationAccountCreateForeignKeysAndTriggers() throws Exception {
+    try (AdminSession session = new AdminSession(server.getApplicationEndpoint())) {
+      session.execute(TIMEOUT, "CREATE DATABASE shop");
+      session.execute(TIMEOUT, "CREATE TABLE shop.parent (id INT PRIMARY KEY)");
+      session.execute(
+          TIMEOUT, "CREATE TABLE shop.child (id INT, FOREIGN KEY (id) REFERENCES parent (id))");
+      session.execute(
+          TIMEOUT,
+          "CREATE TRIGGER shop.copy_id AFTER INSERT ON shop.parent"
+              + " FOR EACH ROW INSERT INTO shop.child VALUES (NEW.id)");
+      session.execute(TIMEOUT, "INSERT INTO shop.parent VALUES (7)");
+      assertThat(session.execute(TIMEOUT, "SELECT id FROM shop.child")).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET GLOBAL sync_binlog = 0",
+        "SET sql_log_bin = 0",
+        "SET binlog_format = STATEMENT",
+        "SET binlog_row_image = MINIMAL",
+        "SELECT * FROM mysql.user",
+        "DELETE FROM mysql.gtid_executed",
+        "DELETE FROM sys.sys_config",
+        "UPDATE performance_schema.setup_consumers SET enabled = 'NO'",
+        "CREATE USER other"
+      })
+  void deniesApplicationAccount(String sql) {
+    try (AdminSession session = new AdminSession(server.getApplicationEndpoint())) {
+      assertThatThrownBy(() -> session.execute(TIMEOUT, sql)).hasMessageContaining("denied");
+    }
+  }
+}
