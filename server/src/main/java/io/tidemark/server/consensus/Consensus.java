@@ -1,0 +1,57 @@
+package io.tidemark.server.consensus;
+
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This node's membership in its shard's Raft group. It advances the {@code durable} watermark on
+ * every node, and copies the leader's {@code primaryVisible} watermark to the followers.
+ * Thread-safe; no method waits for the network.
+ */
+public interface Consensus {
+  /** Returns the current state. */
+  ConsensusState getState();
+
+  /** Returns the committed log, the same object for the life of the process. */
+  CommittedLog getLog();
+
+  /** Registers a callback that runs after each change of the state. It must not block. */
+  void addListener(Runnable listener);
+
+  /**
+   * Returns the writer of {@code term}, whose appends fail unless this node leads that term. All
+   * calls for one term return the same writer, so after a failure, call {@link #stepDown()}.
+   */
+  LogWriter openWriter(long term);
+
+  /**
+   * Starts to transfer leadership to {@code nodeId}, and returns whether the transfer started. Once
+   * it has started, this node never leads the current term again, even if the transfer fails.
+   */
+  boolean transferLeadership(String nodeId);
+
+  /** Gives up leadership, if this node has it, which forces an election in a new term. */
+  void stepDown();
+
+  /** Sets what this node reports to its peers. */
+  void setLocalStatus(NodeRole role, boolean hasBase);
+
+  /** Returns the last report of each peer that has reported since this node started. */
+  List<PeerStatus> getPeers();
+
+  /**
+   * Lets a recovering node go on with the reports of the peers that have answered. Acknowledged
+   * writes that only the missing peer holds are lost.
+   */
+  void forceRecover();
+
+  /**
+   * Commits a command for the {@link io.tidemark.server.log.ReplicatedState} registered as {@code
+   * stateName}, and yields its result. A follower forwards the command to the leader. A failed
+   * future means that the outcome is unknown. Callbacks must not block.
+   */
+  CompletableFuture<byte[]> submitCommand(String stateName, byte[] command);
+}

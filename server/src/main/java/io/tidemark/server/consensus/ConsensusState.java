@@ -1,0 +1,25 @@
+package io.tidemark.server.consensus;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One consistent view of this node's place in its Raft group. Immutable.
+ *
+ * @param term the term of the last known leader
+ * @param leaderId the current leader's node id, or null while none is known
+ * @param isLeader whether this node leads {@code term} and has applied an entry of that term, so
+ *     that its committed log is complete
+ * @param committedTerm the term of the last applied entry; no entry of a lower term can commit
+ *     later
+ * @param isRecovering whether the node started with an old or empty disk and has not caught up
+ * @param isCaughtUp whether the node has applied a current leader's commit index since its start
+ * @param failure the storage error that has stopped Raft until its automatic restart, or null
+ */
+public record ConsensusState(
+    long term,
+    @Nullable String leaderId,
+    boolean isLeader,
+    long committedTerm,
+    boolean isRecovering,
+    boolean isCaughtUp,
+    @Nullable String failure) {}

@@ -1,0 +1,140 @@
+package io.tidemark.server.log;
+
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.StoredEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The committed log as readers see it. Reads are thread-safe; one thread at a time changes it. */
+final class AppliedLog implements CommittedLog {
+  private final LogTail tail;
+  private final SeekIndex seekIndex;
+  private final EntryReader entryReader;
+  private LogReplayer replayer;
+  private volatile LogState state = LogState.INITIAL;
+
+  AppliedLog(LogTail tail, SeekIndex seekIndex, EntryReader entryReader) {
+    this.tail = tail;
+    this.seekIndex = seekIndex;
+    this.entryReader = entryReader;
+    this.replayer = new LogReplayer(LogState.INITIAL, entryReader);
+  }
+
+  LogState getState() {
+    return state;
+  }
+
+  /** Moves the committed end forward to a checkpoint. */
+  void restoreState(LogState newState) {
+    replayer = new LogReplayer(newState, entryReader);
+    tail.reset(newState);
+    state = newState;
+  }
+
+  /** Applies the next committed entry, and returns false if it is void. */
+  boolean applyEntry(StoredEntry entry, Predicate<EntryId> isStored) {
+    List<CommittedTransaction> transactions = new ArrayList<>();
+    boolean isAccepted;
+    try {
+      isAccepted = replayer.applyEntry(entry, transactions::add);
+    } catch (RuntimeException e) {
+      replayer = new LogReplayer(state, entryReader);
+      throw e;
+    }
+    tail.addEntry(entry, transactions, isStored);
+    state = replayer.getState();
+    return isAccepted;
+  }
+
+  @Override
+  public @Nullable Genesis getGenesis() {
+    return state.genesis();
+  }
+
+  @Override
+  public @Nullable Catalog getCatalog() {
+    LogState current = state;
+    return current.genesis() == null ? null : current.catalog();
+  }
+
+  @Override
+  public long getFirstPosition() {
+    return seekIndex.getBase().getPosition() + 1;
+  }
+
+  @Override
+  public long getLastPosition() {
+    return state.getPosition();
+  }
+
+  @Override
+  public LogPrefix getEnd() {
+    PrefixSummary end = state.prefix();
+    return new LogPrefix(end.position(), end.gtidSet());
+  }
+
+  @Override
+  public long findLongestPrefix(GtidSet gtidSet) {
+    return state.genesis() == null
+        ? NO_POSITION
+        : findLastPosition(prefix -> gtidSet.containsAll(prefix.gtidSet()));
+  }
+
+  @Override
+  public long findPosition(Gtid gtid) {
+    if (!state.prefix().gtidSet().contains(gtid)) {
+      return NO_POSITION;
+    }
+    long previous = findLastPosition(prefix -> !prefix.gtidSet().contains(gtid));
+    return previous == NO_POSITION ? getFirstPosition() - 1 : previous + 1;
+  }
+
+  @Override
+  public long findPositionBeforeTime(long timeMicros) {
+    long position = findLastPosition(prefix -> prefix.maxCommitTimeMicros() < timeMicros);
+    return Math.max(position, getFirstPosition() - 1);
+  }
+
+  @Override
+  public ReplayCursor openCursor(long afterPosition) {
+    if (afterPosition < getFirstPosition() - 1) {
+      throw entryReader.createExpiredError(afterPosition + 1);
+    }
+    return new ReplayCursor(this, tail, seekIndex, entryReader, afterPosition);
+  }
+
+  /** Returns the last position whose prefix matches, or none if not even the base's does. */
+  private long findLastPosition(Predicate<PrefixSummary> predicate) {
+    PrefixSummary end = state.prefix();
+    long position = predicate.test(end) ? end.position() : tail.findLastPosition(predicate);
+    if (position != NO_POSITION) {
+      return position < getFirstPosition() - 1 ? NO_POSITION : position;
+    }
+    LogState start = seekIndex.findLastState(predicate);
+    if (start == null) {
+      return NO_POSITION;
+    }
+    try {
+      return scanWhileMatching(start.getPosition(), predicate);
+    } catch (PositionExpiredException e) {
+      // Retention overtook the scan, so the next attempt starts at a later checkpoint.
+      return findLastPosition(predicate);
+    }
+  }
+
+  private long scanWhileMatching(long startPosition, Predicate<PrefixSummary> predicate) {
+    ReplayCursor cursor = openCursor(startPosition);
+    long position = startPosition;
+    for (CommittedTransaction next = cursor.pollCommitted(true);
+        next != null && predicate.test(next.prefix());
+        next = cursor.pollCommitted(true)) {
+      position++;
+    }
+    return position;
+  }
+}

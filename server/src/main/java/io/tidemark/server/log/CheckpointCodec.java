@@ -1,0 +1,84 @@
+package io.tidemark.server.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.server.log.store.EntryId;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Encodes checkpoints. All checkpoints that one instance decodes share their equal catalogs. Not
+ * thread-safe.
+ */
+final class CheckpointCodec {
+  private final Map<ByteBuffer, Catalog> catalogsByEncoding = new HashMap<>();
+
+  static byte[] encodeCheckpoint(Checkpoint checkpoint) {
+    LogState state = checkpoint.state();
+    ByteBuf output = Unpooled.buffer();
+    output.writeLong(checkpoint.creationTimeMillis());
+    output.writeLong(state.lastId().term()).writeLong(state.getIndex());
+    output.writeLong(state.nextSequence());
+    FieldCodec.writeGenesis(output, Objects.requireNonNull(state.genesis()));
+    FieldCodec.writeBytes(output, state.catalog().toByteArray());
+    output.writeLong(state.getPosition());
+    FieldCodec.writeGtidSet(output, state.prefix().gtidSet());
+    output.writeLong(state.prefix().maxCommitTimeMicros());
+    output.writeInt(state.prepared().size());
+    for (TransactionLocation location : state.prepared().values()) {
+      output.writeLong(location.position());
+      FieldCodec.writeInfo(output, location.info());
+      FieldCodec.writeBytes(output, location.catalog().toByteArray());
+      output.writeLong(location.firstIndex()).writeInt(location.payloadOffset());
+    }
+    output.writeInt(checkpoint.snapshots().size());
+    for (Map.Entry<String, byte[]> snapshot : checkpoint.snapshots().entrySet()) {
+      FieldCodec.writeName(output, snapshot.getKey());
+      FieldCodec.writeBytes(output, snapshot.getValue());
+    }
+    return ByteBufUtil.getBytes(output);
+  }
+
+  Checkpoint decodeCheckpoint(ByteBuffer content) {
+    ByteBuf input = Unpooled.wrappedBuffer(content);
+    long creationTimeMillis = input.readLong();
+    LogState state =
+        new LogState(
+            new EntryId(input.readLong(), input.readLong()),
+            input.readLong(),
+            FieldCodec.readGenesis(input, this::decodeCatalog),
+            decodeCatalog(FieldCodec.readBytes(input)),
+            new PrefixSummary(input.readLong(), FieldCodec.readGtidSet(input), input.readLong()),
+            0,
+            readPrepared(input));
+    Map<String, byte[]> snapshots = new HashMap<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      snapshots.put(FieldCodec.readName(input), FieldCodec.readBytes(input));
+    }
+    return new Checkpoint(state, creationTimeMillis, snapshots);
+  }
+
+  private Map<String, TransactionLocation> readPrepared(ByteBuf input) {
+    Map<String, TransactionLocation> prepared = new HashMap<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      TransactionLocation location =
+          new TransactionLocation(
+              input.readLong(),
+              FieldCodec.readInfo(input),
+              decodeCatalog(FieldCodec.readBytes(input)),
+              input.readLong(),
+              input.readInt());
+      prepared.put(Objects.requireNonNull(location.info().xid()), location);
+    }
+    return Map.copyOf(prepared);
+  }
+
+  private Catalog decodeCatalog(byte[] bytes) {
+    return catalogsByEncoding.computeIfAbsent(
+        ByteBuffer.wrap(bytes), key -> Catalog.fromByteArray(bytes));
+  }
+}

@@ -1,0 +1,112 @@
+package io.tidemark.server.log;
+
+import io.tidemark.server.log.store.DurableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The checkpoint files, and the copies of XA prepares that outlive their segments. Thread-safe. */
+final class CheckpointFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointFiles.class);
+  private static final String CHECKPOINT_SUFFIX = ".checkpoint";
+  private static final String PREPARED_SUFFIX = ".prepared";
+  private static final Pattern FILE_NAME = Pattern.compile("\\d+\\.(checkpoint|prepared)");
+
+  private final Path directory;
+
+  CheckpointFiles(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Returns the initial checkpoint and all intact saved ones, ascending, without snapshots. */
+  List<Checkpoint> loadCheckpoints() throws IOException {
+    CheckpointCodec codec = new CheckpointCodec();
+    List<Checkpoint> checkpoints = new ArrayList<>(List.of(Checkpoint.INITIAL));
+    for (long index : DurableFiles.listFileNumbers(directory, CHECKPOINT_SUFFIX)) {
+      ByteBuffer content = DurableFiles.readEnvelope(getCheckpointFile(index));
+      if (content == null) {
+        LOGGER.warn("Ignoring the corrupt checkpoint {}", getCheckpointFile(index));
+      } else {
+        checkpoints.add(codec.decodeCheckpoint(content).withoutSnapshots());
+      }
+    }
+    return checkpoints;
+  }
+
+  Checkpoint readCheckpoint(long index) throws IOException {
+    ByteBuffer content = DurableFiles.readEnvelope(getCheckpointFile(index));
+    if (content == null) {
+      throw new IOException(getCheckpointFile(index) + " is missing or corrupt");
+    }
+    return new CheckpointCodec().decodeCheckpoint(content);
+  }
+
+  void writeCheckpoint(Checkpoint checkpoint) throws IOException {
+    DurableFiles.writeEnvelope(
+        getCheckpointFile(checkpoint.getIndex()), CheckpointCodec.encodeCheckpoint(checkpoint));
+  }
+
+  /** Copies the events of the prepares that are unresolved at {@code base} out of the log. */
+  void preservePrepares(LogState base, EntryReader entryReader) throws IOException {
+    for (TransactionLocation location : base.prepared().values()) {
+      Path file = getPreparedFile(location.position());
+      if (Files.notExists(file)) {
+        try (InputStream events = new TransactionInputStream(location, entryReader)) {
+          DurableFiles.replaceFile(file, events);
+        }
+      }
+    }
+  }
+
+  /** Deletes the checkpoints up to {@code maxIndex} that are not in {@code retained}. */
+  void deleteOtherCheckpoints(List<Checkpoint> retained, long maxIndex) throws IOException {
+    Set<Long> indexes = retained.stream().map(Checkpoint::getIndex).collect(Collectors.toSet());
+    for (long index : DurableFiles.listFileNumbers(directory, CHECKPOINT_SUFFIX)) {
+      if (index <= maxIndex && !indexes.contains(index)) {
+        Files.delete(getCheckpointFile(index));
+      }
+    }
+  }
+
+  /** Deletes the copies of prepares that were resolved up to {@code base}. */
+  void deleteResolvedPrepares(LogState base) throws IOException {
+    List<Path> required = listSnapshotFiles(base);
+    for (long position : DurableFiles.listFileNumbers(directory, PREPARED_SUFFIX)) {
+      if (position <= base.getPosition() && !required.contains(getPreparedFile(position))) {
+        Files.delete(getPreparedFile(position));
+      }
+    }
+  }
+
+  /** Returns the files that replace the log up to {@code base}, with the checkpoint last. */
+  List<Path> listSnapshotFiles(LogState base) {
+    List<Path> files = new ArrayList<>();
+    base.prepared().values().forEach(location -> files.add(getPreparedFile(location.position())));
+    files.add(getCheckpointFile(base.getIndex()));
+    return files;
+  }
+
+  Path resolveSnapshotFile(String fileName) throws IOException {
+    if (!FILE_NAME.matcher(fileName).matches()) {
+      throw new IOException("'" + fileName + "' is not the name of a snapshot file");
+    }
+    return directory.resolve(fileName);
+  }
+
+  Path getPreparedFile(long position) {
+    return directory.resolve(DurableFiles.formatFileName(position, PREPARED_SUFFIX));
+  }
+
+  private Path getCheckpointFile(long index) {
+    return directory.resolve(DurableFiles.formatFileName(index, CHECKPOINT_SUFFIX));
+  }
+}

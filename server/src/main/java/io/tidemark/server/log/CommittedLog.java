@@ -1,0 +1,60 @@
+package io.tidemark.server.log;
+
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.mysql.gtid.GtidSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the shard's log that this node knows to be committed. Its end never moves backwards
+ * within a process. After a start it lags until the node has caught up with a leader. Thread-safe.
+ */
+public interface CommittedLog {
+  /** The result of a lookup that has no position. */
+  long NO_POSITION = -1;
+
+  /** Returns the genesis, or null if none is known to be committed. */
+  @Nullable Genesis getGenesis();
+
+  /** Returns the most recently logged catalog, or null before the genesis. */
+  @Nullable Catalog getCatalog();
+
+  /**
+   * Returns the lowest readable position: 1 until retention or a Raft snapshot removes a prefix.
+   */
+  long getFirstPosition();
+
+  /** Returns the position of the last committed transaction, or 0 if there is none. */
+  long getLastPosition();
+
+  /** Returns the last position and its GTID set atomically; 0 and empty before the genesis. */
+  LogPrefix getEnd();
+
+  /**
+   * Returns the highest position whose prefix, base set included, is contained in {@code gtidSet}.
+   * Returns {@link #NO_POSITION} if there is no genesis, or if {@code gtidSet} lacks a GTID that
+   * precedes {@link #getFirstPosition()}, so that the log cannot bring that server up to date.
+   */
+  long findLongestPrefix(GtidSet gtidSet);
+
+  /**
+   * Returns the position of {@code gtid}. For a GTID in the base set or before the retained log,
+   * returns the upper bound {@code getFirstPosition() - 1}. Returns {@link #NO_POSITION} if the
+   * GTID is not committed.
+   */
+  long findPosition(Gtid gtid);
+
+  /**
+   * Returns the position just before the first retained transaction whose commit time is at least
+   * {@code timeMicros}, or the last position if there is no such transaction.
+   */
+  long findPositionBeforeTime(long timeMicros);
+
+  /**
+   * Opens a cursor whose first transaction is {@code afterPosition + 1}, which may lie beyond the
+   * committed end.
+   *
+   * @throws PositionExpiredException if {@code afterPosition + 1} is no longer retained
+   */
+  LogCursor openCursor(long afterPosition);
+}

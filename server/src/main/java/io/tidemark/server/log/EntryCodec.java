@@ -1,0 +1,136 @@
+package io.tidemark.server.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.catalog.Catalog;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Encodes the payloads of Raft entries. {@link LogReplayer} interprets them. */
+public final class EntryCodec {
+  static final byte TERM_START = 0;
+  static final byte GENESIS = 1;
+  static final byte CATALOG = 2;
+  static final byte TRANSACTIONS = 3;
+  static final byte FIRST_CHUNK = 4;
+  static final byte MIDDLE_CHUNK = 5;
+  static final byte LAST_CHUNK = 6;
+  static final byte COMMAND = 7;
+
+  private static final byte FORMAT_VERSION = 1;
+  private static final int SEQUENCE_OFFSET = 2;
+  private static final int HEADER_BYTES = SEQUENCE_OFFSET + Long.BYTES;
+  private static final int TYPICAL_INFO_BYTES = 64;
+
+  private EntryCodec() {}
+
+  /** Encodes the first entry of a history. */
+  public static byte[] encodeGenesis(Genesis genesis) {
+    ByteBuf output = startEntry(GENESIS, 0);
+    FieldCodec.writeGenesis(output, genesis);
+    return finishEntry(output);
+  }
+
+  /** Encodes a new catalog. */
+  public static byte[] encodeCatalog(Catalog catalog) {
+    ByteBuf output = startEntry(CATALOG, 0);
+    FieldCodec.writeBytes(output, catalog.toByteArray());
+    return finishEntry(output);
+  }
+
+  /** Encodes complete transactions. */
+  public static byte[] encodeTransactions(List<BinlogTransaction> transactions) {
+    int bodyBytes = 0;
+    for (BinlogTransaction transaction : transactions) {
+      bodyBytes += TYPICAL_INFO_BYTES + transaction.bytes().length;
+    }
+    ByteBuf output = startEntry(TRANSACTIONS, bodyBytes);
+    for (BinlogTransaction transaction : transactions) {
+      if (transaction.info().sizeBytes() != transaction.bytes().length) {
+        throw new IllegalArgumentException(
+            transaction.info() + " does not match its " + transaction.bytes().length + " bytes");
+      }
+      FieldCodec.writeInfo(output, transaction.info());
+      output.writeBytes(transaction.bytes());
+    }
+    return finishEntry(output);
+  }
+
+  /** Encodes a chunk, other than the last, of a large transaction. */
+  public static byte[] encodeChunk(boolean isFirst, byte[] events) {
+    return finishEntry(
+        startEntry(isFirst ? FIRST_CHUNK : MIDDLE_CHUNK, events.length).writeBytes(events));
+  }
+
+  /** Encodes the last chunk of a large transaction. */
+  public static byte[] encodeLastChunk(TransactionInfo info, byte[] events) {
+    ByteBuf output = startEntry(LAST_CHUNK, TYPICAL_INFO_BYTES + events.length);
+    FieldCodec.writeInfo(output, info);
+    return finishEntry(output.writeBytes(events));
+  }
+
+  /** Encodes a command for the {@link ReplicatedState} named {@code stateName}. */
+  public static byte[] encodeCommand(String stateName, byte[] command) {
+    ByteBuf output = startEntry(COMMAND, command.length);
+    FieldCodec.writeName(output, stateName);
+    FieldCodec.writeBytes(output, command);
+    return finishEntry(output);
+  }
+
+  /** Returns whether {@code payload} holds a command. */
+  public static boolean isCommand(byte[] payload) {
+    return getType(payload) == COMMAND;
+  }
+
+  /** Sets the entry's number among the appends of its term's {@link LogWriter}, starting at 0. */
+  public static void setSequence(byte[] payload, long sequence) {
+    ByteBuffer.wrap(payload).putLong(SEQUENCE_OFFSET, sequence);
+  }
+
+  static long getSequence(byte[] payload) {
+    return ByteBuffer.wrap(payload).getLong(SEQUENCE_OFFSET);
+  }
+
+  static byte getType(byte[] payload) {
+    if (payload.length == 0) {
+      return TERM_START;
+    }
+    if (payload[0] != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "entry has format version " + payload[0] + "; this release reads " + FORMAT_VERSION);
+    }
+    return payload[1];
+  }
+
+  /** Returns a view whose reader index, an offset in {@code payload}, is after the header. */
+  static ByteBuf openBody(byte[] payload) {
+    return Unpooled.wrappedBuffer(payload).skipBytes(HEADER_BYTES);
+  }
+
+  /** Returns the event bytes of a chunk, or none for a payload of another type. */
+  static ByteBuf getChunkEvents(byte[] payload) {
+    byte type = getType(payload);
+    if (type != FIRST_CHUNK && type != MIDDLE_CHUNK && type != LAST_CHUNK) {
+      return Unpooled.EMPTY_BUFFER;
+    }
+    ByteBuf body = openBody(payload);
+    if (type == LAST_CHUNK) {
+      FieldCodec.readInfo(body);
+    }
+    return body;
+  }
+
+  private static ByteBuf startEntry(byte type, int expectedBodyBytes) {
+    return Unpooled.buffer(HEADER_BYTES + expectedBodyBytes)
+        .writeByte(FORMAT_VERSION)
+        .writeByte(type)
+        .writeLong(0);
+  }
+
+  private static byte[] finishEntry(ByteBuf output) {
+    return ByteBufUtil.getBytes(output, 0, output.writerIndex(), false);
+  }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.server.log;
+
+import io.tidemark.server.log.store.CorruptLogException;
+import io.tidemark.server.log.store.SegmentStore;
+import io.tidemark.server.log.store.StoredEntry;
+import java.io.BufferedInputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads committed entries from the tail or the store, and never an uncommitted one. Thread-safe.
+ */
+final class EntryReader {
+  private final LogTail tail;
+  private final SeekIndex seekIndex;
+  private final CheckpointFiles files;
+  private final Consumer<CorruptLogException> corruptionListener;
+  private volatile @Nullable SegmentStore store;
+
+  EntryReader(
+      LogTail tail,
+      SeekIndex seekIndex,
+      CheckpointFiles files,
+      Consumer<CorruptLogException> corruptionListener) {
+    this.tail = tail;
+    this.seekIndex = seekIndex;
+    this.files = files;
+    this.corruptionListener = corruptionListener;
+  }
+
+  void setStore(@Nullable SegmentStore newStore) {
+    store = newStore;
+  }
+
+  /**
+   * Returns at least one entry from the applied index {@code fromIndex} on.
+   *
+   * @throws PositionExpiredException for {@code position}, if that entry is no longer retained
+   */
+  List<StoredEntry> readEntries(long fromIndex, long position) throws IOException {
+    StoredEntry tailEntry = tail.getEntry(fromIndex);
+    if (tailEntry != null) {
+      return List.of(tailEntry);
+    }
+    checkRetained(fromIndex, position);
+    // From the tail's first index on, the store may hold entries that a leader will overwrite.
+    long committedCount = tail.getFirstIndex() - fromIndex;
+    List<StoredEntry> entries = readFromStore(fromIndex);
+    if (entries.isEmpty() || committedCount <= 0) {
+      checkRetained(fromIndex, position);
+      throw new IOException("entry " + fromIndex + " is unavailable until the log is repaired");
+    }
+    return entries.subList(0, (int) Math.min(entries.size(), committedCount));
+  }
+
+  /** Opens the copy that retention made of an unresolved XA prepare, at {@code offset}. */
+  InputStream openPreservedPrepare(long position, long offset) throws IOException {
+    Path file = files.getPreparedFile(position);
+    if (Files.notExists(file)) {
+      throw createExpiredError(position);
+    }
+    InputStream input = new BufferedInputStream(new FileInputStream(file.toFile()));
+    input.skipNBytes(offset);
+    return input;
+  }
+
+  PositionExpiredException createExpiredError(long position) {
+    return new PositionExpiredException(position, seekIndex.getBase().getPosition() + 1);
+  }
+
+  private List<StoredEntry> readFromStore(long fromIndex) throws IOException {
+    SegmentStore currentStore = store;
+    try {
+      return currentStore == null ? List.of() : currentStore.readEntries(fromIndex);
+    } catch (CorruptLogException e) {
+      corruptionListener.accept(e);
+      throw e;
+    }
+  }
+
+  private void checkRetained(long index, long position) {
+    if (index <= seekIndex.getBase().getIndex()) {
+      throw createExpiredError(position);
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package io.tidemark.server.log;
+
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.GtidSet;
+
+/**
+ * The first entry of a shard's log, which defines position 0. Immutable.
+ *
+ * @param historyId random identifier of this history, carried by every token
+ * @param baseGtidSet the seed server's {@code gtid_executed} at position 0
+ * @param hasBaseData whether the seed server held data at position 0, so that other nodes must
+ *     clone
+ * @param catalog the catalog at position 0
+ */
+public record Genesis(long historyId, GtidSet baseGtidSet, boolean hasBaseData, Catalog catalog) {}

@@ -1,0 +1,60 @@
+package io.tidemark.server.log;
+
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.Gtid;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A committed transaction. Immutable and thread-safe; it stays usable after its cursor moves. */
+public interface LoggedTransaction {
+  /** Returns the transaction's number in the log, starting at 1. */
+  long getPosition();
+
+  /** Returns the metadata that the leader recorded. */
+  TransactionInfo getInfo();
+
+  /** Returns the total size of the binlog events. */
+  long getSizeBytes();
+
+  /** Returns the last catalog logged before this transaction. */
+  Catalog getCatalog();
+
+  /**
+   * Returns a new reader of the binlog events, which loads one chunk at a time. The events may
+   * share memory with other readers and must not be modified. Reading throws {@link
+   * PositionExpiredException} if retention has deleted a chunk meanwhile.
+   */
+  BinlogEventReader openEvents();
+
+  /** Returns a new stream of the raw event bytes. It fails like {@link #openEvents()}. */
+  InputStream openStream();
+
+  /**
+   * Returns the matching {@code XA PREPARE} of an {@code XA COMMIT}. Returns null for other kinds,
+   * and if the prepare precedes the genesis.
+   */
+  @Nullable LoggedTransaction getPreparedTransaction();
+
+  /** Returns the transaction's GTID. */
+  default Gtid getGtid() {
+    return getInfo().gtid();
+  }
+
+  /** Returns the digest of the events that the capture computed. */
+  default long getChecksum() {
+    return getInfo().checksum();
+  }
+
+  /** Returns the kind of transaction. */
+  default TransactionKind getKind() {
+    return getInfo().kind();
+  }
+
+  /** Returns the commit time on the primary, in microseconds since the epoch. */
+  default long getCommitTimeMicros() {
+    return getInfo().commitTimeMicros();
+  }
+}

@@ -1,0 +1,251 @@
+package io.tidemark.server.log;
+
+import io.tidemark.server.config.PrivateFiles;
+import io.tidemark.server.log.store.CorruptLogException;
+import io.tidemark.server.log.store.DurableFiles;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.SegmentStore;
+import io.tidemark.server.log.store.StoredEntry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's log directory: it keeps segments and checkpoints consistent with each other, applies
+ * retention, and repairs corruption. It can be closed and opened again after a storage error, while
+ * its {@link CommittedLog} stays valid.
+ *
+ * <p>Thread-safe. Applying an entry never waits for the methods that do I/O.
+ */
+public final class PersistentLog implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PersistentLog.class);
+
+  private final Path directory;
+  private final LogSettings settings;
+  private final InstantSource clock;
+  private final CheckpointFiles files;
+  private final SeekIndex seekIndex = new SeekIndex();
+  private final AtomicReference<@Nullable CorruptLogException> corruption = new AtomicReference<>();
+  private final EntryReader entryReader;
+  private final AppliedLog appliedLog;
+  private final LogApplier applier;
+  private volatile @Nullable SegmentStore store;
+
+  /** The saved checkpoints in ascending order. The first one is the base of the retained log. */
+  private volatile List<Checkpoint> checkpoints = List.of(Checkpoint.INITIAL);
+
+  /** Creates a closed log. */
+  public PersistentLog(
+      Path directory,
+      LogSettings settings,
+      Map<String, ReplicatedState> states,
+      InstantSource clock) {
+    this.directory = directory;
+    this.settings = settings;
+    this.clock = clock;
+    LogTail tail = new LogTail(settings.tailBytes());
+    files = new CheckpointFiles(directory);
+    entryReader = new EntryReader(tail, seekIndex, files, corruption::set);
+    appliedLog = new AppliedLog(tail, seekIndex, entryReader);
+    applier = new LogApplier(appliedLog, states, settings, clock);
+  }
+
+  /** Opens the directory, and moves the committed end forward to the newest checkpoint. */
+  public synchronized SegmentStore open() throws IOException {
+    PrivateFiles.createDirectories(directory);
+    DurableFiles.syncDirectory(directory.resolve(".."));
+    setCheckpoints(openStore(files.loadCheckpoints()));
+    int corruptCount = countCorruptCheckpoints();
+    corruption.set(null);
+    try {
+      removeOldestCheckpoints(corruptCount < checkpoints.size() ? corruptCount : 0);
+    } catch (CorruptLogException | PositionExpiredException e) {
+      LOGGER.error("Discarding the whole log, which lacks an unresolved XA prepare", e);
+      corruption.set(null);
+      setCheckpoints(List.of(Checkpoint.INITIAL));
+      getStore().reset(EntryId.NONE);
+    }
+    files.deleteOtherCheckpoints(checkpoints, Long.MAX_VALUE);
+    long newestIndex = getNewestCheckpointId().index();
+    if (newestIndex > 0) {
+      applier.restoreCheckpoint(files.readCheckpoint(newestIndex));
+    }
+    return getStore();
+  }
+
+  /** Returns the view for readers. */
+  public CommittedLog getCommittedLog() {
+    return appliedLog;
+  }
+
+  /** Returns the last applied entry. */
+  public EntryId getAppliedId() {
+    return appliedLog.getState().lastId();
+  }
+
+  /** Returns the entry after which a restart continues. */
+  public EntryId getNewestCheckpointId() {
+    return getLast(checkpoints).state().lastId();
+  }
+
+  /** Returns the entry just before the retained log. */
+  public EntryId getBaseId() {
+    return seekIndex.getBase().lastId();
+  }
+
+  /** Returns the approximate size of the segment files. */
+  public long getSizeBytes() {
+    SegmentStore currentStore = store;
+    return currentStore == null ? 0 : currentStore.getSizeBytesFrom(0);
+  }
+
+  /** Encodes a command, and throws if no state is registered as {@code stateName}. */
+  public byte[] encodeCommand(String stateName, byte[] command) {
+    applier.getReplicatedState(stateName);
+    return EntryCodec.encodeCommand(stateName, command);
+  }
+
+  /** Applies a committed entry, which need not be stored yet. An applied one is ignored. */
+  public ApplyResult applyEntry(StoredEntry entry) {
+    return applier.applyEntry(entry, getStore()::hasEntry);
+  }
+
+  /** Records corruption that a reader of the store found, for the next maintenance or opening. */
+  public void reportCorruption(CorruptLogException error) {
+    corruption.set(error);
+  }
+
+  /**
+   * Saves due checkpoints, and moves the base past expired or corrupt entries.
+   *
+   * @param visiblePosition what the local MySQL server has applied, negative if unknown
+   * @throws CorruptLogException if the log must be opened again to remove a corrupt suffix
+   */
+  public synchronized void maintainCheckpoints(long visiblePosition) throws IOException {
+    saveCheckpoints();
+    int corruptCount = countCorruptCheckpoints();
+    if (corruptCount == checkpoints.size()) {
+      throw Objects.requireNonNull(corruption.get());
+    }
+    int expiredCount =
+        RetentionPolicy.countExpiredCheckpoints(
+            checkpoints, settings, getStore()::getSizeBytesFrom, visiblePosition, clock.millis());
+    if (corruptCount + expiredCount > 0) {
+      removeOldestCheckpoints(Math.max(corruptCount, expiredCount));
+    }
+  }
+
+  /** Returns the snapshot at the base, so that its receiver can also get all retained entries. */
+  public LogSnapshot getBaseSnapshot() {
+    LogState base = seekIndex.getBase();
+    return new LogSnapshot(
+        base.lastId(),
+        files.listSnapshotFiles(base).stream()
+            .map(file -> String.valueOf(file.getFileName()))
+            .toList());
+  }
+
+  /** Returns the path of a file of a {@link LogSnapshot}, and throws for any other name. */
+  public Path resolveSnapshotFile(String fileName) throws IOException {
+    return files.resolveSnapshotFile(fileName);
+  }
+
+  /** Makes a copied snapshot the base. The caller then resets the store to follow it. */
+  public synchronized void installSnapshot(long index) throws IOException {
+    Checkpoint checkpoint = files.readCheckpoint(index);
+    setCheckpoints(List.of(checkpoint.withoutSnapshots()));
+    applier.restoreCheckpoint(checkpoint);
+    deleteFilesBeforeBase();
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    entryReader.setStore(null);
+    SegmentStore currentStore = store;
+    if (currentStore != null) {
+      currentStore.close();
+    }
+  }
+
+  /** Opens the store, and returns those of {@code candidates} from which it continues. */
+  private List<Checkpoint> openStore(List<Checkpoint> candidates) throws IOException {
+    close();
+    Checkpoint newest = getLast(candidates);
+    SegmentStore opened = SegmentStore.open(directory, settings.segmentBytes(), newest.getIndex());
+    store = opened;
+    entryReader.setStore(opened);
+    List<Checkpoint> usable =
+        candidates.stream()
+            .filter(checkpoint -> checkpoint.getIndex() + 1 >= opened.getFirstIndex())
+            .filter(checkpoint -> opened.hasEntry(checkpoint.state().lastId()))
+            .toList();
+    if (usable.isEmpty()) {
+      opened.reset(newest.state().lastId());
+      return List.of(newest);
+    }
+    // All entries after the restart point must be verified.
+    return getLast(usable).getIndex() == newest.getIndex() ? usable : openStore(usable);
+  }
+
+  private void saveCheckpoints() throws IOException {
+    for (Checkpoint checkpoint = applier.pollCheckpoint(getStore()::hasEntry);
+        checkpoint != null;
+        checkpoint = applier.pollCheckpoint(getStore()::hasEntry)) {
+      if (checkpoint.getIndex() > getNewestCheckpointId().index()) {
+        files.writeCheckpoint(checkpoint);
+        List<Checkpoint> extended = new ArrayList<>(checkpoints);
+        extended.add(checkpoint.withoutSnapshots());
+        setCheckpoints(extended);
+      }
+    }
+  }
+
+  /**
+   * Returns how many checkpoints precede the end of a corrupt segment. Removing those gives up old
+   * history on this copy, whereas truncating would give up its newest, acknowledged entries.
+   */
+  private int countCorruptCheckpoints() {
+    CorruptLogException error = corruption.get();
+    if (error == null || error.getLastAffectedIndex() < getBaseId().index()) {
+      return 0;
+    }
+    LOGGER.error("Removing a corrupt part of the log: {}", error.getMessage());
+    return (int)
+        checkpoints.stream()
+            .filter(checkpoint -> checkpoint.getIndex() <= error.getLastAffectedIndex())
+            .count();
+  }
+
+  private void removeOldestCheckpoints(int count) throws IOException {
+    files.preservePrepares(checkpoints.get(count).state(), entryReader);
+    setCheckpoints(checkpoints.subList(count, checkpoints.size()));
+    deleteFilesBeforeBase();
+  }
+
+  private void deleteFilesBeforeBase() throws IOException {
+    files.deleteOtherCheckpoints(checkpoints, getBaseId().index());
+    files.deleteResolvedPrepares(seekIndex.getBase());
+  }
+
+  private void setCheckpoints(List<Checkpoint> newCheckpoints) {
+    checkpoints = List.copyOf(newCheckpoints);
+    seekIndex.setCheckpoints(checkpoints.stream().map(Checkpoint::state).toList());
+  }
+
+  private SegmentStore getStore() {
+    return Objects.requireNonNull(store, "the log has not been opened");
+  }
+
+  private static Checkpoint getLast(List<Checkpoint> checkpoints) {
+    return checkpoints.get(checkpoints.size() - 1);
+  }
+}

@@ -1,0 +1,14 @@
+package io.tidemark.server.log;
+
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.gtid.GtidSet;
+
+/** The search keys of a log prefix. Each one only grows with the position. Immutable. */
+record PrefixSummary(long position, GtidSet gtidSet, long maxCommitTimeMicros) {
+  PrefixSummary extendBy(TransactionInfo info) {
+    return new PrefixSummary(
+        position + 1,
+        gtidSet.with(info.gtid()),
+        Math.max(maxCommitTimeMicros, info.commitTimeMicros()));
+  }
+}

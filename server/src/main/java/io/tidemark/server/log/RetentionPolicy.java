@@ -1,0 +1,42 @@
+package io.tidemark.server.log;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/** Chooses the checkpoint before which the log is deleted. */
+final class RetentionPolicy {
+  /** How far the log may exceed its size limit to spare the local MySQL server a clone. */
+  private static final int UNAPPLIED_SIZE_FACTOR = 2;
+
+  private RetentionPolicy() {}
+
+  /**
+   * Returns how many of the oldest checkpoints to remove.
+   *
+   * @param sizeBytesFromIndex gives the size of the log from an entry on
+   * @param visiblePosition what the local MySQL server has applied, negative if unknown
+   */
+  static int countExpiredCheckpoints(
+      List<Checkpoint> checkpoints,
+      LogSettings settings,
+      LongUnaryOperator sizeBytesFromIndex,
+      long visiblePosition,
+      long nowMillis) {
+    int expiredCount = 0;
+    while (expiredCount + 1 < checkpoints.size()) {
+      Checkpoint nextBase = checkpoints.get(expiredCount + 1);
+      long remainingBytes = sizeBytesFromIndex.applyAsLong(nextBase.getIndex() + 1);
+      long ageMillis = nowMillis - nextBase.getCommitTimeBoundMillis();
+      boolean isExpired =
+          nextBase.state().getPosition() <= visiblePosition
+              ? remainingBytes >= settings.retentionBytes()
+                  || ageMillis > settings.retentionAge().toMillis()
+              : remainingBytes / UNAPPLIED_SIZE_FACTOR >= settings.retentionBytes();
+      if (!isExpired) {
+        break;
+      }
+      expiredCount++;
+    }
+    return expiredCount;
+  }
+}

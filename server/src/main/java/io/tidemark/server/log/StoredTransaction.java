@@ -1,0 +1,73 @@
+package io.tidemark.server.log;
+
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.catalog.Catalog;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction whose events are in a shared entry payload, or are loaded on demand. Immutable. */
+final class StoredTransaction implements LoggedTransaction {
+  private final TransactionLocation location;
+  private final byte @Nullable [] payload;
+  private final @Nullable TransactionLocation preparedLocation;
+  private final EntryReader entryReader;
+
+  StoredTransaction(
+      TransactionLocation location,
+      byte @Nullable [] payload,
+      @Nullable TransactionLocation preparedLocation,
+      EntryReader entryReader) {
+    this.location = location;
+    this.payload = payload;
+    this.preparedLocation = preparedLocation;
+    this.entryReader = entryReader;
+  }
+
+  @Override
+  public long getPosition() {
+    return location.position();
+  }
+
+  @Override
+  public TransactionInfo getInfo() {
+    return location.info();
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return location.info().sizeBytes();
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return location.catalog();
+  }
+
+  @Override
+  public BinlogEventReader openEvents() {
+    return payload == null
+        ? BinlogEventReader.of(openStream())
+        : BinlogEventReader.of(payload, location.payloadOffset(), (int) getSizeBytes());
+  }
+
+  @Override
+  public InputStream openStream() {
+    return payload == null
+        ? new TransactionInputStream(location, entryReader)
+        : new ByteArrayInputStream(payload, location.payloadOffset(), (int) getSizeBytes());
+  }
+
+  @Override
+  public @Nullable LoggedTransaction getPreparedTransaction() {
+    return preparedLocation == null
+        ? null
+        : new StoredTransaction(preparedLocation, null, null, entryReader);
+  }
+
+  @Override
+  public String toString() {
+    return "transaction " + getGtid() + " at position " + getPosition();
+  }
+}

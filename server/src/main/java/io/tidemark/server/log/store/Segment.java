@@ -1,0 +1,149 @@
+package io.tidemark.server.log.store;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of consecutive entries, with a sparse index of their offsets that is built on first use.
+ *
+ * <p>Thread-safe. Each read opens the file as a stream, because interrupting a reader of a shared
+ * {@code FileChannel} would close that channel for everyone.
+ */
+final class Segment {
+  static final String SUFFIX = ".segment";
+  static final int HEADER_BYTES = DurableFiles.ENVELOPE_BYTES + 2 * Long.BYTES;
+
+  /** The distance between indexed offsets, and so the size of a read. */
+  private static final int BLOCK_BYTES = 64 << 10;
+
+  private final Path file;
+  private final long firstIndex;
+
+  /** The offset of each block by its first index. Empty while the segment is not indexed. */
+  private final NavigableMap<Long, Long> blockOffsets = new TreeMap<>();
+
+  private long lastBlockOffset;
+  private long endOffset;
+
+  Segment(Path directory, long firstIndex) {
+    this.file = directory.resolve(DurableFiles.formatFileName(firstIndex, SUFFIX));
+    this.firstIndex = firstIndex;
+  }
+
+  static byte[] encodeHeader(EntryId previousId) {
+    return DurableFiles.wrapInEnvelope(
+        ByteBuffer.allocate(2 * Long.BYTES)
+            .putLong(previousId.term())
+            .putLong(previousId.index())
+            .array());
+  }
+
+  Path getFile() {
+    return file;
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  /** Returns the offset after the last indexed record. */
+  synchronized long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Returns the id of the entry before this segment, or null if the header is corrupt. */
+  @Nullable EntryId readPreviousId() throws IOException {
+    try (InputStream input = new FileInputStream(file.toFile())) {
+      ByteBuffer header = DurableFiles.unwrapEnvelope(file, input.readNBytes(HEADER_BYTES));
+      EntryId previousId = header == null ? null : new EntryId(header.getLong(), header.getLong());
+      return previousId != null && previousId.index() + 1 == firstIndex ? previousId : null;
+    }
+  }
+
+  /** Indexes and visits the records up to {@code lastIndex} or the first one that is not intact. */
+  synchronized void scanRecords(long lastIndex, Consumer<StoredEntry> visitor) throws IOException {
+    resetIndex();
+    try (InputStream input =
+        new BufferedInputStream(new FileInputStream(file.toFile()), BLOCK_BYTES)) {
+      input.skipNBytes(HEADER_BYTES);
+      for (long index = firstIndex; index <= lastIndex; index++) {
+        StoredEntry entry = RecordCodec.readRecord(input, index);
+        if (entry == null) {
+          return;
+        }
+        indexRecord(entry);
+        visitor.accept(entry);
+      }
+    } catch (IOException e) {
+      releaseIndex();
+      throw e;
+    }
+  }
+
+  /** Sets the index to that of a segment without records. */
+  synchronized void resetIndex() {
+    blockOffsets.clear();
+    endOffset = HEADER_BYTES;
+    lastBlockOffset = HEADER_BYTES;
+    blockOffsets.put(firstIndex, endOffset);
+  }
+
+  /** Frees the index of a sealed segment. The next read builds it again. */
+  synchronized void releaseIndex() {
+    blockOffsets.clear();
+  }
+
+  /** Makes a record that was written at the end offset readable. */
+  synchronized void indexRecord(StoredEntry entry) {
+    if (endOffset - lastBlockOffset >= BLOCK_BYTES) {
+      blockOffsets.put(entry.index(), endOffset);
+      lastBlockOffset = endOffset;
+    }
+    endOffset += RecordCodec.getRecordBytes(entry);
+  }
+
+  /** Returns the intact entries from {@code fromIndex} to the end of its block, possibly none. */
+  List<StoredEntry> readBlock(long fromIndex) throws IOException {
+    Map.Entry<Long, Long> block;
+    long blockEndOffset;
+    synchronized (this) {
+      if (blockOffsets.isEmpty()) {
+        scanRecords(Long.MAX_VALUE, entry -> {});
+      }
+      block = blockOffsets.floorEntry(fromIndex);
+      Map.Entry<Long, Long> nextBlock = blockOffsets.higherEntry(fromIndex);
+      blockEndOffset = nextBlock == null ? endOffset : nextBlock.getValue();
+    }
+    InputStream input = readRange(block.getValue(), blockEndOffset);
+    List<StoredEntry> entries = new ArrayList<>();
+    for (long index = block.getKey(); ; index++) {
+      StoredEntry entry = RecordCodec.readRecord(input, index);
+      if (entry == null) {
+        return entries;
+      }
+      if (index >= fromIndex) {
+        entries.add(entry);
+      }
+    }
+  }
+
+  private InputStream readRange(long startOffset, long limitOffset) throws IOException {
+    byte[] bytes = new byte[Math.toIntExact(limitOffset - startOffset)];
+    try (InputStream input = new FileInputStream(file.toFile())) {
+      input.skipNBytes(startOffset);
+      return new ByteArrayInputStream(bytes, 0, input.readNBytes(bytes, 0, bytes.length));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.server.log.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Keeps one zero-filled spare segment file. Overwriting written blocks changes no file metadata, so
+ * an append's {@code fdatasync} needs no file system journal commit.
+ *
+ * <p>One thread may prepare the spare while another one creates segments.
+ */
+final class SegmentAllocator {
+  /** Zeros are synced in steps, so that an append never queues behind a long write. */
+  private static final int ZERO_STEP_BYTES = 1 << 20;
+
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ZERO_STEP_BYTES);
+
+  private final Path spareFile;
+  private final long segmentBytes;
+  private volatile boolean hasSpare;
+
+  SegmentAllocator(Path directory, long segmentBytes) {
+    this.spareFile = directory.resolve("spare");
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** Writes the spare file unless it exists. */
+  void prepareSpare() throws IOException {
+    if (hasSpare) {
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(spareFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
+      writeZeros(channel, 0, segmentBytes);
+    } catch (IOException e) {
+      Files.deleteIfExists(spareFile);
+      throw e;
+    }
+    hasSpare = true;
+  }
+
+  /** Creates {@code file} from the spare, or empty if appends have outpaced the allocation. */
+  FileChannel createSegmentFile(Path file) throws IOException {
+    if (hasSpare) {
+      DurableFiles.renameFile(spareFile, file);
+      hasSpare = false;
+    } else {
+      Files.createFile(file);
+      DurableFiles.syncDirectory(file.resolveSibling("."));
+    }
+    return FileChannel.open(file, WRITE);
+  }
+
+  /** Durably overwrites the range from {@code startOffset} to {@code endOffset} with zeros. */
+  static void writeZeros(FileChannel channel, long startOffset, long endOffset) throws IOException {
+    for (long offset = startOffset; offset < endOffset; offset += ZERO_STEP_BYTES) {
+      int length = (int) Math.min(ZERO_STEP_BYTES, endOffset - offset);
+      DurableFiles.writeFully(channel, ZEROS.slice(0, length), offset);
+      channel.force(false);
+    }
+  }
+}
