@@ -4,6 +4,7 @@ import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -15,14 +16,14 @@ import java.util.Map;
 
 /** Reads a {@link Catalog} from {@code information_schema}. Thread-safe. */
 public final class CatalogReader {
+  private static final String CASCADING_CONSTRAINTS =
+      " FROM information_schema.REFERENTIAL_CONSTRAINTS"
+          + " WHERE (DELETE_RULE IN ('CASCADE', 'SET NULL') OR UPDATE_RULE IN ('CASCADE', 'SET NULL'))";
   private static final String CONSTRAINTS_SQL =
-      """
-      SELECT CONSTRAINT_SCHEMA, TABLE_NAME, CONSTRAINT_NAME,
-             UNIQUE_CONSTRAINT_SCHEMA, REFERENCED_TABLE_NAME, DELETE_RULE, UPDATE_RULE
-      FROM information_schema.REFERENTIAL_CONSTRAINTS
-      WHERE DELETE_RULE IN ('CASCADE', 'SET NULL') OR UPDATE_RULE IN ('CASCADE', 'SET NULL')
-      ORDER BY 1, 2, 3
-      """;
+      "SELECT CONSTRAINT_SCHEMA, TABLE_NAME, CONSTRAINT_NAME,"
+          + " UNIQUE_CONSTRAINT_SCHEMA, REFERENCED_TABLE_NAME, DELETE_RULE, UPDATE_RULE"
+          + CASCADING_CONSTRAINTS
+          + " ORDER BY 1, 2, 3";
   private static final String CONSTRAINT_COLUMNS_SQL =
       """
       SELECT TABLE_SCHEMA, TABLE_NAME, CONSTRAINT_NAME, COLUMN_NAME, REFERENCED_COLUMN_NAME
@@ -33,9 +34,10 @@ public final class CatalogReader {
   private static final String VIRTUAL_COLUMN_TABLES_SQL =
       """
       SELECT DISTINCT TABLE_SCHEMA, TABLE_NAME FROM information_schema.COLUMNS
-      WHERE GENERATION_EXPRESSION <> '' AND EXTRA LIKE '%VIRTUAL GENERATED%'
-        AND TABLE_SCHEMA NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')
-      """;
+      WHERE GENERATION_EXPRESSION <> '' AND INSTR(EXTRA, 'VIRTUAL GENERATED') > 0
+        AND TABLE_SCHEMA NOT IN %s
+      """
+          .formatted(SystemDatabases.SQL_LIST);
 
   private record ConstraintName(TableName table, String name) {}
 
@@ -58,6 +60,20 @@ public final class CatalogReader {
           readForeignKeys(statement),
           readVirtualColumnTables(statement),
           hasLowerCaseNames(statement));
+    }
+  }
+
+  /** Returns whether a foreign key cascade can change the rows of {@code table}. */
+  public static boolean hasCascadingForeignKey(Connection connection, TableName table)
+      throws SQLException {
+    String sql =
+        "SELECT 1" + CASCADING_CONSTRAINTS + " AND CONSTRAINT_SCHEMA = ? AND TABLE_NAME = ?";
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setString(1, table.database());
+      statement.setString(2, table.table());
+      try (ResultSet result = statement.executeQuery()) {
+        return result.next();
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package io.tidemark.mysql.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
@@ -12,24 +15,28 @@ import java.sql.SQLTransientException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A column as {@code information_schema.COLUMNS} describes it. Immutable.
  *
  * @param column equal to the column that the binlog's row metadata gives
- * @param characterSet the character set of a column with a collation, otherwise null
- * @param collation the column's collation, or null
+ * @param characterSet the character set of a column with a collation, otherwise BINARY
+ * @param collation the column's collation, or {@code binary}
  * @param isVirtual whether MySQL computes the value on each read
+ * @param isVisible whether {@code SELECT *} includes the column
  */
 public record ColumnDefinition(
-    Column column, @Nullable String characterSet, @Nullable String collation, boolean isVirtual) {
+    Column column,
+    CharacterSet characterSet,
+    String collation,
+    boolean isVirtual,
+    boolean isVisible) {
 
   private static final String COLUMNS_SQL =
       """
       SELECT COLUMN_NAME, DATA_TYPE, COLUMN_TYPE LIKE '% unsigned%' AS IS_UNSIGNED, IS_NULLABLE,
              NUMERIC_PRECISION, NUMERIC_SCALE, DATETIME_PRECISION,
-             CHARACTER_SET_NAME, COLLATION_NAME, EXTRA LIKE '%VIRTUAL GENERATED%' AS IS_VIRTUAL
+             CHARACTER_SET_NAME, COLLATION_NAME, EXTRA
       FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
       ORDER BY ORDINAL_POSITION
       """;
@@ -46,9 +53,11 @@ public record ColumnDefinition(
           definitions.add(
               new ColumnDefinition(
                   readColumn(result),
-                  result.getString("CHARACTER_SET_NAME"),
-                  result.getString("COLLATION_NAME"),
-                  result.getBoolean("IS_VIRTUAL")));
+                  CharacterSet.fromSqlName(
+                      requireNonNullElse(result.getString("CHARACTER_SET_NAME"), "binary")),
+                  requireNonNullElse(result.getString("COLLATION_NAME"), "binary"),
+                  result.getString("EXTRA").contains("VIRTUAL GENERATED"),
+                  !result.getString("EXTRA").contains("INVISIBLE")));
         }
       }
     }

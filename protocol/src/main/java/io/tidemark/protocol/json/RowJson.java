@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.NumberOutput;
-import com.fasterxml.jackson.core.json.UTF8JsonGenerator;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
@@ -116,14 +115,8 @@ public final class RowJson {
       // Before Java 19, Double.toString does not always return the shortest representation.
       case FLOAT -> generator.writeNumber(NumberOutput.toString((float) reader.getDouble(), true));
       case DOUBLE -> generator.writeNumber(NumberOutput.toString(reader.getDouble(), true));
-      case DECIMAL, TEXT -> {
-        if (generator instanceof UTF8JsonGenerator) {
-          generator.writeUTF8String(
-              reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
-        } else {
-          generator.writeString(reader.getString());
-        }
-      }
+      // Decoded first, because MySQL can store encoded surrogates, which are not valid UTF-8.
+      case DECIMAL, TEXT -> generator.writeString(reader.getString());
       case BYTES ->
           generator.writeBinary(
               reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());

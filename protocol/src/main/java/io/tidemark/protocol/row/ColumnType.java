@@ -44,6 +44,11 @@ public enum ColumnType {
     return valueKind;
   }
 
+  /** Returns whether this is FLOAT or DOUBLE. */
+  public boolean isFloatingPoint() {
+    return this == FLOAT || this == DOUBLE;
+  }
+
   /** Returns whether this is DATE, TIME, DATETIME or TIMESTAMP. */
   public boolean isTemporal() {
     return this == DATE || this == TIME || this == DATETIME || this == TIMESTAMP;

@@ -50,9 +50,11 @@ final class ValueNormalizer {
         if (reader.getKind() != ValueKind.TEXT) {
           throw new IllegalArgumentException("expected a string, got " + reader.getKind());
         }
-        String text = reader.getString();
-        writer.writeString(
-            column.type().isTemporal() ? TemporalText.normalizeText(column, text) : text);
+        if (column.type().isTemporal()) {
+          writer.writeString(TemporalText.normalizeText(column, reader.getString()));
+        } else {
+          writer.writeUtf8(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+        }
       }
       case BYTES -> writer.writeBytes(reader.getBytes());
     }

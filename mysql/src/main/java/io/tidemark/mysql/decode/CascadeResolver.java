@@ -1,0 +1,131 @@
+package io.tidemark.mysql.decode;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.ForeignKey;
+import io.tidemark.mysql.catalog.ReferentialAction;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.RowWriter;
+import io.tidemark.protocol.row.TableSchema;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives cascade changes from the change of a parent row, because InnoDB runs referential actions
+ * without logging the child rows. It follows foreign keys transitively. When a foreign key
+ * references child columns whose values the log does not determine, its change has no values.
+ */
+final class CascadeResolver {
+  /**
+   * A deletion or update of the rows whose {@code columns} equal {@code before}, or of unknown rows
+   * if {@code before} is null. An update modifies only {@code columns}.
+   */
+  private record Effect(
+      TableSchema columns,
+      boolean isDelete,
+      @Nullable Row before,
+      @Nullable Row after,
+      boolean isLoggedRow) {
+    Effect(TableSchema columns, boolean isDelete, @Nullable Row before, @Nullable Row after) {
+      this(columns, isDelete, before, after, false);
+    }
+  }
+
+  private CascadeResolver() {}
+
+  /** Returns the cascades of updating {@code before} to {@code after}, or of deleting it. */
+  static Collection<Change> resolveCascades(Catalog catalog, Row before, @Nullable Row after) {
+    Set<Change> changes = new LinkedHashSet<>();
+    Set<Effect> visitedEffects = new HashSet<>();
+    Queue<Effect> pendingEffects = new ArrayDeque<>(2);
+    pendingEffects.add(new Effect(before.getSchema(), after == null, before, after, true));
+    while (!pendingEffects.isEmpty()) {
+      Effect parent = pendingEffects.remove();
+      for (ForeignKey foreignKey : catalog.getReferencingKeys(parent.columns.getTable())) {
+        Effect child = propagateEffect(parent, foreignKey);
+        if (child != null && visitedEffects.add(child)) {
+          pendingEffects.add(child);
+          changes.add(
+              new Change(
+                  Operation.CASCADE,
+                  child.columns,
+                  null,
+                  child.before,
+                  child.after,
+                  null,
+                  CachePolicy.NONE));
+        }
+      }
+    }
+    return changes;
+  }
+
+  private static @Nullable Effect propagateEffect(Effect parent, ForeignKey foreignKey) {
+    ReferentialAction action =
+        parent.isDelete ? foreignKey.deleteAction() : foreignKey.updateAction();
+    if (action == ReferentialAction.NONE || !affectsReferencedColumns(parent, foreignKey)) {
+      return null;
+    }
+    TableSchema columns = foreignKey.childColumns();
+    boolean isDelete = parent.isDelete && action == ReferentialAction.CASCADE;
+    if (parent.before == null || !determinesChildRows(parent, foreignKey)) {
+      return new Effect(columns, isDelete, null, null);
+    }
+    Row before = projectRow(parent.before, foreignKey);
+    if (before.getValues().contains(null)) {
+      return null; // No child row references a key that contains NULL.
+    }
+    if (action == ReferentialAction.SET_NULL) {
+      return new Effect(
+          columns, false, before, Row.of(columns, new Object[columns.getColumnCount()]));
+    }
+    return new Effect(
+        columns,
+        isDelete,
+        before,
+        parent.after == null ? null : projectRow(parent.after, foreignKey));
+  }
+
+  private static boolean affectsReferencedColumns(Effect parent, ForeignKey foreignKey) {
+    if (parent.isDelete) {
+      return true;
+    }
+    for (String name : foreignKey.parentColumnNames()) {
+      int index = parent.columns.findColumnIndex(name);
+      if (index >= 0
+          && (parent.before == null
+              || parent.after == null
+              || !Objects.deepEquals(
+                  parent.before.getObject(index), parent.after.getObject(index)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The referenced values must all be known. An effect that is itself a cascade must also not
+   * depend on further columns, since it might then have matched none of the referenced rows.
+   */
+  private static boolean determinesChildRows(Effect parent, ForeignKey foreignKey) {
+    return foreignKey.parentColumnNames().stream()
+            .allMatch(name -> parent.columns.findColumnIndex(name) >= 0)
+        && (parent.isLoggedRow
+            || parent.columns.getColumnCount() == foreignKey.parentColumnNames().size());
+  }
+
+  private static Row projectRow(Row parentRow, ForeignKey foreignKey) {
+    RowWriter writer = new RowWriter();
+    for (String name : foreignKey.parentColumnNames()) {
+      parentRow.seekColumn(parentRow.getSchema().getColumnIndex(name)).copyValue(writer);
+    }
+    return writer.toRow(foreignKey.childColumns());
+  }
+}

@@ -1,0 +1,123 @@
+package io.tidemark.mysql.decode;
+
+import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.BinlogFormatException;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.catalog.Catalog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the changes of one transaction in order, holding one binlog event and the changes of one
+ * row at a time. Not thread-safe.
+ */
+public final class ChangeReader implements AutoCloseable {
+  private final BinlogEventReader events;
+  private final Catalog catalog;
+  private final TableMapCache tableMapCache;
+  private final ValueDecoder valueDecoder;
+  private final List<TableMap> statementTableMaps = new ArrayList<>(2);
+  private final Queue<Change> pendingChanges = new ArrayDeque<>(2);
+  private @Nullable RowsEventReader rows;
+
+  ChangeReader(
+      BinlogEventReader events,
+      Catalog catalog,
+      TableMapCache tableMapCache,
+      ValueDecoder valueDecoder) {
+    this.events = events;
+    this.catalog = catalog;
+    this.tableMapCache = tableMapCache;
+    this.valueDecoder = valueDecoder;
+  }
+
+  /**
+   * Returns the next change, or null at the end of the transaction.
+   *
+   * @throws BinlogFormatException if an event is malformed or cannot be decoded exactly
+   */
+  public @Nullable Change next() {
+    try {
+      while (pendingChanges.isEmpty()) {
+        if (rows != null && rows.nextRow()) {
+          rows.decodeChanges(valueDecoder, pendingChanges);
+        } else if (!readEvent()) {
+          break;
+        }
+      }
+      return pendingChanges.poll();
+    } catch (IllegalArgumentException e) {
+      throw createFormatException(e);
+    }
+  }
+
+  /**
+   * Skips up to {@code maxCount} changes without converting their values.
+   *
+   * @return the number of skipped changes, which is below {@code maxCount} only at the end
+   */
+  public long skipChanges(long maxCount) {
+    long skippedCount = 0;
+    try {
+      while (skippedCount < maxCount) {
+        if (pendingChanges.poll() != null) {
+          skippedCount++;
+        } else if (rows != null && rows.nextRow()) {
+          if (rows.isSingleChange()) {
+            skippedCount++;
+          } else {
+            rows.decodeChanges(valueDecoder, pendingChanges);
+          }
+        } else if (!readEvent()) {
+          break;
+        }
+      }
+      return skippedCount;
+    } catch (IllegalArgumentException e) {
+      throw createFormatException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    events.close();
+  }
+
+  private boolean readEvent() {
+    if (rows != null && rows.isStatementEnd()) {
+      statementTableMaps.clear();
+    }
+    rows = null;
+    BinlogEvent event = events.next();
+    if (event == null) {
+      return false;
+    }
+    switch (event.getType()) {
+      case EventType.TABLE_MAP -> statementTableMaps.add(tableMapCache.getTableMap(event));
+      case EventType.WRITE_ROWS,
+          EventType.UPDATE_ROWS,
+          EventType.PARTIAL_UPDATE_ROWS,
+          EventType.DELETE_ROWS ->
+          rows = new RowsEventReader(event, statementTableMaps, catalog);
+      case EventType.QUERY ->
+          StatementDecoder.decodeChanges(QueryEvent.parse(event), catalog, pendingChanges);
+      case EventType.GTID,
+          EventType.GTID_TAGGED,
+          EventType.XID,
+          EventType.XA_PREPARE,
+          EventType.ROWS_QUERY -> {}
+      default -> throw new IllegalArgumentException("unsupported event type " + event.getType());
+    }
+    return true;
+  }
+
+  private BinlogFormatException createFormatException(IllegalArgumentException cause) {
+    String subject = rows == null ? "a binlog event" : "a row of table " + rows.getTable();
+    return new BinlogFormatException("Cannot decode " + subject + ": " + cause.getMessage(), cause);
+  }
+}

@@ -1,0 +1,150 @@
+package io.tidemark.mysql.decode;
+
+import java.util.Locale;
+
+/** Splits a statement that MySQL has accepted into tokens, skipping comments. Not thread-safe. */
+final class SqlTokenizer {
+  private static final long ANSI_QUOTES_MODE = 1L << 2;
+  private static final long NO_BACKSLASH_ESCAPES_MODE = 1L << 20;
+  private static final int VERSION_DIGITS = 5;
+
+  private final String sql;
+  private final long sqlMode;
+  private int position;
+  private boolean isInExecutableComment;
+  private boolean isAtEnd;
+  private String text = "";
+  private String keyword = "";
+
+  /** Creates a tokenizer whose current token is the first one of {@code sql}. */
+  SqlTokenizer(String sql, long sqlMode) {
+    this.sql = sql;
+    this.sqlMode = sqlMode;
+    skipToken();
+  }
+
+  boolean isAtEnd() {
+    return isAtEnd;
+  }
+
+  /** Returns the current word or symbol in upper case, or the empty string if it is quoted. */
+  String peekKeyword() {
+    return keyword;
+  }
+
+  /** Consumes the current token and returns what {@link #peekKeyword} returned for it. */
+  String readKeyword() {
+    String consumedKeyword = keyword;
+    skipToken();
+    return consumedKeyword;
+  }
+
+  /** Consumes the current token and returns its text without quotes. */
+  String readIdentifier() {
+    String identifier = text;
+    skipToken();
+    return identifier;
+  }
+
+  /** Consumes the current token if it is {@code expectedKeyword}. */
+  boolean acceptKeyword(String expectedKeyword) {
+    if (!keyword.equals(expectedKeyword)) {
+      return false;
+    }
+    skipToken();
+    return true;
+  }
+
+  void skipToken() {
+    // After these symbols a word is part of a name, even if it is a reserved word.
+    boolean isNamePart = keyword.equals(".") || keyword.equals("@");
+    skipSpaceAndComments();
+    keyword = "";
+    text = "";
+    isAtEnd = position >= sql.length();
+    if (isAtEnd) {
+      return;
+    }
+    int start = position;
+    char first = sql.charAt(position++);
+    if (first == '`' || first == '"' || first == '\'') {
+      text = readQuoted(first);
+      return;
+    }
+    while (isWordCharacter(first) && isWordCharacter(peekCharacter(0))) {
+      position++;
+    }
+    text = sql.substring(start, position);
+    keyword = isNamePart && isWordCharacter(first) ? "" : text.toUpperCase(Locale.ROOT);
+  }
+
+  private String readQuoted(char quote) {
+    boolean isIdentifier = quote == '`' || (quote == '"' && (sqlMode & ANSI_QUOTES_MODE) != 0);
+    boolean hasEscapes = !isIdentifier && (sqlMode & NO_BACKSLASH_ESCAPES_MODE) == 0;
+    StringBuilder content = new StringBuilder();
+    while (position < sql.length()) {
+      char character = sql.charAt(position++);
+      if (character == quote && peekCharacter(0) != quote) {
+        break;
+      }
+      if (character == quote || (character == '\\' && hasEscapes)) {
+        character = peekCharacter(0);
+        position++;
+      }
+      content.append(character);
+    }
+    return content.toString();
+  }
+
+  private void skipSpaceAndComments() {
+    while (position < sql.length()) {
+      if (peekCharacter(0) <= ' ') {
+        position++;
+      } else if (sql.startsWith("/*!", position)) {
+        enterExecutableComment();
+      } else if (sql.startsWith("/*", position)) {
+        position += 2;
+        skipPast("*/");
+      } else if (isInExecutableComment && sql.startsWith("*/", position)) {
+        isInExecutableComment = false;
+        position += 2;
+      } else if (peekCharacter(0) == '#'
+          || (sql.startsWith("--", position) && peekCharacter(2) <= ' ')) {
+        skipPast("\n");
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** MySQL logs a versioned comment that it did not execute without the exclamation mark. */
+  private void enterExecutableComment() {
+    isInExecutableComment = true;
+    position += 3;
+    int digitCount = 0;
+    while (peekCharacter(digitCount) >= '0' && peekCharacter(digitCount) <= '9') {
+      digitCount++;
+    }
+    if (digitCount == VERSION_DIGITS + 1 && peekCharacter(digitCount) <= ' ') {
+      position += digitCount;
+    } else if (digitCount >= VERSION_DIGITS) {
+      position += VERSION_DIGITS;
+    }
+  }
+
+  private void skipPast(String terminator) {
+    int index = sql.indexOf(terminator, position);
+    position = index < 0 ? sql.length() : index + terminator.length();
+  }
+
+  private char peekCharacter(int offset) {
+    return position + offset < sql.length() ? sql.charAt(position + offset) : '\0';
+  }
+
+  private static boolean isWordCharacter(char character) {
+    return character >= 0x80
+        || character == '_'
+        || character == '$'
+        || Character.isLetterOrDigit(character);
+  }
+}

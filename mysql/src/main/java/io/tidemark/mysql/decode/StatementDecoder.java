@@ -1,0 +1,204 @@
+package io.tidemark.mysql.decode;
+
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Decodes a logged statement into one DDL or TRUNCATE change for each table that it affects. Only
+ * statements about schema objects give changes, and no error message quotes a statement, because
+ * account statements contain password hashes.
+ */
+final class StatementDecoder {
+  private final SqlTokenizer tokens;
+  private final String defaultDatabase;
+  private final Catalog catalog;
+  private final Set<TableName> targets = new LinkedHashSet<>();
+
+  private StatementDecoder(SqlTokenizer tokens, String defaultDatabase, Catalog catalog) {
+    this.tokens = tokens;
+    this.defaultDatabase = defaultDatabase;
+    this.catalog = catalog;
+  }
+
+  static void decodeChanges(QueryEvent event, Catalog catalog, Queue<Change> changes) {
+    if (event.isTransactionControl()) {
+      // MySQL logs rolled-back rows only after a change to a non-transactional table.
+      if (event.getStatement(StandardCharsets.ISO_8859_1).startsWith("ROLLBACK")) {
+        throw new IllegalArgumentException(
+            "the transaction logs a ROLLBACK; all tables must use InnoDB");
+      }
+      return;
+    }
+    CharacterSet characterSet = CharacterSet.fromCollationId(event.getClientCollationId());
+    String sql = characterSet.decodeString(event.getStatementBytes());
+    changes.addAll(decodeStatement(sql, event.getSqlMode(), event.getDatabase(), catalog));
+  }
+
+  static List<Change> decodeStatement(
+      String sql, long sqlMode, String defaultDatabase, Catalog catalog) {
+    SqlTokenizer tokens = new SqlTokenizer(sql, sqlMode);
+    boolean isTruncate = tokens.peekKeyword().equals("TRUNCATE");
+    StatementDecoder decoder = new StatementDecoder(tokens, defaultDatabase, catalog);
+    decoder.parseStatement();
+    return decoder.targets.stream()
+        .filter(table -> !SystemDatabases.contains(table.database()))
+        .map(
+            table ->
+                new Change(
+                    isTruncate ? Operation.TRUNCATE : Operation.DDL,
+                    new TableSchema(table, List.of(), List.of()),
+                    null,
+                    null,
+                    null,
+                    isTruncate ? null : sql,
+                    CachePolicy.NONE))
+        .toList();
+  }
+
+  private void parseStatement() {
+    String verb = tokens.readKeyword();
+    switch (verb) {
+      case "CREATE", "ALTER", "DROP", "RENAME" -> {
+        // Modifiers, such as UNIQUE or a DEFINER clause, precede the object type.
+        boolean isParsed = false;
+        while (!isParsed) {
+          isParsed = parseObject(verb);
+        }
+      }
+      case "TRUNCATE" -> {
+        tokens.acceptKeyword("TABLE");
+        addTarget(readQualifiedName());
+      }
+      case "GRANT", "REVOKE", "SET", "FLUSH", "ANALYZE", "OPTIMIZE", "REPAIR" -> {}
+      default ->
+          throw new IllegalArgumentException(
+              "statement type '" + verb + "' is not supported; binlog_format must be ROW");
+    }
+  }
+
+  /** Consumes one keyword, and returns whether it was the type of the statement's object. */
+  private boolean parseObject(String verb) {
+    if (tokens.isAtEnd()) {
+      throw new IllegalArgumentException(verb + " statement has an unknown object type");
+    }
+    switch (tokens.readKeyword()) {
+      case "TABLE", "TABLES" -> parseTables(verb);
+      case "VIEW" -> parseNameList(verb);
+      case "INDEX" -> parseIndex();
+      case "TRIGGER" -> parseTrigger(verb);
+      case "DATABASE", "SCHEMA" -> parseDatabase(verb);
+      case "PROCEDURE", "FUNCTION", "EVENT" -> addDatabase(readObjectName().database());
+      case "USER",
+          "ROLE",
+          "SERVER",
+          "INSTANCE",
+          "TABLESPACE",
+          "LOGFILE",
+          "RESOURCE",
+          "REFERENCE" -> {}
+      case "=" -> {
+        tokens.skipToken(); // An algorithm or a definer, whose name may equal an object type.
+        return false;
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void parseTables(String verb) {
+    parseNameList(verb);
+    while (verb.equals("ALTER") && !tokens.isAtEnd()) {
+      String keyword = tokens.readKeyword();
+      if (keyword.equals("WITH") && tokens.acceptKeyword("TABLE")) {
+        addTarget(readQualifiedName()); // EXCHANGE PARTITION.
+      } else if (keyword.equals("RENAME")) {
+        switch (tokens.peekKeyword()) {
+          case "COLUMN", "INDEX", "KEY" -> {}
+          case "TO", "AS", "=" -> {
+            tokens.skipToken();
+            addTarget(readQualifiedName());
+          }
+          default -> addTarget(readQualifiedName());
+        }
+      }
+    }
+  }
+
+  private void parseNameList(String verb) {
+    boolean isList = verb.equals("DROP") || verb.equals("RENAME");
+    do {
+      addTarget(readObjectName());
+    } while (isList && (tokens.acceptKeyword(",") || tokens.acceptKeyword("TO")));
+  }
+
+  private void parseIndex() {
+    skipPastKeyword("ON");
+    addTarget(readQualifiedName());
+  }
+
+  private void parseTrigger(String verb) {
+    String database = readObjectName().database();
+    if (verb.equals("DROP")) {
+      addDatabase(database);
+    } else {
+      skipPastKeyword("ON");
+      addTarget(new TableName(database, readQualifiedName().table()));
+    }
+  }
+
+  private void parseDatabase(String verb) {
+    skipExistenceClause();
+    String keyword = tokens.peekKeyword();
+    String name = tokens.readIdentifier();
+    // ALTER DATABASE may omit the name and start with an option.
+    boolean isOption =
+        Set.of("DEFAULT", "CHARACTER", "CHAR", "CHARSET", "COLLATE", "ENCRYPTION", "READ")
+            .contains(keyword);
+    addDatabase(verb.equals("ALTER") && isOption ? defaultDatabase : name);
+  }
+
+  private TableName readObjectName() {
+    skipExistenceClause();
+    return readQualifiedName();
+  }
+
+  private TableName readQualifiedName() {
+    String first = tokens.readIdentifier();
+    return tokens.acceptKeyword(".")
+        ? new TableName(first, tokens.readIdentifier())
+        : new TableName(defaultDatabase, first);
+  }
+
+  private void skipExistenceClause() {
+    if (tokens.acceptKeyword("IF")) {
+      skipPastKeyword("EXISTS");
+    }
+  }
+
+  private void skipPastKeyword(String keyword) {
+    while (!tokens.isAtEnd() && !tokens.acceptKeyword(keyword)) {
+      tokens.skipToken();
+    }
+  }
+
+  private void addDatabase(String database) {
+    addTarget(new TableName(database, ""));
+  }
+
+  private void addTarget(TableName table) {
+    targets.add(catalog.normalizeName(table));
+  }
+}

@@ -1,0 +1,20 @@
+package io.tidemark.mysql.decode;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.row.TableSchema;
+
+/**
+ * A parsed table map event. Immutable.
+ *
+ * @param id the number by which the statement's rows events refer to the table
+ * @param keyCachePolicy the policy that the primary key permits; the catalog can restrict it
+ * @param isSystemTable whether the table is in one of MySQL's own databases
+ */
+record TableMap(
+    long id,
+    TableSchema schema,
+    ColumnFormat[] columns,
+    CachePolicy keyCachePolicy,
+    boolean isSystemTable) {
+  static final int ID_BYTES = 6;
+}

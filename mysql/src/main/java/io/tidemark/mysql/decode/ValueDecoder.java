@@ -1,0 +1,138 @@
+package io.tidemark.mysql.decode;
+
+import io.tidemark.protocol.row.ColumnType;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.RowWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the stored values of a row image to the values that SELECT returns. Not thread-safe. */
+final class ValueDecoder {
+  private static final int YEAR_BASE = 1900;
+
+  private final RowWriter writer = new RowWriter();
+  private final TextBuffer text = new TextBuffer();
+
+  /**
+   * Decodes {@code image}.
+   *
+   * @param beforeImage the image that partial JSON values in {@code image} modify
+   */
+  Row decodeRow(TableMap tableMap, RowImage image, @Nullable RowImage beforeImage) {
+    ColumnFormat[] columns = tableMap.columns();
+    int index = 0;
+    try {
+      for (; index < columns.length; index++) {
+        if (image.isNull(index)) {
+          writer.writeNull();
+        } else if (!image.isJsonDiff(index)) {
+          writeValue(columns[index], image.getValue(index));
+        } else if (beforeImage != null && !beforeImage.isNull(index)) {
+          writeJson(JsonDiff.applyDiffs(beforeImage.getValue(index), image.getValue(index)));
+        } else {
+          throw new IllegalArgumentException("partial JSON update has no previous value");
+        }
+      }
+      return writer.toRow(tableMap.schema());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "column '" + columns[index].column().name() + "': " + e.getMessage(), e);
+    } finally {
+      writer.reset();
+      text.clear();
+    }
+  }
+
+  private void writeValue(ColumnFormat format, ByteCursor value) {
+    int length = value.getRemaining();
+    switch (format.column().type()) {
+      case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT -> {
+        if (format.column().unsigned()) {
+          writer.writeUnsignedLong(value.readLittleEndian(length));
+        } else {
+          writer.writeLong(value.readSignedLittleEndian(length));
+        }
+      }
+      case YEAR -> {
+        int storedYear = value.readByte();
+        writer.writeLong(storedYear == 0 ? 0 : YEAR_BASE + storedYear);
+      }
+      case BIT -> writer.writeUnsignedLong(value.readBigEndian(length));
+      case FLOAT -> writer.writeFloat(Float.intBitsToFloat((int) value.readLittleEndian(length)));
+      case DOUBLE -> writer.writeDouble(Double.longBitsToDouble(value.readLittleEndian(length)));
+      case CHAR, VARCHAR, TEXT ->
+          writeCharacters(format, value.getArray(), value.getPosition(), length);
+      // The binlog omits the trailing zero bytes that SELECT returns.
+      case BINARY ->
+          writer.writeBytes(Arrays.copyOf(value.toByteArray(), format.layout().valueBytes()));
+      case VARBINARY, BLOB, GEOMETRY ->
+          writer.writeBytes(value.getArray(), value.getPosition(), length);
+      case JSON -> writeJson(JsonValue.parseDocument(value));
+      case DECIMAL, DATE, TIME, DATETIME, TIMESTAMP, ENUM, SET -> writeFormatted(format, value);
+    }
+  }
+
+  private void writeCharacters(ColumnFormat format, byte[] array, int offset, int length) {
+    if (format.characterSet().isUtf8Compatible()) {
+      writer.writeUtf8(array, offset, length);
+    } else {
+      byte[] utf8 = format.characterSet().convertToUtf8(array, offset, length);
+      writer.writeUtf8(utf8, 0, utf8.length);
+    }
+  }
+
+  private void writeJson(JsonValue document) {
+    JsonFormatter.formatDocument(document, text);
+    flushText(ColumnType.JSON);
+  }
+
+  private void writeFormatted(ColumnFormat format, ByteCursor value) {
+    ColumnLayout layout = format.layout();
+    switch (layout.type()) {
+      case DECIMAL ->
+          DecimalFormatter.formatDecimal(value, layout.precision(), layout.scale(), text);
+      case DATE -> TemporalFormatter.formatDate(value, text);
+      case TIME -> TemporalFormatter.formatTime(value, layout.scale(), text);
+      case DATETIME -> TemporalFormatter.formatDateTime(value, layout.scale(), text);
+      case TIMESTAMP -> TemporalFormatter.formatTimestamp(value, layout.scale(), text);
+      case ENUM -> formatEnum(format, (int) value.readLittleEndian(layout.valueBytes()));
+      case SET -> formatSet(format, value.readLittleEndian(layout.valueBytes()));
+      default -> throw new IllegalStateException(layout.type() + " has no text format");
+    }
+    flushText(layout.type());
+  }
+
+  /** Member numbers start at 1. MySQL stores 0 for an invalid value, and prints it as ''. */
+  private void formatEnum(ColumnFormat format, int memberNumber) {
+    if (memberNumber > 0) {
+      appendLabel(format, memberNumber - 1);
+    }
+  }
+
+  private void formatSet(ColumnFormat format, long memberBits) {
+    for (long bits = memberBits; bits != 0; bits &= bits - 1) {
+      // Like MySQL, writes no separator after a leading empty label.
+      if (text.getLength() > 0) {
+        text.appendByte(',');
+      }
+      appendLabel(format, Long.numberOfTrailingZeros(bits));
+    }
+  }
+
+  private void appendLabel(ColumnFormat format, int index) {
+    if (index >= format.labels().size()) {
+      throw new IllegalArgumentException(
+          "member index " + index + " is outside the " + format.labels().size() + " labels");
+    }
+    text.appendBytes(format.labels().get(index));
+  }
+
+  private void flushText(ColumnType type) {
+    if (type == ColumnType.DECIMAL) {
+      writer.writeDecimalText(text.getArray(), 0, text.getLength());
+    } else {
+      writer.writeUtf8(text.getArray(), 0, text.getLength());
+    }
+    text.clear();
+  }
+}

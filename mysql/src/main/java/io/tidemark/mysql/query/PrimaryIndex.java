@@ -1,0 +1,57 @@
+package io.tidemark.mysql.query;
+
+import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.row.TableName;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The index that MySQL uses as a table's primary key: the declared one, or else the first unique
+ * index on whole, stored, NOT NULL columns. Without such an index, {@code columns} is empty.
+ */
+record PrimaryIndex(
+    String name, List<ColumnDefinition> columns, Set<ColumnDefinition> descendingColumns) {
+
+  private PrimaryIndex(String name) {
+    this(name, new ArrayList<>(), new HashSet<>());
+  }
+
+  static PrimaryIndex readIndex(
+      Statement statement, TableName table, List<ColumnDefinition> tableColumns)
+      throws SQLException {
+    Map<String, PrimaryIndex> candidates = new LinkedHashMap<>();
+    Set<String> rejectedNames = new HashSet<>();
+    // Unlike information_schema.STATISTICS, SHOW INDEX lists the indexes in the server's order.
+    try (ResultSet result = statement.executeQuery("SHOW INDEX FROM " + table.toSql())) {
+      while (result.next()) {
+        String name = result.getString("Key_name");
+        String columnName = result.getString("Column_name");
+        if (columnName == null || result.getBoolean("Non_unique")) {
+          rejectedNames.add(name);
+          continue;
+        }
+        ColumnDefinition definition =
+            tableColumns.get(ColumnDefinition.getColumnIndex(tableColumns, columnName));
+        boolean isPrefix = result.getString("Sub_part") != null;
+        if (!name.equals("PRIMARY")
+            && (isPrefix || definition.isVirtual() || definition.column().nullable())) {
+          rejectedNames.add(name);
+        }
+        PrimaryIndex candidate = candidates.computeIfAbsent(name, PrimaryIndex::new);
+        candidate.columns.add(definition);
+        if ("D".equals(result.getString("Collation"))) {
+          candidate.descendingColumns.add(definition);
+        }
+      }
+    }
+    candidates.keySet().removeAll(rejectedNames);
+    return candidates.values().stream().findFirst().orElseGet(() -> new PrimaryIndex(""));
+  }
+}

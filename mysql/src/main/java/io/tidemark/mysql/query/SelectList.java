@@ -1,0 +1,97 @@
+package io.tidemark.mysql.query;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.RowWriter;
+import io.tidemark.protocol.row.TableSchema;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The expressions that select a whole row, and the conversion of their text protocol values to the
+ * bytes that the binlog decoder gives. It starts with {@code t.*}, so that the result's metadata
+ * reveals an added column. Immutable.
+ */
+final class SelectList {
+  private final String sql;
+  private final int[] resultIndexes;
+  private final int columnCount;
+
+  SelectList(List<ColumnDefinition> columns) {
+    StringBuilder expressions = new StringBuilder("t.*");
+    resultIndexes = new int[columns.size()];
+    int visibleIndex = 0;
+    int lastIndex = (int) columns.stream().filter(ColumnDefinition::isVisible).count();
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnDefinition definition = columns.get(index);
+      String reference = SqlText.formatColumn(definition);
+      if (definition.isVisible()) {
+        resultIndexes[index] = ++visibleIndex;
+      }
+      if (definition.column().type().isFloatingPoint()) {
+        // MySQL prints a FLOAT with 6 digits, and a DOUBLE(M,D) with D decimals.
+        expressions.append(", CAST(").append(reference).append(" AS DOUBLE)");
+        resultIndexes[index] = ++lastIndex;
+      } else if (!definition.isVisible()) {
+        expressions.append(", ").append(reference);
+        resultIndexes[index] = ++lastIndex;
+      }
+    }
+    sql = expressions.toString();
+    columnCount = lastIndex;
+  }
+
+  String toSql() {
+    return sql;
+  }
+
+  /** Returns the number of result columns. */
+  int getColumnCount() {
+    return columnCount;
+  }
+
+  /** Encodes the current row of {@code result}, with {@code writer} as a reusable buffer. */
+  Row readRow(ResultSet result, TableSchema schema, RowWriter writer) throws SQLException {
+    writer.reset();
+    for (int index = 0; index < resultIndexes.length; index++) {
+      writeValue(schema.getColumn(index), result.getBytes(resultIndexes[index]), writer);
+    }
+    return writer.toRow(schema);
+  }
+
+  /** Encodes a value as MySQL sent it, bypassing the driver's lossy type conversions. */
+  static void writeValue(Column column, byte @Nullable [] value, RowWriter writer) {
+    if (value == null) {
+      writer.writeNull();
+      return;
+    }
+    switch (column.type().getValueKind()) {
+      case TEXT -> writer.writeUtf8(value, 0, value.length);
+      case BYTES -> writer.writeBytes(value);
+      case FLOAT -> writer.writeFloat((float) Double.parseDouble(decodeNumber(value)));
+      case DOUBLE -> writer.writeDouble(Double.parseDouble(decodeNumber(value)));
+      case DECIMAL -> writer.writeDecimal(new BigDecimal(decodeNumber(value)));
+      default -> {
+        if (column.type() == ColumnType.BIT) {
+          writer.writeUnsignedLong(new BigInteger(1, value).longValue());
+        } else if (column.unsigned()) {
+          writer.writeUnsignedLong(Long.parseUnsignedLong(decodeNumber(value)));
+        } else {
+          writer.writeLong(Long.parseLong(decodeNumber(value)));
+        }
+      }
+    }
+  }
+
+  private static String decodeNumber(byte[] value) {
+    return new String(value, ISO_8859_1);
+  }
+}

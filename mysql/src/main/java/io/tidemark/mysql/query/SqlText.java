@@ -1,0 +1,37 @@
+package io.tidemark.mysql.query;
+
+import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.ValueReader;
+import java.util.HexFormat;
+
+/** Formats column references and literals. Strings are hexadecimal, so they need no escaping. */
+final class SqlText {
+  private SqlText() {}
+
+  /** Returns a reference to a column of the table with the alias {@code t}. */
+  static String formatColumn(ColumnDefinition definition) {
+    return "t." + TableName.quoteIdentifier(definition.column().name());
+  }
+
+  /** Returns {@code expression} converted to the character set and collation of a column. */
+  static String formatConversion(String expression, ColumnDefinition definition) {
+    return "CONVERT(%s USING `%s`) COLLATE `%s`"
+        .formatted(expression, definition.characterSet().getSqlName(), definition.collation());
+  }
+
+  /** Reads the next value of {@code reader} as a literal that MySQL parses to the same value. */
+  static String readLiteral(ValueReader reader) {
+    return switch (reader.next()) {
+      case NULL -> "NULL";
+      case INTEGER, LARGE_UNSIGNED -> reader.getString();
+      case DECIMAL -> reader.getBigDecimal().toPlainString();
+      case FLOAT, DOUBLE -> {
+        String text = Double.toString(reader.getDouble());
+        yield text.contains("E") ? text : text + "E0";
+      }
+      case TEXT -> "_utf8mb4 x'" + HexFormat.of().formatHex(reader.getBytes()) + "'";
+      case BYTES -> "_binary x'" + HexFormat.of().formatHex(reader.getBytes()) + "'";
+    };
+  }
+}

@@ -1,0 +1,126 @@
+package io.tidemark.mysql.query;
+
+import com.mysql.cj.exceptions.MysqlErrorNumbers;
+import com.mysql.cj.jdbc.result.ResultSetMetaData;
+import com.mysql.cj.result.Field;
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** A table's definition at one time, with what is needed to query its rows. Immutable. */
+public final class TableDescription {
+  private static final Set<Integer> STALE_DESCRIPTION_ERRORS =
+      Set.of(
+          MysqlErrorNumbers.ER_BAD_DB_ERROR,
+          MysqlErrorNumbers.ER_NO_SUCH_TABLE,
+          MysqlErrorNumbers.ER_BAD_FIELD_ERROR,
+          MysqlErrorNumbers.ER_KEY_DOES_NOT_EXITS);
+
+  /** The part of a result column's metadata that DDL can change. */
+  record FieldSignature(
+      String name,
+      int typeId,
+      long length,
+      int decimals,
+      boolean isUnsigned,
+      boolean isPrimaryKey) {}
+
+  private final TableSchema schema;
+  private final CachePolicy cachePolicy;
+  private final PrimaryIndex primaryIndex;
+  private final SelectList selectList;
+  private final String tableReference;
+  private final List<FieldSignature> signatures;
+
+  TableDescription(
+      TableSchema schema,
+      CachePolicy cachePolicy,
+      List<ColumnDefinition> columns,
+      PrimaryIndex primaryIndex,
+      List<FieldSignature> signatures) {
+    this.schema = schema;
+    this.cachePolicy = cachePolicy;
+    this.primaryIndex = primaryIndex;
+    this.selectList = new SelectList(columns);
+    this.signatures = signatures;
+    String indexHint = " FORCE INDEX (" + TableName.quoteIdentifier(primaryIndex.name()) + ")";
+    this.tableReference =
+        schema.getTable().toSql() + " AS t" + (schema.hasPrimaryKey() ? indexHint : "");
+  }
+
+  /** Returns the schema, which equals the one in the table's change events. */
+  public TableSchema getSchema() {
+    return schema;
+  }
+
+  /** Returns what a row cache may keep of this table. */
+  public CachePolicy getCachePolicy() {
+    return cachePolicy;
+  }
+
+  List<ColumnDefinition> getKeyColumns() {
+    return primaryIndex.columns();
+  }
+
+  boolean isDescending(ColumnDefinition keyColumn) {
+    return primaryIndex.descendingColumns().contains(keyColumn);
+  }
+
+  SelectList getSelectList() {
+    return selectList;
+  }
+
+  /** Returns the table for a FROM clause, with the alias {@code t}. */
+  String getTableReference() {
+    return tableReference;
+  }
+
+  /**
+   * Runs a query that selects {@link #getSelectList} and {@code extraColumnCount} further columns.
+   *
+   * @throws SchemaChangedException if the table no longer matches this description
+   */
+  ResultSet executeQuery(Statement statement, String sql, int extraColumnCount)
+      throws SQLException {
+    ResultSet result;
+    try {
+      statement.setEscapeProcessing(false);
+      result = statement.executeQuery(sql);
+    } catch (SQLException e) {
+      throw STALE_DESCRIPTION_ERRORS.contains(e.getErrorCode())
+          ? new SchemaChangedException(schema.getTable(), e)
+          : e;
+    }
+    if (result.getMetaData().getColumnCount() != selectList.getColumnCount() + extraColumnCount
+        || !readSignatures(result, signatures.size()).equals(signatures)) {
+      result.close();
+      throw new SchemaChangedException(schema.getTable(), null);
+    }
+    return result;
+  }
+
+  static List<FieldSignature> readSignatures(ResultSet result, int columnCount)
+      throws SQLException {
+    Field[] fields = result.getMetaData().unwrap(ResultSetMetaData.class).getFields();
+    List<FieldSignature> signatures = new ArrayList<>(columnCount);
+    for (int index = 0; index < columnCount; index++) {
+      Field field = fields[index];
+      signatures.add(
+          new FieldSignature(
+              field.getName(),
+              field.getMysqlTypeId(),
+              field.getLength(),
+              field.getDecimals(),
+              field.isUnsigned(),
+              field.isPrimaryKey()));
+    }
+    return signatures;
+  }
+}

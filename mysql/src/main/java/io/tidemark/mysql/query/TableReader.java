@@ -1,0 +1,119 @@
+package io.tidemark.mysql.query;
+
+import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads rows with SQL, in the same bytes as the binlog decoder gives. Every method needs a
+ * connection on which {@link #SESSION_SQL} has run. Stateless and thread-safe.
+ */
+public final class TableReader {
+  /**
+   * The session settings that make values independent of the server's defaults, keep long key lists
+   * on the primary index, and sort keys with an index prefix by their whole prefix.
+   */
+  public static final String SESSION_SQL =
+      "SET SESSION time_zone = '+00:00', sql_mode = 'ALLOW_INVALID_DATES',"
+          + " character_set_results = utf8mb4, transaction_isolation = 'REPEATABLE-READ',"
+          + " sql_select_limit = 18446744073709551615, sql_big_selects = ON,"
+          + " show_gipk_in_create_table_and_information_schema = ON,"
+          + " range_optimizer_max_mem_size = 0, eq_range_index_dive_limit = 1,"
+          + " max_sort_length = 65536, sort_buffer_size = 8388608";
+
+  private static final String TABLES_SQL =
+      "SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.TABLES"
+          + " WHERE TABLE_TYPE = 'BASE TABLE' AND TABLE_SCHEMA NOT IN "
+          + SystemDatabases.SQL_LIST;
+
+  private TableReader() {}
+
+  /** Returns the base tables outside the system databases, in their natural order. */
+  public static List<TableName> listTables(Connection connection) throws SQLException {
+    List<TableName> tables = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(TABLES_SQL)) {
+      while (result.next()) {
+        tables.add(new TableName(result.getString(1), result.getString(2)));
+      }
+    }
+    Collections.sort(tables);
+    return tables;
+  }
+
+  /**
+   * Describes a table or view, or returns null if it does not exist or is in a system database. It
+   * runs its own transaction, so {@code connection} must have none open.
+   */
+  public static @Nullable TableDescription describeTable(Connection connection, TableName table)
+      throws SQLException {
+    return TableDescriber.describeTable(connection, table);
+  }
+
+  /**
+   * Reads rows from one snapshot. The result is aligned with {@code keys}, and null where a row is
+   * absent. Keys compare as they do in MySQL, so a row's own key can differ from the requested one.
+   *
+   * @throws IllegalArgumentException if a key does not fit the table's primary key
+   * @throws SchemaChangedException if the visible columns no longer match {@code description}
+   */
+  public static List<@Nullable Row> readRows(
+      Connection connection, TableDescription description, List<Key> keys) throws SQLException {
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    try (Statement statement = connection.createStatement()) {
+      return new KeyLookup(description).readRows(statement, keys);
+    }
+  }
+
+  /**
+   * Reads the next rows in the order of the primary index. With a composite key this takes several
+   * statements, which share a snapshot only if the caller has a transaction open.
+   *
+   * @param cursor {@link ScanChunk#nextCursor} of the previous chunk, or null for the first chunk
+   * @param maxBytes the chunk ends with the row that reaches this size. MySQL still sends {@code
+   *     maxRows} rows, so lower {@code maxRows} after a chunk that was cut short.
+   * @throws IllegalArgumentException if there is no primary key or {@code cursor} does not fit it
+   * @throws SchemaChangedException if the visible columns no longer match {@code description}
+   */
+  public static ScanChunk scanRows(
+      Connection connection,
+      TableDescription description,
+      @Nullable Key cursor,
+      int maxRows,
+      long maxBytes)
+      throws SQLException {
+    description.getSchema().checkPrimaryKey();
+    try (Statement statement = createStreamingStatement(connection)) {
+      return new KeyScan(description, maxRows, maxBytes).scanRows(statement, cursor);
+    }
+  }
+
+  /** Opens a stream of all rows in one snapshot. The table needs no primary key. */
+  public static RowStream openRows(Connection connection, TableDescription description)
+      throws SQLException {
+    Statement statement = createStreamingStatement(connection);
+    try {
+      return new RowStream(statement, description);
+    } catch (SQLException | RuntimeException e) {
+      statement.close();
+      throw e;
+    }
+  }
+
+  private static Statement createStreamingStatement(Connection connection) throws SQLException {
+    Statement statement = connection.createStatement();
+    statement.setFetchSize(Integer.MIN_VALUE); // Connector/J's setting for unbuffered results.
+    return statement;
+  }
+}
