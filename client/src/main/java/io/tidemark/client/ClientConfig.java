@@ -157,6 +157,10 @@ public record ClientConfig(
     }
   }
 
+  boolean usesTls() {
+    return shards.stream().flatMap(shard -> shard.nodes().stream()).anyMatch(Node::usesTls);
+  }
+
   static void checkShard(int shard, int shardCount) {
     if (shard < 0 || shard >= shardCount) {
       throw TidemarkException.of(

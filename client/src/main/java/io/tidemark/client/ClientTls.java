@@ -13,6 +13,7 @@ import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Creates TLS contexts that trust a cluster's certificate authority. Thread-safe. */
 public final class ClientTls {
@@ -36,28 +37,34 @@ public final class ClientTls {
           .trustManager(createTrustManagers(config))
           .endpointIdentificationAlgorithm("HTTPS")
           .build();
-    } catch (SSLException e) {
+    } catch (SSLException | GeneralSecurityException e) {
       throw new IllegalStateException("cannot create a TLS context", e);
     }
   }
 
-  private static TrustManagerFactory createTrustManagers(ClientConfig config) {
+  /** Returns the configured certificates, or null for the JVM's trust store. */
+  static @Nullable KeyStore createTrustStore(ClientConfig config) {
+    if (config.caCertificate() == null) {
+      return null;
+    }
     try {
-      KeyStore trustStore = null;
-      if (config.caCertificate() != null) {
-        trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-        trustStore.load(null, null);
-        var pem = new ByteArrayInputStream(config.caCertificate().getBytes(UTF_8));
-        for (Certificate certificate :
-            CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-          trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
-        }
+      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+      trustStore.load(null, null);
+      var pem = new ByteArrayInputStream(config.caCertificate().getBytes(UTF_8));
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+        trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
       }
-      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(trustStore);
-      return factory;
+      return trustStore;
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException("ca_certificate is not a valid PEM certificate", e);
     }
+  }
+
+  private static TrustManagerFactory createTrustManagers(ClientConfig config)
+      throws GeneralSecurityException {
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(createTrustStore(config));
+    return factory;
   }
 }

@@ -34,10 +34,7 @@ final class Connector {
     this.eventLoop = eventLoop;
     hello = new Message.Hello(Frames.PROTOCOL_VERSION, config.apiKey(), clientName);
     boolean usesTls =
-        config.gateways().stream().anyMatch(ClientConfig.Gateway::tls)
-            || config.shards().stream()
-                .flatMap(shard -> shard.nodes().stream())
-                .anyMatch(ClientConfig.Node::usesTls);
+        config.usesTls() || config.gateways().stream().anyMatch(ClientConfig.Gateway::tls);
     sslContext = usesTls ? ClientTls.createNettyContext(config) : null;
   }
 

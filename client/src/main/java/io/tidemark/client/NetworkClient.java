@@ -36,6 +36,8 @@ final class NetworkClient extends TidemarkClient {
 
   private final int shardCount;
   private final List<Router> routers = new ArrayList<>();
+  private final List<Router> shardRouters = new ArrayList<>();
+  private final @Nullable Router gatewayRouter;
   private final @Nullable EventLoops ownedEventLoops;
   private final EventLoop eventLoop;
   private final TickClock clock;
@@ -52,8 +54,15 @@ final class NetworkClient extends TidemarkClient {
     tickNs = MILLISECONDS.toNanos(tickMs);
     clock = new TickClock(MILLISECONDS.toNanos(2 * MAX_TICK_MS), System.nanoTime());
     Connector connector = new Connector(eventLoop, config, options.clientName());
-    for (List<Endpoint> endpoints : listEndpointSets(config)) {
-      routers.add(new Router(endpoints, connector, clock, options));
+    for (ClientConfig.Shard shard : config.shards()) {
+      shardRouters.add(new Router(listEndpoints(shard), connector, clock, options));
+    }
+    routers.addAll(shardRouters);
+    if (config.gateways().isEmpty()) {
+      gatewayRouter = null;
+    } else {
+      gatewayRouter = new Router(selectGateways(config), connector, clock, options);
+      routers.add(gatewayRouter);
     }
     scheduleTick();
   }
@@ -127,13 +136,17 @@ final class NetworkClient extends TidemarkClient {
     return eventLoop.inEventLoop();
   }
 
+  void watchPrimary(int shard, Router.PrimaryListener listener) {
+    shardRouters.get(shard).watchPrimary(listener);
+  }
+
   private <T> CompletableFuture<T> submitRequest(int shard, Request<T> request, Duration timeout) {
     return getRouter(shard).submitRequest(request, Math.max(0, NANOSECONDS.convert(timeout)));
   }
 
   private Router getRouter(int shard) {
     ClientConfig.checkShard(shard, shardCount);
-    return routers.get(routers.size() == 1 ? 0 : shard);
+    return gatewayRouter == null ? shardRouters.get(shard) : gatewayRouter;
   }
 
   /** Aligns ticks to multiples of the period, so that clients on one event loop share a wake-up. */
@@ -159,17 +172,13 @@ final class NetworkClient extends TidemarkClient {
     }
   }
 
-  /** Returns one set per shard, or one random set of gateways that serves every shard. */
-  private static List<List<Endpoint>> listEndpointSets(ClientConfig config) {
-    if (config.gateways().isEmpty()) {
-      return config.shards().stream().map(NetworkClient::listEndpoints).toList();
-    }
+  private static List<Endpoint> selectGateways(ClientConfig config) {
     List<Endpoint> gateways = new ArrayList<>();
     for (ClientConfig.Gateway gateway : config.gateways()) {
       gateways.add(new Endpoint(gateway.address(), gateway.tls()));
     }
     Collections.shuffle(gateways);
-    return List.of(gateways.subList(0, Math.min(gateways.size(), GATEWAYS_PER_CLIENT)));
+    return gateways.subList(0, Math.min(gateways.size(), GATEWAYS_PER_CLIENT));
   }
 
   private static List<Endpoint> listEndpoints(ClientConfig.Shard shard) {

@@ -39,6 +39,7 @@ final class NodeSelector {
   private final long rebalanceDelayNs;
   private int laggingMask;
   private int activeNode = NO_NODE;
+  private int primaryNode = NO_NODE;
 
   NodeSelector(int nodeCount, Random random) {
     List<Integer> order = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
@@ -53,6 +54,14 @@ final class NodeSelector {
   /** Returns the node for subscriptions and first attempts, or {@link #NO_NODE}. */
   int getActiveNode() {
     return activeNode;
+  }
+
+  /**
+   * Returns the primary, or {@link #NO_NODE}. It stays the same while it responds as the primary,
+   * because a former primary that resumes from a pause briefly reports that role too.
+   */
+  int getPrimaryNode() {
+    return primaryNode;
   }
 
   int getUsableMask() {
@@ -75,6 +84,9 @@ final class NodeSelector {
   void setState(int node, NodeState state, long nowNs) {
     if (states[node] != state) {
       states[node] = state;
+      if (primaryNode == NO_NODE || states[primaryNode] != NodeState.PRIMARY) {
+        primaryNode = findPreferred(getMask(NodeState.PRIMARY));
+      }
       changeTimesNs[node] = nowNs;
       updateActiveNode(nowNs);
     }

@@ -11,13 +11,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the requests and streams of one {@link NodeSet}, which it connects on first use. {@link
- * #submitRequest} and {@link #openStream} are thread-safe; the other methods and all state are
- * confined to the client's event loop.
+ * #submitRequest}, {@link #openStream} and {@link #watchPrimary} are thread-safe; the other methods
+ * and all state are confined to the client's event loop.
  */
 final class Router {
+  /** Observes which node is the primary. */
+  interface PrimaryListener {
+    /** Reports the primary's index or NO_NODE, and the error if the nodes reject this client. */
+    void onPrimary(int node, @Nullable TidemarkException rejection);
+  }
+
   private final EventLoop eventLoop;
   private final TickClock clock;
   private final NodeSet nodes;
@@ -25,6 +32,7 @@ final class Router {
   private final List<ShardStream> streams = new ArrayList<>();
   private final AtomicInteger pendingRequestCount = new AtomicInteger();
   private final int maxPendingRequests;
+  private @Nullable PrimaryListener primaryListener;
   private boolean started;
   private boolean closed;
 
@@ -33,7 +41,7 @@ final class Router {
     eventLoop = connector.getEventLoop();
     maxPendingRequests = options.maxPendingRequests();
     // A state change is handled in a task of its own, because it can occur inside onTick.
-    nodes = new NodeSet(endpoints, connector, clock, () -> tryExecute(this::onTick));
+    nodes = new NodeSet(endpoints, connector, clock, () -> tryExecute(this::onStateChange));
     long hedgeDelayNs = TimeUnit.NANOSECONDS.convert(options.hedgeDelay());
     dispatcher = new RequestDispatcher(nodes, hedgeDelayNs, pendingRequestCount::decrementAndGet);
   }
@@ -64,6 +72,17 @@ final class Router {
     subscription.whenTerminated().thenRun(() -> tryExecute(() -> removeStream(stream)));
   }
 
+  void watchPrimary(PrimaryListener listener) {
+    tryExecute(
+        () -> {
+          primaryListener = listener;
+          if (!closed) {
+            connectOnce();
+          }
+          notifyPrimaryListener();
+        });
+  }
+
   void onTick() {
     if (!started || closed) {
       return;
@@ -72,6 +91,10 @@ final class Router {
     for (ShardStream stream : streams) {
       stream.updateNode();
       activeMask |= stream.getNodeMask();
+    }
+    int primaryNode = nodes.getSelector().getPrimaryNode();
+    if (primaryListener != null && primaryNode != NodeSelector.NO_NODE) {
+      activeMask |= 1 << primaryNode;
     }
     nodes.onTick(activeMask);
     TidemarkException rejection = nodes.findRejection();
@@ -86,6 +109,20 @@ final class Router {
       TidemarkException error = TidemarkClient.createClosedError();
       failAll(error);
       nodes.close(error);
+      notifyPrimaryListener();
+    }
+  }
+
+  private void onStateChange() {
+    notifyPrimaryListener();
+    onTick();
+  }
+
+  private void notifyPrimaryListener() {
+    if (primaryListener != null) {
+      primaryListener.onPrimary(
+          nodes.getSelector().getPrimaryNode(),
+          closed ? TidemarkClient.createClosedError() : nodes.findRejection());
     }
   }
 

@@ -1,0 +1,127 @@
+package io.tidemark.client;
+
+import io.tidemark.client.ClientConfig.MysqlAccount;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Provides ordinary JDBC connections: to a shard's primary for writers, and to a replica that shows
+ * a token for consumers that run their own SQL. Statements go directly to MySQL. It requires
+ * Connector/J on the class path. Thread-safe.
+ */
+public final class JdbcClient implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JdbcClient.class);
+
+  private final ClientConfig config;
+  private final JdbcOptions options;
+  private final MysqlConnector connector;
+  private final NetworkClient client;
+  private final Map<Integer, DataSource> primaryDataSources = new ConcurrentHashMap<>();
+  private final Map<String, DataSource> replicaDataSources = new ConcurrentHashMap<>();
+
+  private JdbcClient(ClientConfig config, JdbcOptions options) {
+    this.config = config;
+    this.options = options;
+    connector = new MysqlConnector(config, options.driverProperties());
+    client = new NetworkClient(config.withGateways(List.of()), options.clientOptions());
+  }
+
+  /** Creates a client with default options. */
+  public static JdbcClient connect(ClientConfig config) {
+    return connect(config, JdbcOptions.DEFAULTS);
+  }
+
+  /** Creates a client. */
+  public static JdbcClient connect(ClientConfig config, JdbcOptions options) {
+    return new JdbcClient(config, options);
+  }
+
+  /**
+   * Returns an unpooled data source for the current primary of {@code shard}; wrap it in a pool
+   * such as HikariCP. {@code getConnection} waits through a failover. Connections to a former
+   * primary are aborted, so a commit in progress then fails with an unknown outcome.
+   */
+  public DataSource getPrimaryDataSource(int shard) {
+    return primaryDataSources.computeIfAbsent(shard, this::createPrimaryDataSource);
+  }
+
+  /**
+   * Returns a token that covers every commit that has returned on {@code connection}, which belongs
+   * to {@code shard}. A read with it, on any copy, returns those writes or newer versions.
+   *
+   * @throws TidemarkException if no copy confirms the commits within the request timeout
+   */
+  public Token getCommitToken(int shard, Connection connection)
+      throws SQLException, InterruptedException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery("SELECT @@GLOBAL.gtid_executed")) {
+      result.next();
+      return client.waitForGtid(shard, result.getString(1)).token();
+    }
+  }
+
+  /**
+   * Opens a connection to a server that shows the position of {@code token}. The server is a
+   * replica unless no replica can serve.
+   *
+   * @throws TidemarkException if no copy shows the position within the request timeout
+   */
+  public Connection openReplicaConnection(Token token) throws SQLException, InterruptedException {
+    String address = client.waitForToken(token).mysqlAddress();
+    return replicaDataSources.computeIfAbsent(address, this::createReplicaPool).getConnection();
+  }
+
+  /** Stops following failovers and closes the replica pools. Other connections stay open. */
+  @Override
+  public void close() {
+    client.close();
+    for (DataSource dataSource : replicaDataSources.values()) {
+      if (dataSource instanceof AutoCloseable pool) {
+        closeResource(pool);
+      }
+    }
+    closeResource(connector);
+  }
+
+  private DataSource createPrimaryDataSource(int shard) {
+    List<ClientConfig.Node> nodes = config.getNodes(shard);
+    var dataSource =
+        new PrimaryDataSource(shard, connector, options.clientOptions().requestTimeout());
+    client.watchPrimary(
+        shard,
+        (node, rejection) ->
+            dataSource.setPrimary(
+                node == NodeSelector.NO_NODE ? null : nodes.get(node).mysqlAddress(), rejection));
+    return dataSource;
+  }
+
+  private DataSource createReplicaPool(String address) {
+    DataSource server =
+        new AbstractDataSource() {
+          @Override
+          Connection openConnection(@Nullable MysqlAccount account) throws SQLException {
+            return connector.openConnection(address, account);
+          }
+        };
+    return options.replicaPoolFactory().apply(server);
+  }
+
+  private static void closeResource(AutoCloseable resource) {
+    try {
+      resource.close();
+    } catch (Exception e) {
+      LOGGER.warn("Cannot close {}", resource, e);
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import io.tidemark.client.ClientConfig.MysqlAccount;
+import io.tidemark.protocol.TidemarkException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLNonTransientConnectionException;
+import java.sql.SQLTransientConnectionException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens connections to one shard's current primary, and aborts them when another node becomes the
+ * primary. Without that, a writer would wait on a frozen or unreachable server until TCP gives up.
+ * Thread-safe.
+ */
+final class PrimaryDataSource extends AbstractDataSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryDataSource.class);
+  private static final int ER_SERVER_OFFLINE_MODE = 3032;
+  private static final long RETRY_DELAY_MS = 20;
+
+  /** A handshake or abort can block on a frozen server, so each has a thread of its own. */
+  private static final Executor EXECUTOR =
+      new ThreadPerTaskExecutor(new DefaultThreadFactory("tidemark-jdbc", true));
+
+  private final int shard;
+  private final MysqlConnector connector;
+  private final Duration defaultTimeout;
+  private final Set<Connection> connections = Collections.newSetFromMap(new WeakHashMap<>());
+  private @Nullable String primaryAddress;
+  private @Nullable String lastPrimaryAddress;
+  private @Nullable TidemarkException rejection;
+
+  PrimaryDataSource(int shard, MysqlConnector connector, Duration defaultTimeout) {
+    this.shard = shard;
+    this.connector = connector;
+    this.defaultTimeout = defaultTimeout;
+  }
+
+  /** Records the primary's address, or the error that prevents this client from learning it. */
+  synchronized void setPrimary(@Nullable String address, @Nullable TidemarkException error) {
+    primaryAddress = address;
+    rejection = error;
+    if (address != null && !address.equals(lastPrimaryAddress)) {
+      LOGGER.debug("The primary of shard {} is {}", shard, address);
+      lastPrimaryAddress = address;
+      connections.forEach(PrimaryDataSource::abortConnection);
+      connections.clear();
+    }
+    notifyAll();
+  }
+
+  @Override
+  Connection openConnection(@Nullable MysqlAccount account) throws SQLException {
+    Duration timeout =
+        getLoginTimeout() > 0 ? Duration.ofSeconds(getLoginTimeout()) : defaultTimeout;
+    long deadlineNs = System.nanoTime() + NANOSECONDS.convert(timeout);
+    SQLException lastError = null;
+    try {
+      while (deadlineNs - System.nanoTime() > 0) {
+        try {
+          Connection connection = tryConnect(account, deadlineNs);
+          if (connection != null) {
+            return connection;
+          }
+        } catch (ExecutionException e) {
+          lastError = e.getCause() instanceof SQLException error ? error : new SQLException(e);
+          if (!isRoleChangeError(lastError)) {
+            throw lastError;
+          }
+          MILLISECONDS.sleep(RETRY_DELAY_MS);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("interrupted while connecting to shard " + shard, "08001", e);
+    }
+    throw new SQLTransientConnectionException(
+        "shard " + shard + " had no reachable primary within " + timeout.toMillis() + " ms",
+        "08001",
+        lastError);
+  }
+
+  /** Returns null if the deadline passes or the primary changes first. */
+  private synchronized @Nullable Connection tryConnect(
+      @Nullable MysqlAccount account, long deadlineNs)
+      throws InterruptedException, ExecutionException, SQLException {
+    while (primaryAddress == null) {
+      if (rejection != null) {
+        throw new SQLNonTransientConnectionException(rejection.getMessage(), "08004", rejection);
+      }
+      if (!awaitChange(deadlineNs)) {
+        return null;
+      }
+    }
+    String address = primaryAddress;
+    CompletableFuture<Connection> attempt = new CompletableFuture<>();
+    EXECUTOR.execute(() -> runAttempt(address, account, attempt));
+    Connection connection = null;
+    try {
+      while (address.equals(lastPrimaryAddress)) {
+        if (attempt.isDone()) {
+          connection = attempt.get();
+          connections.add(connection);
+          return connection;
+        }
+        if (!awaitChange(deadlineNs)) {
+          break;
+        }
+      }
+      return null;
+    } finally {
+      if (connection == null) {
+        attempt.thenAccept(PrimaryDataSource::abortConnection);
+      }
+    }
+  }
+
+  private boolean awaitChange(long deadlineNs) throws InterruptedException {
+    long remainingNs = deadlineNs - System.nanoTime();
+    NANOSECONDS.timedWait(this, remainingNs);
+    return remainingNs > 0;
+  }
+
+  private void runAttempt(
+      String address, @Nullable MysqlAccount account, CompletableFuture<Connection> attempt) {
+    Connection connection = null;
+    try {
+      connection = connector.openConnection(address, account);
+      checkWritable(connection, address);
+      attempt.complete(connection);
+    } catch (SQLException | RuntimeException e) {
+      attempt.completeExceptionally(e);
+      if (connection != null) {
+        abortConnection(connection);
+      }
+    }
+    synchronized (this) {
+      notifyAll();
+    }
+  }
+
+  private static void checkWritable(Connection connection, String address) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery("SELECT @@GLOBAL.read_only")) {
+      if (!result.next() || result.getBoolean(1)) {
+        throw new SQLTransientConnectionException(address + " is read-only", "08001");
+      }
+    }
+  }
+
+  private static boolean isRoleChangeError(SQLException error) {
+    return String.valueOf(error.getSQLState()).startsWith("08")
+        || error.getErrorCode() == ER_SERVER_OFFLINE_MODE;
+  }
+
+  private static void abortConnection(Connection connection) {
+    try {
+      connection.abort(EXECUTOR);
+    } catch (SQLException e) {
+      LOGGER.warn("Cannot abort a connection to a former primary", e);
+    }
+  }
+}

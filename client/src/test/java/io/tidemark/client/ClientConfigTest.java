@@ -1,0 +1,52 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClientConfigTest {
+  private static final String VALID_JSON =
+      """
+      {"api_key": "secretkey", "mysql": {"user": "app", "password": "secretpassword"},
+       "shards": [{"shard": 0, "nodes": [{"id": "s0-a", "address": "[::1]:7102",
+         "http_url": "http://127.0.0.1:7101", "mysql_address": "127.0.0.1:7100"}]}]}
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void roundTripsAndHidesSecrets() throws IOException {
+    ClientConfig config = loadConfig("\uFEFF" + VALID_JSON.replace("\n", "\r\n"));
+    assertThat(loadConfig(config.toJson())).isEqualTo(config);
+    assertThat(config.getNodes(0).get(0).address()).isEqualTo("[::1]:7102");
+    assertThat(config + " " + config.mysql()).doesNotContain("secret");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "api_key, apikey, field 'api_key' is missing",
+    "\"secretkey\", secretkey, client.json:1: invalid JSON",
+    "\"shard\": 0, \"shard\": 1, expected 0",
+    "nodes, node, field 'nodes' is missing",
+    ":7100, :7100/?user=root, is not host:port",
+    "http://, ftp://, is not an HTTP(S) URL"
+  })
+  void namesTheInvalidFieldWithoutQuotingSecrets(String text, String replacement, String expected) {
+    assertThatThrownBy(() -> loadConfig(VALID_JSON.replace(text, replacement)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(expected)
+        .hasMessageNotContaining("secret")
+        .hasNoCause();
+  }
+
+  private ClientConfig loadConfig(String json) throws IOException {
+    return ClientConfig.load(Files.writeString(directory.resolve("client.json"), json));
+  }
+}

@@ -1,0 +1,190 @@
+package io.tidemark.client;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.wire.EventCodec;
+import io.tidemark.protocol.wire.FrameType;
+import io.tidemark.protocol.wire.Frames;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.ReadRequestCodec;
+import io.tidemark.protocol.wire.ReadResultCodec;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A node with injectable faults that speaks the binary protocol on a loopback socket. Position N of
+ * its log inserts the order with id N. Each connection holds at most one subscription.
+ */
+final class MockNode implements AutoCloseable {
+  static final String API_KEY = "valid-key";
+
+  final String id;
+  final AtomicInteger readCount = new AtomicInteger();
+  final AtomicInteger sentEventCount = new AtomicInteger();
+  final AtomicInteger pingCount = new AtomicInteger();
+  volatile NodeRole role;
+  volatile long logPosition;
+  volatile boolean frozen;
+  volatile boolean mysqlPaused;
+  volatile ErrorCode readError;
+  volatile ErrorCode subscribeError;
+  volatile int redeliveryCount;
+  volatile int resultLag;
+  volatile String status = "NEW";
+
+  private final ServerSocket listener = new ServerSocket(0, 512, InetAddress.getLoopbackAddress());
+
+  MockNode(String id, NodeRole role) throws IOException {
+    this.id = id;
+    this.role = role;
+    startThread(this::acceptConnection);
+  }
+
+  ClientConfig.Node getConfig() {
+    String address = "127.0.0.1:" + listener.getLocalPort();
+    return new ClientConfig.Node(id, address, "http://" + address, address);
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+
+  private static void startThread(Runnable task) {
+    Thread thread = new Thread(task);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private void acceptConnection() {
+    try (Socket socket = listener.accept()) {
+      startThread(this::acceptConnection);
+      socket.setSoTimeout(5);
+      socket.setTcpNoDelay(true);
+      Session session = new Session(socket);
+      while (!listener.isClosed() && (frozen || session.exchangeFrames())) {
+        Thread.sleep(frozen ? 5 : 0);
+      }
+    } catch (IOException | InterruptedException e) {
+      // The listener or the client has closed its socket.
+    }
+  }
+
+  private final class Session {
+    private final Socket socket;
+    private final FrameAssembler assembler = new FrameAssembler();
+    private final ByteBuf input = Unpooled.buffer();
+    private final ByteBuf output = Unpooled.buffer();
+    private NodeRole reportedRole;
+    private Message.Subscribe subscription;
+    private long sentPosition;
+    private long creditBytes;
+
+    Session(Socket socket) {
+      this.socket = socket;
+    }
+
+    boolean exchangeFrames() throws IOException {
+      try {
+        if (input.clear().writeBytes(socket.getInputStream(), 4096) < 0) {
+          return false;
+        }
+      } catch (SocketTimeoutException e) {
+        // Events and role changes are sent without input too.
+      }
+      for (ByteBuf frame; (frame = assembler.readFrame(input)) != null; ) {
+        if (Frames.getType(frame, 0) == FrameType.READ) {
+          handleRead(frame);
+        } else {
+          handleMessage(MessageCodec.readMessage(frame));
+        }
+      }
+      if (reportedRole != null && reportedRole != role) {
+        reportedRole = role;
+        sendMessage(new Message.Pong(role));
+      }
+      while (subscription != null && creditBytes > 0 && sentPosition < logPosition) {
+        sentPosition++;
+        sendBatch(true);
+      }
+      output.readBytes(socket.getOutputStream(), output.readableBytes()).clear();
+      return true;
+    }
+
+    private void handleMessage(Message message) {
+      if (message instanceof Message.Hello hello && !hello.apiKey().equals(API_KEY)) {
+        sendMessage(new Message.Failure(0, ErrorCode.UNAUTHENTICATED, "unknown API key"));
+      } else if (message instanceof Message.Hello) {
+        reportedRole = role;
+        sendMessage(new Message.Welcome(Frames.PROTOCOL_VERSION, id, reportedRole));
+        sendMessage(new Message.Schema(Orders.SCHEMA));
+      } else if (message instanceof Message.Ping) {
+        pingCount.incrementAndGet();
+        sendMessage(new Message.Pong(reportedRole));
+      } else if (message instanceof Message.Subscribe && subscribeError != null) {
+        sendMessage(new Message.Failure(message.id(), subscribeError, "injected"));
+      } else if (message instanceof Message.Subscribe subscribe) {
+        Token token = subscribe.start().getLogToken();
+        long namedPosition = subscribe.start() == StartPosition.latest() ? logPosition : 0;
+        sentPosition = token == null ? namedPosition : token.position() - redeliveryCount;
+        subscription = subscribe;
+        creditBytes = subscribe.creditBytes();
+        sendBatch(false);
+      } else if (message instanceof Message.Credit credit) {
+        creditBytes += credit.creditBytes();
+      } else if (message instanceof Message.Cancel) {
+        subscription = null;
+      } else if (message instanceof Message.WaitForToken wait) {
+        sendMessage(
+            mysqlPaused || readError != null
+                ? new Message.Failure(wait.id(), ErrorCode.NOT_VISIBLE_YET, "injected")
+                : new Message.WaitResult(wait.id(), wait.token(), getConfig().mysqlAddress()));
+      }
+    }
+
+    private void handleRead(ByteBuf frame) {
+      readCount.incrementAndGet();
+      int requestId = Frames.getId(frame, 0);
+      ErrorCode error = readError;
+      if (error != null) {
+        sendMessage(new Message.Failure(requestId, error, "injected"));
+      } else if (!mysqlPaused) {
+        long position = ReadRequestCodec.getPosition(frame, 0) - resultLag;
+        long fingerprint = Orders.SCHEMA.getFingerprint();
+        int frameIndex =
+            ReadResultCodec.beginResult(output, requestId, position, fingerprint, true);
+        for (Key key : ReadRequestCodec.copyKeys(frame, 0)) {
+          ReadResultCodec.writeRow(output, Row.of(Orders.SCHEMA, key.getLong(0), status));
+        }
+        Frames.endFrame(output, frameIndex);
+      }
+    }
+
+    private void sendBatch(boolean hasEvent) {
+      int shard = subscription.shard();
+      Token resumeToken = Token.endOf(1, shard, sentPosition);
+      int frameIndex = EventCodec.beginBatch(output, subscription.id(), resumeToken, null);
+      if (hasEvent) {
+        EventCodec.writeEvent(output, Orders.createEvent(shard, sentPosition, sentPosition));
+        sentEventCount.incrementAndGet();
+      }
+      Frames.endFrame(output, frameIndex);
+      creditBytes -= output.writerIndex() - frameIndex;
+    }
+
+    private void sendMessage(Message message) {
+      MessageCodec.writeMessage(output, message);
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package io.tidemark.client;
+
+import static io.tidemark.client.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(60)
+class NetworkClientTest {
+  private static final ChangeEvent EVENT = Orders.createEvent(0, 5, 5);
+
+  enum Fault {
+    KILLED,
+    FROZEN,
+    RECOVERING
+  }
+
+  private MockNode primary;
+  private List<MockNode> replicas;
+  private List<MockNode> nodes;
+  private ClientConfig config;
+  private TidemarkClient client;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    primary = new MockNode("a", NodeRole.PRIMARY);
+    replicas = List.of(new MockNode("b", NodeRole.REPLICA), new MockNode("c", NodeRole.REPLICA));
+    nodes = List.of(primary, replicas.get(0), replicas.get(1));
+    var shard = new ClientConfig.Shard(0, nodes.stream().map(MockNode::getConfig).toList());
+    config = new ClientConfig(MockNode.API_KEY, null, null, null, List.of(shard), List.of());
+    client = TidemarkClient.connect(config);
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    client.close();
+    for (MockNode node : nodes) {
+      node.close();
+    }
+  }
+
+  @Test
+  void concurrentReadsReceiveTheirOwnRows() throws Exception {
+    List<Long> ids = LongStream.range(0, 5000).boxed().toList();
+    assertThat(client.readRows(ids.stream().map(id -> Orders.createEvent(0, 1, id)).toList()))
+        .extracting(row -> row.getLong("id"))
+        .isEqualTo(ids);
+    assertThat(primary.readCount).hasValue(0);
+  }
+
+  @Test
+  void readsA64MegabyteRow() throws Exception {
+    String status = "x".repeat(64 << 20);
+    nodes.forEach(node -> node.status = status);
+    assertThat(client.readRow(EVENT).getString("status").equals(status)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void movesToTheOtherReplicaWithoutGapsOrDuplicates(Fault fault) throws Exception {
+    setLogPosition(10);
+    Subscription subscription = subscribeFromEarliest(1 << 20);
+    assertPositions(subscription, 1, 10);
+    MockNode failed = replicas.get(replicas.get(0).sentEventCount.get() > 0 ? 0 : 1);
+    nodes.forEach(node -> node.redeliveryCount = 3);
+    switch (fault) {
+      case KILLED -> failed.close();
+      case FROZEN -> failed.frozen = true;
+      case RECOVERING -> failed.role = NodeRole.RECOVERING;
+    }
+    nodes.stream().filter(node -> node != failed).forEach(node -> node.logPosition = 20);
+
+    assertPositions(subscription, 11, 20);
+    assertThat(readNodeId()).isNotIn(failed.id, primary.id);
+    assertThat(primary.sentEventCount).hasValue(0);
+    assertThat(subscription.getResumePositions())
+        .containsExactly(StartPosition.after(Token.endOf(1, 0, 20)));
+  }
+
+  @Test
+  void leavesAReplicaWhoseMysqlIsPaused() throws Exception {
+    MockNode paused = replicas.get(readNodeId().equals("b") ? 0 : 1);
+    paused.mysqlPaused = true;
+    waitUntil(
+        "reads bypass the paused replica",
+        () -> {
+          int previousCount = paused.readCount.get();
+          assertThat(readNodeId()).isNotIn(paused.id, primary.id);
+          return paused.readCount.get() == previousCount;
+        });
+  }
+
+  @Test
+  void usesThePrimaryOnlyWhileNoReplicaCanServe() throws Exception {
+    replicas.forEach(node -> node.readError = ErrorCode.NOT_VISIBLE_YET);
+    assertThat(readNodeId()).isEqualTo(primary.id);
+    replicas.get(1).readError = null;
+    waitUntil("reads return to the replica", () -> readNodeId().equals("c"));
+  }
+
+  @Test
+  void overloadIsRetriedOnReplicasAndNeverMovedToThePrimary() throws Exception {
+    replicas.forEach(node -> node.readError = ErrorCode.OVERLOADED);
+    CompletableFuture<ReadResult> result = client.readAsync(EVENT);
+    waitUntil("three rounds of retries", () -> replicas.get(0).readCount.get() >= 3);
+    replicas.forEach(node -> node.readError = null);
+    assertThat(result.get().getFirstRow()).isEqualTo(EVENT.after());
+    assertThat(primary.readCount).hasValue(0);
+  }
+
+  @Test
+  void neverReturnsAResultOlderThanTheToken() throws Exception {
+    MockNode stale = replicas.get(readNodeId().equals("b") ? 0 : 1);
+    stale.resultLag = 1;
+    assertThat(readNodeId()).isNotEqualTo(stale.id);
+  }
+
+  @Test
+  void reportsNonRetryableErrors() {
+    nodes.forEach(node -> node.readError = ErrorCode.UNKNOWN_TABLE);
+    assertFails(() -> client.readRow(EVENT), ErrorCode.UNKNOWN_TABLE);
+    assertFails(() -> client.readRow(Orders.createEvent(1, 1, 1)), ErrorCode.UNKNOWN_SHARD);
+    reconnectClient(config.withApiKey("invalid"), ClientOptions.DEFAULTS);
+    assertFails(() -> client.readRow(EVENT), ErrorCode.UNAUTHENTICATED);
+    assertFails(() -> assertPositions(subscribeFromEarliest(1), 1, 1), ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void timesOutRetryablyAndBoundsPendingRequests() {
+    nodes.forEach(node -> node.role = NodeRole.RECOVERING);
+    reconnectClient(config, ClientOptions.DEFAULTS.withRequestTimeout(Duration.ofMillis(100)));
+    assertFails(() -> client.readRow(EVENT), ErrorCode.UNAVAILABLE);
+
+    reconnectClient(config, ClientOptions.DEFAULTS.withMaxPendingRequests(1));
+    CompletableFuture<ReadResult> pending = client.readAsync(EVENT);
+    assertFails(() -> client.readRow(EVENT), ErrorCode.OVERLOADED);
+    client.close();
+    assertThat(pending).isCompletedExceptionally();
+    assertFails(() -> client.readRow(EVENT), ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void positionExpiresOnlyWhenNoCopyRetainsIt() throws Exception {
+    setLogPosition(3);
+    replicas.forEach(node -> node.subscribeError = ErrorCode.POSITION_EXPIRED);
+    try (Subscription subscription = subscribeFromEarliest(1000)) {
+      assertPositions(subscription, 1, 3);
+    }
+    primary.subscribeError = ErrorCode.POSITION_EXPIRED;
+    assertFails(() -> assertPositions(subscribeFromEarliest(1), 1, 3), ErrorCode.POSITION_EXPIRED);
+  }
+
+  @Test
+  void creditBoundsAnUnpolledSubscription() throws Exception {
+    setLogPosition(2000);
+    Subscription subscription = subscribeFromEarliest(1000);
+    waitUntil("an idle connection", () -> nodes.stream().anyMatch(n -> n.pingCount.get() > 0));
+    assertThat(nodes.stream().mapToInt(node -> node.sentEventCount.get()).sum()).isBetween(1, 20);
+    assertPositions(subscription, 1, 2000);
+  }
+
+  @Test
+  void blockingCallInAListenerFailsTheSubscription() throws Exception {
+    Subscription subscription = subscribeFromEarliest(1000);
+    Thread testThread = Thread.currentThread();
+    subscription.setReadableListener(
+        () -> {
+          try {
+            if (Thread.currentThread() != testThread) {
+              client.readRow(EVENT);
+            }
+          } catch (InterruptedException e) {
+            throw new AssertionError(e);
+          }
+        });
+    setLogPosition(1);
+    assertThatThrownBy(() -> assertPositions(subscription, 1, 2))
+        .hasMessageContaining("would deadlock");
+  }
+
+  private void reconnectClient(ClientConfig newConfig, ClientOptions options) {
+    client.close();
+    client = TidemarkClient.connect(newConfig, options);
+  }
+
+  private String readNodeId() throws Exception {
+    return client.readAsync(EVENT).get().nodeId();
+  }
+
+  private void setLogPosition(long position) {
+    nodes.forEach(node -> node.logPosition = position);
+  }
+
+  private Subscription subscribeFromEarliest(int bufferBytes) {
+    return client.subscribe(
+        SubscriptionRequest.builder()
+            .from(StartPosition.earliest())
+            .bufferBytes(bufferBytes)
+            .build());
+  }
+
+  private static void assertPositions(Subscription subscription, long first, long last)
+      throws InterruptedException {
+    List<Long> positions = new ArrayList<>();
+    while (!positions.contains(last)) {
+      for (ChangeEvent event : subscription.poll(Duration.ofSeconds(1))) {
+        positions.add(event.token().position());
+      }
+    }
+    assertThat(positions).isEqualTo(LongStream.rangeClosed(first, last).boxed().toList());
+  }
+
+  private static void assertFails(ThrowingCallable call, ErrorCode expectedCode) {
+    assertThatThrownBy(call).hasFieldOrPropertyWithValue("code", expectedCode);
+  }
+}
