@@ -1,0 +1,89 @@
+package io.tidemark.mysql.control;
+
+import io.tidemark.mysql.control.AdminSession.ResultRow;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds out why a replica does not apply transactions. Not thread-safe. */
+public final class ApplierMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ApplierMonitor.class);
+  private static final int ER_NO_SUCH_THREAD = 1094;
+  private static final String SESSIONS =
+      "SELECT p.id AS id, p.user AS user FROM information_schema.processlist p"
+          + " LEFT JOIN information_schema.innodb_trx t ON t.trx_mysql_thread_id = p.id WHERE ";
+
+  private final AdminSession session;
+  private final Duration timeout;
+
+  /**
+   * Why replication has stopped.
+   *
+   * @param isApplierError whether a transaction failed to apply
+   */
+  public record StopReason(boolean isApplierError, String message) {}
+
+  public ApplierMonitor(AdminSession session, Duration timeout) {
+    this.session = session;
+    this.timeout = timeout;
+  }
+
+  public Optional<StopReason> findStopReason() throws SQLException {
+    List<ResultRow> channels = session.execute(timeout, "SHOW REPLICA STATUS");
+    if (channels.size() != 1) {
+      return Optional.of(new StopReason(false, channels.size() + " replication channels exist"));
+    }
+    ResultRow status = channels.get(0);
+    if (status.get("Replica_SQL_Running").equals("No")) {
+      String code = status.get("Last_SQL_Errno");
+      return Optional.of(
+          new StopReason(
+              !code.equals("0"),
+              "the applier stopped with error " + code + ": " + status.get("Last_SQL_Error")));
+    }
+    return status.get("Replica_IO_Running").equals("No")
+        ? Optional.of(new StopReason(false, "the receiver stopped: " + status.get("Last_IO_Error")))
+        : Optional.empty();
+  }
+
+  /**
+   * If the applier waits for a lock, kills the user connections that can hold it: those in a
+   * transaction older than {@code stallDuration}, or all if there is none, as after {@code LOCK
+   * TABLES}. MySQL names the holder only with the performance schema enabled.
+   */
+  public void killBlockers(Duration stallDuration) throws SQLException {
+    String isWaiting =
+        "p.user = 'system user' AND (p.state LIKE 'Waiting for % lock' OR t.trx_state = 'LOCK WAIT')";
+    if (session.execute(timeout, SESSIONS + isWaiting).isEmpty()) {
+      return;
+    }
+    String users = SESSIONS + "p.user NOT IN ('system user', 'event_scheduler', ?, ?)";
+    List<ResultRow> blockers =
+        session.execute(
+            timeout,
+            users
+                + " AND t.trx_started <= CONVERT_TZ(NOW(), @@time_zone, 'SYSTEM') - INTERVAL ? SECOND",
+            MysqlAccounts.NODE_USER,
+            MysqlAccounts.CLONE_USER,
+            stallDuration.toSeconds());
+    if (blockers.isEmpty()) {
+      blockers = session.execute(timeout, users, MysqlAccounts.NODE_USER, MysqlAccounts.CLONE_USER);
+    }
+    for (ResultRow blocker : blockers) {
+      LOG.warn(
+          "Killing connection {} of {}: the applier waits for a lock",
+          blocker.get("id"),
+          blocker.get("user"));
+      try {
+        session.execute(timeout, "KILL CONNECTION ?", Long.parseLong(blocker.get("id")));
+      } catch (SQLException e) {
+        if (e.getErrorCode() != ER_NO_SUCH_THREAD) {
+          throw e;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.tidemark.mysql.control;
+
+import io.tidemark.mysql.control.AdminSession.ResultRow;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Compares a running server's settings with those that its role needs. Immutable. */
+public final class SafetySettingsCheck {
+  public static final SafetySettingsCheck PRIMARY =
+      new SafetySettingsCheck(MysqlOptions.PRIMARY_SETTINGS);
+  public static final SafetySettingsCheck REPLICA =
+      new SafetySettingsCheck(MysqlOptions.REPLICA_SETTINGS);
+
+  private final Map<String, String> expectedValues = new TreeMap<>(MysqlOptions.SAFETY_SETTINGS);
+  private final String query;
+
+  private SafetySettingsCheck(Map<String, String> roleSettings) {
+    expectedValues.putAll(roleSettings);
+    query =
+        expectedValues.keySet().stream()
+            .map(name -> "@@global." + name + " AS " + name)
+            .collect(Collectors.joining(", ", "SELECT ", ""));
+  }
+
+  /** Describes the first setting that has changed, if any. */
+  public Optional<String> findViolation(AdminSession session, Duration timeout)
+      throws SQLException {
+    ResultRow actual = session.execute(timeout, query).get(0);
+    return expectedValues.keySet().stream()
+        .filter(name -> !actual.get(name).equals(expectedValues.get(name)))
+        .findFirst()
+        .map(
+            name ->
+                "safety setting %s is '%s' instead of '%s'"
+                    .formatted(name, actual.get(name), expectedValues.get(name)));
+  }
+
+  /** Returns the number of connections that can release a primary's commits. */
+  public static int countAcknowledgers(AdminSession session, Duration timeout) throws SQLException {
+    String sql = "SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_source_clients'";
+    return Integer.parseInt(session.execute(timeout, sql).get(0).get("Value"));
+  }
+}

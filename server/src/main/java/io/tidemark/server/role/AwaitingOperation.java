@@ -1,0 +1,28 @@
+package io.tidemark.server.role;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** Waits for a long operation of {@link Database}, and then continues with {@code next}. */
+record AwaitingOperation(String name, CompletableFuture<Void> operation, Supplier<RoleState> next)
+    implements RoleState {
+  @Override
+  public RoleState step() throws DatabaseException {
+    if (!operation.isDone()) {
+      return this;
+    }
+    try {
+      operation.join();
+    } catch (CompletionException e) {
+      throw new DatabaseException(
+          DatabaseException.Kind.FAILED, name + " failed: " + e.getMessage(), e);
+    }
+    return next.get();
+  }
+
+  @Override
+  public String describe() {
+    return name;
+  }
+}

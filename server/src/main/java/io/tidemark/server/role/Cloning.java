@@ -1,0 +1,86 @@
+package io.tidemark.server.role;
+
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.consensus.PeerStatus;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the MySQL data, which must not belong to another history, with a peer's. */
+final class Cloning implements RoleState {
+  private static final Duration DONOR_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Without a donor for this long, the node examines its own data again. */
+  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
+
+  private final RoleContext context;
+  private final String reason;
+  private final Deadline searchDeadline;
+  private @Nullable AwaitingOperation copy;
+  private String donorId = "";
+
+  private Cloning(RoleContext context, String reason) {
+    this.context = context;
+    this.reason = reason;
+    searchDeadline = context.startDeadline(SEARCH_TIMEOUT);
+  }
+
+  static Cloning start(RoleContext context, String reason) {
+    context.database().kill();
+    return new Cloning(context, reason);
+  }
+
+  /** Finds a serving peer from whose position the local log continues. Prefers a replica. */
+  static Optional<PeerStatus> findDonor(RoleContext context) {
+    long minPosition = context.getLog().getFirstPosition() - 1;
+    return context
+        .listReachablePeers()
+        .filter(peer -> peer.role().isServing() && peer.visiblePosition() >= minPosition)
+        .min(Comparator.comparing(peer -> peer.role() == NodeRole.PRIMARY));
+  }
+
+  @Override
+  public RoleState step() throws DatabaseException {
+    if (copy == null) {
+      if (searchDeadline.hasPassed()) {
+        throw new DatabaseException("no peer can be cloned, and " + reason);
+      }
+      findDonor(context).ifPresent(donor -> startCopy(donor.nodeId()));
+      return this;
+    }
+    if (copy.operation().isDone()) {
+      return copy.step();
+    }
+    if (context.consensus().getPeers().stream().noneMatch(this::isServingDonor)) {
+      throw new DatabaseException("clone donor " + donorId + " stopped serving");
+    }
+    return this;
+  }
+
+  private void startCopy(String peerId) {
+    donorId = peerId;
+    DatabaseState newState = DatabaseState.createJoined(context.getHistoryId(), 0);
+    copy =
+        new AwaitingOperation(
+            "cloning " + donorId,
+            context.database().cloneFrom(donorId, newState),
+            () -> new Stopped(context, "the clone is complete", Duration.ZERO));
+  }
+
+  private boolean isServingDonor(PeerStatus peer) {
+    return peer.nodeId().equals(donorId)
+        && peer.role().isServing()
+        && peer.ageMillis() < DONOR_TIMEOUT.toMillis();
+  }
+
+  @Override
+  public boolean hasBase() {
+    return false;
+  }
+
+  @Override
+  public String describe() {
+    return (copy == null ? "waiting for a clone donor" : copy.describe()) + ": " + reason;
+  }
+}

@@ -1,0 +1,67 @@
+package io.tidemark.server.role;
+
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.log.LogWriter;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local MySQL server and its replication, as the role state machine controls them. All calls
+ * come from one thread. A call either blocks for a bounded time or returns a future, and at most
+ * one future is outstanding.
+ */
+public interface Database {
+  /** Returns the durable state, or null if there is no data. */
+  @Nullable DatabaseState readState() throws DatabaseException;
+
+  void writeState(DatabaseState state) throws DatabaseException;
+
+  /** Creates empty data. The server stays stopped. */
+  CompletableFuture<Void> initialize();
+
+  /** Truncates the stopped server's binlog before its first transaction outside the log. */
+  CompletableFuture<Void> rewind();
+
+  /** Starts the server offline, read-only and without replication. */
+  CompletableFuture<Void> start();
+
+  /** Atomically replaces the stopped server's data and state with a copy of the donor's data. */
+  CompletableFuture<Void> cloneFrom(String donorId, DatabaseState newState);
+
+  /** Ends the outstanding operation, kills the server and voids {@code visible}. */
+  void kill();
+
+  /** Like {@link #kill}, but a server that is not a primary first gets a clean shutdown. */
+  void shutDown();
+
+  GtidSet readExecutedGtids() throws DatabaseException;
+
+  Catalog readCatalog() throws DatabaseException;
+
+  /** Publishes {@code visible} from now until the server stops. */
+  void startTracking() throws DatabaseException;
+
+  /** Starts to apply the committed log. */
+  void startApplier() throws DatabaseException;
+
+  void stopApplier() throws DatabaseException;
+
+  /** Disconnects and refuses all users, or admits them again. */
+  void setOffline(boolean isOffline) throws DatabaseException;
+
+  /** Makes every commit wait until {@code writer} has committed it to the log. */
+  void attachAcknowledger(LogWriter writer) throws DatabaseException;
+
+  /** Undoes {@link #attachAcknowledger}. Safe only after {@link #refuseWrites} has returned. */
+  void detachAcknowledger() throws DatabaseException;
+
+  /** Admits users and their writes. */
+  void allowWrites() throws DatabaseException;
+
+  /** Returns once no commit is in progress and none can start. Times out while a commit waits. */
+  void refuseWrites() throws DatabaseException;
+
+  /** Throws if the server, its disk, its replication or a safety setting is not in order. */
+  void checkHealth() throws DatabaseException;
+}

@@ -1,0 +1,33 @@
+package io.tidemark.server.role;
+
+import org.jspecify.annotations.Nullable;
+
+/** A failure of the local MySQL server. Immutable. */
+public final class DatabaseException extends Exception {
+  private static final long serialVersionUID = 1;
+
+  /** The failures that the role state machine treats differently. */
+  public enum Kind {
+    /** A statement timed out. The server may resume. */
+    UNRESPONSIVE,
+    /** A committed transaction could not be applied. If that persists, the data has diverged. */
+    APPLIER_ERROR,
+    /** Anything else. The server must restart. */
+    FAILED
+  }
+
+  private final Kind kind;
+
+  public DatabaseException(String message) {
+    this(Kind.FAILED, message, null);
+  }
+
+  public DatabaseException(Kind kind, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.kind = kind;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+}

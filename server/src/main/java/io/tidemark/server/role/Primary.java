@@ -1,0 +1,67 @@
+package io.tidemark.server.role;
+
+import io.tidemark.protocol.NodeRole;
+
+/** MySQL accepts writes, and this node acknowledges them once a quorum has them. */
+final class Primary implements RoleState {
+  private final RoleContext context;
+  private final long term;
+  private long awaitedPosition;
+  private Deadline visibilityDeadline;
+
+  Primary(RoleContext context, long term) {
+    this.context = context;
+    this.term = term;
+    visibilityDeadline = context.startDeadline(context.settings().mysqlRestartTimeout());
+  }
+
+  @Override
+  public RoleState step() throws DatabaseException {
+    if (!context.isLeaderOf(term)) {
+      return new SteppingDown(context, "lost the leadership of term " + term);
+    }
+    try {
+      context.database().checkHealth();
+    } catch (DatabaseException e) {
+      return Draining.start(context, e);
+    }
+    checkCommitProgress();
+    return this;
+  }
+
+  /** Detects a server that answers health checks but does not complete acknowledged commits. */
+  private void checkCommitProgress() throws DatabaseException {
+    if (context.watermarks().visible().get() >= awaitedPosition) {
+      awaitedPosition = context.watermarks().fed().get();
+      visibilityDeadline = context.startDeadline(context.settings().mysqlRestartTimeout());
+    } else if (visibilityDeadline.hasPassed()) {
+      throw new DatabaseException(
+          "acknowledged position " + awaitedPosition + " did not become visible");
+    }
+  }
+
+  /** Lets running commits finish, and then transfers leadership to {@code targetId}. */
+  RoleState switchOver(String targetId) throws DatabaseException {
+    Database database = context.database();
+    try {
+      // Before offline mode, so that writers learn the outcome of their commits.
+      database.refuseWrites();
+    } catch (DatabaseException e) {
+      // A long statement blocks the change. Offline mode aborts it.
+      database.setOffline(true);
+      database.refuseWrites();
+    }
+    context.giveLeadershipTo(targetId);
+    return new SteppingDown(context, "switchover to " + targetId);
+  }
+
+  @Override
+  public NodeRole getRole() {
+    return NodeRole.PRIMARY;
+  }
+
+  @Override
+  public String describe() {
+    return "leader of term " + term;
+  }
+}

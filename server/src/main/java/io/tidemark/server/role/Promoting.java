@@ -1,0 +1,68 @@
+package io.tidemark.server.role;
+
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.log.LogPrefix;
+
+/** The node leads a term and applies the rest of the log. It goes on answering reads. */
+final class Promoting implements RoleState {
+  private final RoleContext context;
+  private final long term;
+  private final Deadline leadershipDeadline;
+
+  private Promoting(RoleContext context, long term) {
+    this.context = context;
+    this.term = term;
+    leadershipDeadline = context.startDeadline(CatchingUp.LEADERSHIP_TIMEOUT);
+  }
+
+  static Promoting start(RoleContext context, long term) throws DatabaseException {
+    // Ends every user transaction that could block the applier.
+    context.database().setOffline(true);
+    return new Promoting(context, term);
+  }
+
+  @Override
+  public RoleState step() throws DatabaseException {
+    if (!context.isLeaderOf(term)) {
+      return Replica.start(context);
+    }
+    context.checkReplica();
+    // An entry of this term is committed, so no transaction can be added to the log but by us.
+    LogPrefix end = context.getLog().getEnd();
+    if (context.watermarks().visible().get() < end.position()) {
+      return this;
+    }
+    Database database = context.database();
+    database.stopApplier();
+    GtidSet executed = database.readExecutedGtids();
+    if (!executed.equals(end.gtidSet())) {
+      throw new DatabaseException(
+          "gtid_executed " + executed + " differs from the log's " + end.gtidSet());
+    }
+    // Recorded before the first write, so that any crash from here on leads to a rewind.
+    database.writeState(DatabaseState.createJoined(context.getHistoryId(), term));
+    // Attached before the first write, so that every commit waits for the quorum.
+    database.attachAcknowledger(context.consensus().openWriter(term));
+    context.watermarks().setPrimary(true);
+    database.allowWrites();
+    return new Primary(context, term);
+  }
+
+  @Override
+  public boolean canLead() {
+    long visiblePosition = context.watermarks().visible().get();
+    return !leadershipDeadline.hasPassed()
+        || context.listReplicas().noneMatch(peer -> peer.visiblePosition() > visiblePosition);
+  }
+
+  @Override
+  public NodeRole getRole() {
+    return NodeRole.REPLICA;
+  }
+
+  @Override
+  public String describe() {
+    return "promoting: elected leader of term " + term;
+  }
+}

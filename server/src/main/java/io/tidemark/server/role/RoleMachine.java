@@ -1,0 +1,164 @@
+package io.tidemark.server.role;
+
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.log.Genesis;
+import io.tidemark.server.watermark.ServingState;
+import io.tidemark.server.watermark.Watermark;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what the local MySQL server is. It starts no thread: one thread calls {@link #step} after
+ * every change of its inputs and at short intervals. All other methods are thread-safe.
+ *
+ * <pre>
+ * Stopped -> (initialize | rewind) -> start -> Verifying -> CatchingUp -> Replica
+ * Replica -> Promoting -> Primary -> SteppingDown -> Replica
+ * Verifying -> Cloning -> Stopped
+ * any failure -> (Unresponsive | Draining) -> kill MySQL -> Stopped
+ * </pre>
+ */
+public final class RoleMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(RoleMachine.class);
+  private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(250);
+  private static final int MAX_RETRY_DELAY_STEPS = 8;
+
+  /** Data that fails this often to start, or to apply one position, is replaced by a clone. */
+  private static final int MAX_DATA_FAILURE_COUNT = 3;
+
+  private final RoleContext context;
+  private final ServingState servingState;
+  private volatile RoleState state;
+  private volatile @Nullable Switchover switchover;
+  private Deadline leaderDeadline;
+  private String loggedDescription = "";
+  private int failureCount;
+  private int dataFailureCount;
+  private long highestVisiblePosition = Watermark.VOID;
+
+  public RoleMachine(RoleContext context, ServingState servingState) {
+    this.context = context;
+    this.servingState = servingState;
+    state = new Stopped(context, "the node is starting", Duration.ZERO);
+    leaderDeadline = context.startDeadline(Duration.ZERO);
+  }
+
+  /** Makes at most one transition. Returns whether it did, so that the next step is due at once. */
+  public boolean step() {
+    RoleState previous = state;
+    try {
+      state = state.step();
+      Switchover request = switchover;
+      if (request != null && !request.getResult().isDone()) {
+        state = request.step(state);
+      }
+    } catch (DatabaseException e) {
+      state = handleFailure(e);
+    } catch (RuntimeException e) {
+      LOG.error("Unexpected failure while {}", state.describe(), e);
+      state = handleFailure(new DatabaseException(e.toString()));
+    }
+    publishState();
+    transferUnusableLeadership();
+    return !state.equals(previous);
+  }
+
+  /** See {@link NodeControl#switchOver}. */
+  public synchronized CompletableFuture<String> requestSwitchover(@Nullable String targetNodeId) {
+    Switchover current = switchover;
+    Switchover request = new Switchover(context, targetNodeId);
+    if (current == null || current.getResult().isDone()) {
+      switchover = request;
+    } else {
+      request.fail("another switchover is in progress");
+    }
+    return request.getResult();
+  }
+
+  /** Says what the node is doing and why. */
+  public String describe() {
+    String failure = context.consensus().getState().failure();
+    return state.describe() + (failure == null ? "" : "; Raft storage failed: " + failure);
+  }
+
+  /** Returns whether the next step depends on the {@code visible} watermark and is urgent. */
+  boolean isPromoting() {
+    return state instanceof Promoting;
+  }
+
+  private RoleState handleFailure(DatabaseException failure) {
+    boolean isReplica = state instanceof Replica || state instanceof CatchingUp;
+    if (isReplica && failure.getKind() == DatabaseException.Kind.UNRESPONSIVE) {
+      return new Unresponsive(context);
+    }
+    servingState.update(NodeRole.RECOVERING, servingState.hasLeader());
+    context.consensus().setLocalStatus(NodeRole.RECOVERING, state.hasBase());
+    context.giveUpLeadership();
+    context.database().kill();
+    context.watermarks().setPrimary(false);
+    String reason = String.valueOf(failure.getMessage());
+    if (state instanceof AwaitingOperation
+        || failure.getKind() == DatabaseException.Kind.APPLIER_ERROR) {
+      dataFailureCount++;
+    }
+    if (dataFailureCount >= MAX_DATA_FAILURE_COUNT && canClone()) {
+      dataFailureCount = 0;
+      return Cloning.start(context, reason);
+    }
+    int delaySteps = Math.min(failureCount++, MAX_RETRY_DELAY_STEPS);
+    return new Stopped(context, reason, RETRY_DELAY_STEP.multipliedBy(delaySteps));
+  }
+
+  private boolean canClone() {
+    Genesis genesis = context.getLog().getGenesis();
+    try {
+      DatabaseState data = context.database().readState();
+      return genesis != null
+          && data != null
+          && !data.conflictsWith(genesis)
+          && Cloning.findDonor(context).isPresent();
+    } catch (DatabaseException e) {
+      LOG.warn("Cannot determine the history of the MySQL data: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private void publishState() {
+    NodeRole role = state.getRole();
+    long visiblePosition = context.watermarks().visible().get();
+    if (visiblePosition > highestVisiblePosition) {
+      highestVisiblePosition = visiblePosition;
+      failureCount = 0;
+      dataFailureCount = 0;
+    }
+    if (context.consensus().getState().leaderId() != null) {
+      leaderDeadline = context.startDeadline(context.settings().leaderTimeout());
+    }
+    servingState.update(role, !leaderDeadline.hasPassed());
+    context.consensus().setLocalStatus(role, state.hasBase());
+    String description = describe();
+    if (!description.equals(loggedDescription)) {
+      loggedDescription = description;
+      LOG.info("Node {} is {}: {}", context.nodeId(), role, description);
+    }
+  }
+
+  /** Any node can win an election, so one that cannot become primary passes leadership on. */
+  private void transferUnusableLeadership() {
+    if (!context.consensus().getState().isLeader() || state.canLead()) {
+      return;
+    }
+    Optional<PeerStatus> successor = context.findMostCurrentReplica();
+    if (successor.isEmpty() && !state.hasBase()) {
+      successor = context.listReachablePeers().filter(PeerStatus::hasBase).findFirst();
+    }
+    if (successor.isPresent() && context.consensus().transferLeadership(successor.get().nodeId())) {
+      LOG.info("Transferring leadership to {} while {}", successor.get().nodeId(), describe());
+    }
+  }
+}

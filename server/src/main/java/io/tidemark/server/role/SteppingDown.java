@@ -1,0 +1,34 @@
+package io.tidemark.server.role;
+
+import io.tidemark.protocol.NodeRole;
+
+/** Turns a primary into a replica without a restart. Any failure leads to a kill and a rewind. */
+record SteppingDown(RoleContext context, String reason) implements RoleState {
+  @Override
+  public RoleState step() throws DatabaseException {
+    Database database = context.database();
+    // Disconnects the writers, so that none of them can receive a false confirmation.
+    database.setOffline(true);
+    // Times out if a commit waits for an acknowledgment, which this node can no longer give.
+    database.refuseWrites();
+    if (!context.isDatabaseWithinLog()) {
+      throw new DatabaseException("MySQL committed a transaction that is not in the log");
+    }
+    database.detachAcknowledger();
+    context.watermarks().setPrimary(false);
+    // Every transaction in the binlog is committed, so there is nothing to rewind.
+    database.writeState(DatabaseState.createJoined(context.getHistoryId(), 0));
+    database.startApplier();
+    return Replica.start(context);
+  }
+
+  @Override
+  public NodeRole getRole() {
+    return NodeRole.REPLICA;
+  }
+
+  @Override
+  public String describe() {
+    return "stepping down: " + reason;
+  }
+}

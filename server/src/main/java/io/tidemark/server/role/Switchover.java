@@ -1,0 +1,100 @@
+package io.tidemark.server.role;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.consensus.PeerStatus;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One switchover request, from the choice of a target until a peer reports that it is primary. */
+final class Switchover {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** Writes stop only when the target is at most about this far behind. */
+  private static final Duration MAX_TARGET_LAG = Duration.ofMillis(250);
+
+  private final RoleContext context;
+  private final @Nullable String requestedId;
+  private final CompletableFuture<String> result = new CompletableFuture<>();
+  private final Deadline deadline;
+  private Deadline lagDeadline;
+  private long awaitedPosition;
+  private boolean hasTransferred;
+
+  Switchover(RoleContext context, @Nullable String requestedId) {
+    this.context = context;
+    this.requestedId = requestedId;
+    deadline = context.startDeadline(TIMEOUT);
+    lagDeadline = context.startDeadline(Duration.ZERO);
+  }
+
+  CompletableFuture<String> getResult() {
+    return result;
+  }
+
+  /** Advances the request and returns the node's next state. */
+  RoleState step(RoleState state) throws DatabaseException {
+    if (hasTransferred) {
+      awaitNewPrimary();
+      return state;
+    }
+    if (!(state instanceof Primary primary)) {
+      fail("node " + context.nodeId() + " is not the primary");
+      return state;
+    }
+    if (context.nodeId().equals(requestedId)) {
+      result.complete(requestedId);
+      return state;
+    }
+    Optional<PeerStatus> target =
+        requestedId == null
+            ? context.findMostCurrentReplica()
+            : context.listReplicas().filter(peer -> peer.nodeId().equals(requestedId)).findAny();
+    if (target.isEmpty()) {
+      fail(
+          requestedId == null
+              ? "no replica is reachable"
+              : requestedId + " is not a reachable replica");
+    } else if (deadline.hasPassed()) {
+      fail("replica " + target.get().nodeId() + " is too far behind");
+    } else if (isCurrent(target.get())) {
+      hasTransferred = true;
+      return primary.switchOver(target.get().nodeId());
+    }
+    return state;
+  }
+
+  private boolean isCurrent(PeerStatus target) {
+    if (lagDeadline.hasPassed()) {
+      awaitedPosition = context.getLog().getLastPosition();
+      lagDeadline = context.startDeadline(MAX_TARGET_LAG);
+    }
+    return target.visiblePosition() >= awaitedPosition;
+  }
+
+  private void awaitNewPrimary() {
+    Optional<String> primaryId =
+        context
+            .listReachablePeers()
+            .filter(peer -> peer.role() == NodeRole.PRIMARY)
+            .map(PeerStatus::nodeId)
+            .findAny();
+    if (primaryId.isEmpty()) {
+      if (deadline.hasPassed() || context.findMostCurrentReplica().isEmpty()) {
+        fail("no peer became the primary; the shard elects one by itself");
+      }
+    } else if (requestedId == null || requestedId.equals(primaryId.get())) {
+      result.complete(primaryId.get());
+    } else {
+      fail(primaryId.get() + " became the primary instead of " + requestedId);
+    }
+  }
+
+  void fail(String reason) {
+    result.completeExceptionally(
+        TidemarkException.of(ErrorCode.UNAVAILABLE, "switchover failed: " + reason));
+  }
+}

@@ -1,0 +1,120 @@
+package io.tidemark.server.role;
+
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.Genesis;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** MySQL runs fenced. Compares its data with the committed log; the seed also starts the log. */
+final class Verifying implements RoleState {
+  /** A clone can be ahead of the local log for as long as replication takes to deliver it. */
+  private static final Duration DIVERGENCE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Above this many transactions, an empty server is cloned instead of replaying all of them. */
+  private static final long MAX_FULL_REPLAY_COUNT = 100_000;
+
+  private final RoleContext context;
+  private final Deadline leadershipDeadline;
+  private @Nullable Deadline divergenceDeadline;
+  private @Nullable CompletableFuture<Void> genesisAppend;
+
+  Verifying(RoleContext context) {
+    this.context = context;
+    leadershipDeadline = context.startDeadline(CatchingUp.LEADERSHIP_TIMEOUT);
+  }
+
+  @Override
+  public RoleState step() throws DatabaseException {
+    Database database = context.database();
+    database.checkHealth();
+    if (!context.isLogCurrent()) {
+      return this;
+    }
+    DatabaseState state = Objects.requireNonNull(database.readState(), "database state");
+    Genesis genesis = context.getLog().getGenesis();
+    if (genesis == null && state.origin() != DatabaseState.Origin.JOINED) {
+      proposeGenesis(state);
+      return this;
+    }
+    if (genesis == null || state.conflictsWith(genesis)) {
+      database.shutDown();
+      return new ForeignData();
+    }
+    if (state.origin() == DatabaseState.Origin.EMPTY
+        && (genesis.hasBaseData() || isCloneFasterThanReplay())) {
+      return Cloning.start(context, "MySQL has no data");
+    }
+    return verifyGtids();
+  }
+
+  private boolean isCloneFasterThanReplay() {
+    return context.getLog().getLastPosition() > MAX_FULL_REPLAY_COUNT
+        && Cloning.findDonor(context).isPresent();
+  }
+
+  private RoleState verifyGtids() throws DatabaseException {
+    Database database = context.database();
+    GtidSet executed = database.readExecutedGtids();
+    if (context.getLog().findLongestPrefix(executed) == CommittedLog.NO_POSITION) {
+      return Cloning.start(context, "MySQL is behind the retained log");
+    }
+    GtidSet errant = executed.subtract(context.getLog().getEnd().gtidSet());
+    if (!errant.isEmpty()) {
+      if (divergenceDeadline == null) {
+        divergenceDeadline = context.startDeadline(DIVERGENCE_TIMEOUT);
+      }
+      return divergenceDeadline.hasPassed()
+          ? Cloning.start(context, "MySQL has transactions outside the log: " + errant)
+          : this;
+    }
+    database.writeState(DatabaseState.createJoined(context.getHistoryId(), 0));
+    database.startTracking();
+    database.startApplier();
+    return new CatchingUp(context);
+  }
+
+  private void proposeGenesis(DatabaseState state) throws DatabaseException {
+    if (genesisAppend != null && genesisAppend.isCompletedExceptionally()) {
+      genesisAppend = null;
+      context.consensus().stepDown();
+    }
+    ConsensusState consensus = context.consensus().getState();
+    if (!isSeed() || !consensus.isLeader() || genesisAppend != null) {
+      return;
+    }
+    // The id is stored first, so that the seed recognizes its own genesis after a crash.
+    Database database = context.database();
+    long historyId = state.historyId() != 0 ? state.historyId() : context.historyIds().getAsLong();
+    database.writeState(new DatabaseState(state.origin(), historyId, 0));
+    boolean hasBaseData = state.origin() == DatabaseState.Origin.ADOPTED;
+    Genesis genesis =
+        new Genesis(historyId, database.readExecutedGtids(), hasBaseData, database.readCatalog());
+    genesisAppend = context.consensus().openWriter(consensus.term()).appendGenesis(genesis);
+  }
+
+  private boolean isSeed() {
+    return context.nodeId().equals(context.seedNodeId());
+  }
+
+  @Override
+  public boolean canLead() {
+    return hasBase() && (genesisAppend != null || !leadershipDeadline.hasPassed());
+  }
+
+  @Override
+  public boolean hasBase() {
+    return isSeed() || context.getLog().getGenesis() != null;
+  }
+
+  @Override
+  public String describe() {
+    if (context.consensus().getState().isRecovering()) {
+      return "waiting for the log and for a report from both peers";
+    }
+    return context.isLogCurrent() ? "comparing MySQL with the log" : "waiting for a leader";
+  }
+}
