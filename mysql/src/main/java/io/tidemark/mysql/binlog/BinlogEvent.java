@@ -19,6 +19,9 @@ public final class BinlogEvent {
   /** The length of the CRC-32 that ends each event outside a compressed payload. */
   public static final int CHECKSUM_BYTES = 4;
 
+  /** The offset of a binlog file's first event, which follows the magic number. */
+  public static final int FIRST_EVENT_OFFSET = 4;
+
   public static final int TYPE_OFFSET = 4;
   public static final int SERVER_ID_OFFSET = 5;
   public static final int LENGTH_OFFSET = 9;
@@ -62,11 +65,6 @@ public final class BinlogEvent {
   /** Returns an {@link EventType} code. */
   public int getType() {
     return Byte.toUnsignedInt(array[offset + TYPE_OFFSET]);
-  }
-
-  /** Returns the low 32 bits of the event's end offset in its binlog file, or 0 if it has none. */
-  public long getEndOffset() {
-    return Integer.toUnsignedLong(readInt(array, offset + END_OFFSET_OFFSET));
   }
 
   /** Returns the backing array, which the caller must not modify. */

@@ -6,5 +6,4 @@ package io.tidemark.mysql.binlog;
  * @param info the transaction's metadata
  * @param bytes its events as MySQL wrote them, from the GTID event to the commit event
  */
-@SuppressWarnings("ArrayRecordComponent") // Copying would double the cost of each commit.
 public record BinlogTransaction(TransactionInfo info, byte[] bytes) {}

@@ -7,8 +7,10 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a byte stream into binlog events and verifies their checksums, in constant memory for
@@ -33,6 +35,7 @@ public final class EventStream implements Closeable {
   private final byte[] trailer = new byte[CHECKSUM_BYTES];
   private final InputStream body = new BodyStream();
   private byte[] prefix = new byte[0];
+  private @Nullable OutputStream copyTarget;
   private int bodyLength;
   private int remainingBytes;
 
@@ -60,7 +63,19 @@ public final class EventStream implements Closeable {
     }
     crc.reset();
     crc.update(header);
+    copyBytes(header, 0, HEADER_BYTES);
     return true;
+  }
+
+  /** Writes the current header, and all bytes read until {@link #stopCopy}, to {@code target}. */
+  public void startCopy(OutputStream target) throws IOException {
+    copyTarget = target;
+    copyBytes(header, 0, HEADER_BYTES);
+  }
+
+  /** Ends the copy that {@link #startCopy} began. */
+  public void stopCopy() {
+    copyTarget = null;
   }
 
   /** Returns the current event's {@link EventType} code. */
@@ -71,6 +86,13 @@ public final class EventStream implements Closeable {
   /** Returns the current event's header. The next {@link #readHeader()} overwrites it. */
   public byte[] getHeader() {
     return header;
+  }
+
+  /** Returns the low 32 bits of the current event's offset in its binlog file. */
+  public long getStartOffset() {
+    return Integer.toUnsignedLong(
+        BinlogEvent.readInt(header, BinlogEvent.END_OFFSET_OFFSET)
+            - BinlogEvent.readInt(header, BinlogEvent.LENGTH_OFFSET));
   }
 
   /** Returns the length of the current event's whole body. */
@@ -122,6 +144,7 @@ public final class EventStream implements Closeable {
     if (checksumBytes > 0) {
       checkComplete(input.readNBytes(trailer, 0, CHECKSUM_BYTES), CHECKSUM_BYTES);
       BinlogEvent.verifyChecksum(BinlogEvent.readInt(trailer, 0), computed);
+      copyBytes(trailer, 0, CHECKSUM_BYTES);
     }
     return computed;
   }
@@ -129,6 +152,12 @@ public final class EventStream implements Closeable {
   @Override
   public void close() throws IOException {
     input.close();
+  }
+
+  private void copyBytes(byte[] bytes, int offset, int length) throws IOException {
+    if (copyTarget != null) {
+      copyTarget.write(bytes, offset, length);
+    }
   }
 
   private static void checkComplete(int count, int expected) throws EOFException {
@@ -149,6 +178,7 @@ public final class EventStream implements Closeable {
         checkComplete(0, remainingBytes);
       }
       crc.update(target, offset, count);
+      copyBytes(target, offset, count);
       remainingBytes -= count;
       return count;
     }

@@ -1,0 +1,190 @@
+package io.tidemark.mysql.binlog;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the end of one transaction, classifies it and checks that it can be captured, in constant
+ * memory. Thread-safe: each call uses an instance of its own.
+ */
+public final class TransactionScanner {
+  private static final long CHECKSUM_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final int TABLE_ID_AND_FLAGS_BYTES = 8;
+  private static final int COLUMN_NAME_METADATA = 4;
+  private static final String STATEMENT_FORMAT =
+      "it logs a change as a statement; binlog_format must be ROW";
+  private static final String NON_TRANSACTIONAL = "it changes a table whose engine is not InnoDB";
+
+  private final GtidEvent gtidEvent;
+  private TransactionKind kind = TransactionKind.ROWS;
+  private @Nullable String xid;
+  private boolean hasBegun;
+  private boolean hasRows;
+  private boolean isComplete;
+  private long sizeBytes;
+  private long checksum;
+
+  private TransactionScanner(GtidEvent gtidEvent) {
+    this.gtidEvent = gtidEvent;
+  }
+
+  /**
+   * Consumes the transaction whose GTID event's header {@code events} has just read.
+   *
+   * @throws EOFException if the stream ends before the transaction does
+   * @throws BinlogFormatException if an event is corrupt
+   * @throws UnsupportedTransactionException if the transaction has statement-format changes,
+   *     partial row images, no column names, non-transactional changes or unknown events
+   */
+  public static TransactionInfo scan(EventStream events) throws IOException {
+    return new TransactionScanner(GtidEvent.parse(events.readPrefix())).scanEvents(events);
+  }
+
+  private TransactionInfo scanEvents(EventStream events) throws IOException {
+    finishEvent(events);
+    while (!isComplete) {
+      if (!events.readHeader()) {
+        throw new EOFException("Transaction " + gtidEvent.gtid() + " has no commit event");
+      }
+      if (events.getType() == EventType.TRANSACTION_PAYLOAD) {
+        scanPayload(events);
+      } else {
+        inspectEvent(events.readPrefix());
+      }
+      finishEvent(events);
+    }
+    return new TransactionInfo(
+        gtidEvent.gtid(), kind, xid, gtidEvent.commitTimeMicros(), sizeBytes, checksum);
+  }
+
+  private void scanPayload(EventStream events) throws IOException {
+    try (EventStream payload = CompressedPayload.open(events.getBody())) {
+      while (payload.readHeader()) {
+        inspectEvent(payload.readPrefix());
+        payload.finishEvent();
+      }
+    }
+  }
+
+  private void finishEvent(EventStream events) throws IOException {
+    checksum = checksum * CHECKSUM_MULTIPLIER + Integer.toUnsignedLong(events.finishEvent());
+    sizeBytes += BinlogEvent.HEADER_BYTES + events.getBodyLength() + BinlogEvent.CHECKSUM_BYTES;
+  }
+
+  private void inspectEvent(BinlogEvent event) {
+    switch (event.getType()) {
+      case EventType.QUERY -> inspectQuery(QueryEvent.parse(event));
+      case EventType.TABLE_MAP ->
+          checkSupported(
+              event.parseBody(TransactionScanner::hasColumnNames),
+              "it lacks column names; binlog_row_metadata must be FULL");
+      case EventType.WRITE_ROWS, EventType.DELETE_ROWS -> inspectRows(event, 1);
+      case EventType.UPDATE_ROWS, EventType.PARTIAL_UPDATE_ROWS -> inspectRows(event, 2);
+      case EventType.ROWS_QUERY -> {}
+      case EventType.XID -> isComplete = true;
+      case EventType.XA_PREPARE -> {
+        boolean isOnePhase = event.parseBody(body -> body.get() != 0);
+        completeAs(isOnePhase ? kind : TransactionKind.XA_PREPARE, isOnePhase ? null : xid);
+      }
+      case EventType.INTVAR, EventType.RAND, EventType.USER_VAR ->
+          throw createUnsupportedError(STATEMENT_FORMAT);
+      case EventType.INCIDENT ->
+          throw createUnsupportedError("MySQL reports changes that are missing from the binlog");
+      default -> throw createUnsupportedError("it has an unexpected " + event);
+    }
+  }
+
+  private void inspectQuery(QueryEvent query) {
+    switch (query.getControl()) {
+      case BEGIN -> hasBegun = true;
+      case XA_START -> {
+        hasBegun = true;
+        xid = query.getControlArgument();
+      }
+      case SAVEPOINT, XA_END -> {}
+      case COMMIT -> {
+        // InnoDB changes end with an XID event instead.
+        checkSupported(!hasRows, NON_TRANSACTIONAL);
+        isComplete = true;
+      }
+      case ROLLBACK, ROLLBACK_TO -> throw createUnsupportedError(NON_TRANSACTIONAL);
+      case XA_COMMIT -> completeAs(TransactionKind.XA_COMMIT, query.getControlArgument());
+      case XA_ROLLBACK -> completeAs(TransactionKind.XA_ROLLBACK, query.getControlArgument());
+      case NONE -> {
+        checkSupported(!hasBegun || isCreateTableSelect(query), STATEMENT_FORMAT);
+        kind = TransactionKind.DDL;
+        isComplete = !hasBegun;
+      }
+    }
+  }
+
+  /** MySQL generates this statement's text, and logs it between BEGIN and the selected rows. */
+  private boolean isCreateTableSelect(QueryEvent query) {
+    return !hasRows && query.getStatement(StandardCharsets.ISO_8859_1).startsWith("CREATE TABLE ");
+  }
+
+  private void inspectRows(BinlogEvent event, int imageCount) {
+    hasRows = true;
+    checkSupported(
+        event.parseBody(body -> hasFullImages(body, imageCount)),
+        "it has partial row images; binlog_row_image must be FULL");
+  }
+
+  private static boolean hasFullImages(ByteBuffer body, int imageCount) {
+    // The length of the extra data includes its own length field.
+    int extraDataBytes = Short.toUnsignedInt(body.getShort(TABLE_ID_AND_FLAGS_BYTES));
+    body.position(TABLE_ID_AND_FLAGS_BYTES + extraDataBytes);
+    int columnCount = (int) PackedInteger.read(body);
+    int bitmapBytes = (columnCount + 7) / 8;
+    for (int image = 0; image < imageCount; image++) {
+      ByteBuffer bitmap = body.slice(body.position() + image * bitmapBytes, bitmapBytes);
+      if (BitSet.valueOf(bitmap).nextClearBit(0) < columnCount) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasColumnNames(ByteBuffer body) {
+    body.position(TABLE_ID_AND_FLAGS_BYTES);
+    skipBytes(body, PackedInteger.read(body) + 1); // Database name and terminator.
+    skipBytes(body, PackedInteger.read(body) + 1); // Table name and terminator.
+    long columnCount = PackedInteger.read(body);
+    skipBytes(body, columnCount); // Column types.
+    skipBytes(body, PackedInteger.read(body) + (columnCount + 7) / 8); // Metadata, null bitmap.
+    while (body.hasRemaining()) {
+      if (body.get() == COLUMN_NAME_METADATA) {
+        return true;
+      }
+      skipBytes(body, PackedInteger.read(body));
+    }
+    return false;
+  }
+
+  private static void skipBytes(ByteBuffer body, long count) {
+    if (count < 0 || count > body.remaining()) {
+      throw new IllegalArgumentException("field of " + count + " bytes exceeds the event");
+    }
+    body.position(body.position() + (int) count);
+  }
+
+  private void completeAs(TransactionKind finalKind, @Nullable String finalXid) {
+    kind = finalKind;
+    xid = finalXid;
+    isComplete = true;
+  }
+
+  private void checkSupported(boolean isSupported, String reason) {
+    if (!isSupported) {
+      throw createUnsupportedError(reason);
+    }
+  }
+
+  private UnsupportedTransactionException createUnsupportedError(String reason) {
+    return new UnsupportedTransactionException(gtidEvent.gtid(), reason);
+  }
+}
