@@ -26,7 +26,7 @@ public final class EventStream implements Closeable {
   private static final int MAX_UNCONFIRMED_BYTES = 1 << 20;
 
   /** MySQL sets this flag in an open file's format description without updating the checksum. */
-  private static final int BINLOG_IN_USE_FLAG = 1;
+  static final int BINLOG_IN_USE_FLAG = 1;
 
   private final InputStream input;
   private final int checksumBytes;

@@ -33,6 +33,7 @@ public final class DumpClient implements AutoCloseable {
   private static final byte COM_BINLOG_DUMP_GTID = 0x1E;
   private static final short THROUGH_GTID_FLAG = 4;
   private static final int DUMP_COMMAND_FIXED_BYTES = 23;
+  private static final int ATTACH_TIMEOUT_MS = 10_000;
   private static final int EVENT_MARKER = 0;
   private static final int ERROR_MARKER = 0xFF;
   private static final int SEMI_SYNC_MARKER = 0xEF;
@@ -57,7 +58,6 @@ public final class DumpClient implements AutoCloseable {
     NativeSession session = (NativeSession) connection.unwrap(JdbcConnection.class).getSession();
     socket = session.getProtocol().getSocketConnection().getMysqlSocket();
     socket.setTcpNoDelay(true);
-    socket.setSoTimeout(0);
     reader = new PacketReader(socket.getInputStream());
     writer = new PacketWriter(socket.getOutputStream());
   }
@@ -161,6 +161,11 @@ public final class DumpClient implements AutoCloseable {
             .putLong(BinlogEvent.FIRST_EVENT_OFFSET)
             .putInt(encoded.length)
             .put(encoded));
+    // MySQL registers an acknowledger before it sends the first event, which names the file.
+    socket.setSoTimeout(ATTACH_TIMEOUT_MS);
+    events.readHeader();
+    handleControlEvent(events.readEvent());
+    socket.setSoTimeout(0);
   }
 
   private void sendPacket(ByteBuffer payload) throws IOException {

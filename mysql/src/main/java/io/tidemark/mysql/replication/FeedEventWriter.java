@@ -19,6 +19,7 @@ import java.util.zip.CRC32;
  * Sends events as the contents of consecutive virtual binlog files. Each event gets the feed's
  * server id, its offset in the virtual file and a new checksum. Not thread-safe.
  */
+@SuppressWarnings("ByteBufferBackingArray") // All buffers come from allocatePayload.
 final class FeedEventWriter {
   static final String SERVER_VERSION = "8.4.0-tidemark";
 

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Writes MySQL protocol packets of any size through a fixed buffer. Not thread-safe. */
+@SuppressWarnings("ByteBufferBackingArray") // All buffers come from allocatePayload.
 final class PacketWriter {
   /** A frame of this length is always followed by another frame of the same packet. */
   static final int MAX_FRAME_BYTES = 0xFF_FFFF;

@@ -19,6 +19,7 @@ import java.util.Locale;
  * The source's side of a replica's connection up to the dump request: authentication with {@code
  * caching_sha2_password} and the replica's fixed queries. Not thread-safe.
  */
+@SuppressWarnings("ByteBufferBackingArray") // All buffers come from allocatePayload.
 final class ReplicaHandshake {
   private static final String SERVER_UUID = "74696465-6d61-726b-2d66-656564000001";
   private static final String AUTHENTICATION_PLUGIN = "caching_sha2_password";

@@ -10,10 +10,10 @@ import java.io.InputStream;
 import java.net.Socket;
 
 /**
- * Acts as the replication source of an unmodified MySQL replica on one accepted connection. The
- * caller owns the socket. Not thread-safe.
+ * Acts as the replication source of an unmodified MySQL replica on one accepted connection. Not
+ * thread-safe.
  */
-public final class ReplicaSession {
+public final class ReplicaSession implements AutoCloseable {
   /**
    * The server id of every event sent, 4294967294 when unsigned. No MySQL server may have it,
    * because a server silently skips events with its own id.
@@ -22,12 +22,14 @@ public final class ReplicaSession {
 
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
 
+  private final Socket socket;
   private final PacketWriter packets;
   private final FeedEventWriter writer;
   private final GtidSet replicaGtidSet;
   private final DependencyMapper dependencies = new DependencyMapper();
 
-  private ReplicaSession(PacketWriter packets, GtidSet replicaGtidSet) {
+  private ReplicaSession(Socket socket, PacketWriter packets, GtidSet replicaGtidSet) {
+    this.socket = socket;
     this.packets = packets;
     this.writer = new FeedEventWriter(packets);
     this.replicaGtidSet = replicaGtidSet;
@@ -35,17 +37,23 @@ public final class ReplicaSession {
 
   /**
    * Authenticates the replica on {@code socket} and returns once it has requested the binlog with
-   * {@code SOURCE_AUTO_POSITION=1}.
+   * {@code SOURCE_AUTO_POSITION=1}. Closes {@code socket} on failure.
    *
    * @throws IOException if the client is not such a replica or does not know the credentials
    */
   public static ReplicaSession accept(Socket socket, String user, String password)
       throws IOException {
-    socket.setTcpNoDelay(true);
-    socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
-    PacketWriter packets = new PacketWriter(socket.getOutputStream());
-    PacketReader reader = new PacketReader(socket.getInputStream());
-    return new ReplicaSession(packets, new ReplicaHandshake(reader, packets).run(user, password));
+    try {
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
+      PacketWriter packets = new PacketWriter(socket.getOutputStream());
+      PacketReader reader = new PacketReader(socket.getInputStream());
+      return new ReplicaSession(
+          socket, packets, new ReplicaHandshake(reader, packets).run(user, password));
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
   }
 
   /** Returns the transactions that the replica had applied or received when it connected. */
@@ -84,5 +92,11 @@ public final class ReplicaSession {
   /** Writes all buffered bytes to the socket. */
   public void flush() throws IOException {
     packets.flush();
+  }
+
+  /** Closes the socket. Another thread may call this to end a blocked send. */
+  @Override
+  public void close() throws IOException {
+    socket.close();
   }
 }

@@ -1,0 +1,154 @@
+package io.tidemark.server.replication;
+
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogCursor;
+import io.tidemark.server.log.PositionExpiredException;
+import io.tidemark.server.watermark.Watermark;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A thread that works between the log and the local MySQL server until it is closed or fails. It
+ * never restarts itself, because only the role machine knows whether that is safe. The thread is
+ * never interrupted, which would close the log's file channels. Thread-safe.
+ */
+public abstract class ReplicationTask implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicationTask.class);
+  private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Thread thread;
+  private final Runnable failureListener;
+  private final List<AutoCloseable> resources = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isRunning = new AtomicBoolean(true);
+  private volatile @Nullable Throwable failure;
+
+  ReplicationTask(String threadName, Runnable failureListener) {
+    this.failureListener = failureListener;
+    thread = new Thread(this::runUntilFailure, threadName);
+    thread.setDaemon(true);
+  }
+
+  /**
+   * Returns what stopped the task, or null if it runs or was closed. After a {@link
+   * RebuildRequiredException} a new task would fail again.
+   */
+  public final @Nullable Throwable getFailure() {
+    return failure;
+  }
+
+  /** Closes the task's connections and waits for its thread. */
+  @Override
+  public final void close() {
+    isRunning.set(false);
+    closeResources();
+    try {
+      if (!thread.equals(Thread.currentThread())) {
+        thread.join(STOP_TIMEOUT.toMillis());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Does the task's work, on its thread, while {@link #isRunning()}. */
+  abstract void run() throws Exception;
+
+  final void startThread() {
+    thread.start();
+  }
+
+  final boolean isRunning() {
+    return isRunning.get();
+  }
+
+  /** Registers {@code resource} to be closed when the task stops, in order of registration. */
+  final <T extends AutoCloseable> T addResource(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  /** Opens a connection with a network timeout, which is aborted when the task stops. */
+  final Connection openConnection(MysqlEndpoint endpoint) throws SQLException {
+    Properties properties = endpoint.createProperties();
+    properties.setProperty("socketTimeout", Long.toString(NETWORK_TIMEOUT.toMillis()));
+    properties.setProperty("useLocalSessionState", "true");
+    Connection connection = DriverManager.getConnection(endpoint.getJdbcUrl(), properties);
+    addResource(() -> connection.abort(Runnable::run));
+    return connection;
+  }
+
+  final void wakeThread() {
+    LockSupport.unpark(thread);
+  }
+
+  /** Ends {@link #parkThread} whenever {@code watermark} changes. */
+  final void wakeThreadOn(Watermark watermark) {
+    Runnable listener = this::wakeThread;
+    watermark.addListener(listener);
+    addResource(() -> watermark.removeListener(listener));
+  }
+
+  final void parkThread(Duration timeout) {
+    LockSupport.parkNanos(timeout.toNanos());
+  }
+
+  /** Stops the task and reports {@code cause}, unless the task has already stopped. */
+  final void reportFailure(Throwable cause) {
+    if (isRunning.compareAndSet(true, false)) {
+      closeResources();
+      failure =
+          cause instanceof PositionExpiredException
+              ? new RebuildRequiredException("MySQL is behind the retained log", cause)
+              : cause;
+      LOG.debug("{} failed", thread.getName(), cause);
+      failureListener.run();
+    }
+  }
+
+  /** Opens a cursor at the first transaction that {@code gtidSet} lacks. */
+  static LogCursor openCursorAfter(CommittedLog log, GtidSet gtidSet)
+      throws RebuildRequiredException {
+    long position = log.findLongestPrefix(gtidSet);
+    if (position == CommittedLog.NO_POSITION) {
+      throw new RebuildRequiredException(
+          "MySQL's GTID set '%s' lacks transactions before the first retained position %d"
+              .formatted(gtidSet, log.getFirstPosition()));
+    }
+    return log.openCursor(position);
+  }
+
+  static void closeQuietly(AutoCloseable resource) {
+    try {
+      resource.close();
+    } catch (Exception e) {
+      LOG.debug("Cannot close {}", resource, e);
+    }
+  }
+
+  private void runUntilFailure() {
+    try {
+      run();
+    } catch (Exception | Error e) {
+      reportFailure(e);
+    }
+  }
+
+  private synchronized void closeResources() {
+    resources.forEach(ReplicationTask::closeQuietly);
+    resources.clear();
+    wakeThread();
+  }
+}
