@@ -1,0 +1,11 @@
+package io.tidemark.testkit.load;
+
+/** Writes are scheduled from {@code startUs}, and measured from {@code measureUs}. Immutable. */
+public record RunWindow(long startUs, long measureUs, long endUs) {
+  /** The value before a run has started, which contains no time. */
+  static final RunWindow EMPTY = new RunWindow(0, 0, 0);
+
+  boolean isMeasured(long timeUs) {
+    return timeUs >= measureUs && timeUs < endUs;
+  }
+}

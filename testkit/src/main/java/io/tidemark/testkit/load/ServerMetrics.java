@@ -1,0 +1,110 @@
+package io.tidemark.testkit.load;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.testkit.cluster.NodeHttp;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Samples the counters in the nodes' {@code /metrics}. Thread-safe. */
+final class ServerMetrics {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerMetrics.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Pattern COUNTER_LINE =
+      Pattern.compile("^(tidemark_\\w+_total(?:\\{.*})?) ([-+.0-9eE]+)$", Pattern.MULTILINE);
+  private static final Map<String, String> CPU_COUNTERS =
+      Map.of(
+          "node", "tidemark_node_cpu_seconds_total", "mysql", "tidemark_mysql_cpu_seconds_total");
+
+  record Sample(String nodeId, boolean isPrimary, long timeNs, Map<String, Double> counters) {}
+
+  /**
+   * The activity between two samples, summed over the nodes that answered both times.
+   *
+   * @param coresByRole the keys are primary_node, primary_mysql, replica_node and replica_mysql
+   * @param ratesPerSecond the counters that changed
+   */
+  record Usage(
+      int nodeCount, Map<String, Double> coresByRole, Map<String, Double> ratesPerSecond) {}
+
+  private final NodeHttp http;
+  private final List<ClientConfig.Node> nodes;
+
+  ServerMetrics(NodeHttp http, List<ClientConfig.Node> nodes) {
+    this.http = http;
+    this.nodes = nodes;
+  }
+
+  List<Sample> takeSamples() throws IOException, InterruptedException {
+    return Tasks.mapInParallel(nodes, this::takeSample).stream().flatMap(Optional::stream).toList();
+  }
+
+  static Usage computeUsage(List<Sample> startSamples, List<Sample> endSamples) {
+    Map<String, Sample> startsByNode =
+        startSamples.stream().collect(Collectors.toMap(Sample::nodeId, sample -> sample));
+    Map<String, Double> coresByRole = new TreeMap<>();
+    Map<String, Double> totalRates = new TreeMap<>();
+    int nodeCount = 0;
+    for (Sample end : endSamples) {
+      Sample start = startsByNode.get(end.nodeId());
+      Map<String, Double> rates = start == null ? Map.of() : computeRates(start, end);
+      if (rates.keySet().containsAll(CPU_COUNTERS.values())) {
+        nodeCount++;
+        rates.forEach((name, rate) -> totalRates.merge(name, rate, Double::sum));
+        CPU_COUNTERS.forEach(
+            (process, counter) ->
+                coresByRole.merge(
+                    (end.isPrimary() ? "primary_" : "replica_") + process,
+                    rates.getOrDefault(counter, 0.0),
+                    Double::sum));
+      }
+    }
+    totalRates.values().removeIf(rate -> rate == 0);
+    return new Usage(nodeCount, coresByRole, totalRates);
+  }
+
+  /** Omits a counter that decreased, which means that its process restarted. */
+  private static Map<String, Double> computeRates(Sample start, Sample end) {
+    Map<String, Double> rates = new HashMap<>();
+    double elapsedSeconds = (end.timeNs() - start.timeNs()) / 1e9;
+    end.counters()
+        .forEach(
+            (name, value) ->
+                rates.put(
+                    name, (value - start.counters().getOrDefault(name, 0.0)) / elapsedSeconds));
+    rates.values().removeIf(rate -> rate < 0);
+    return rates;
+  }
+
+  private Optional<Sample> takeSample(ClientConfig.Node node) throws InterruptedException {
+    try {
+      String text =
+          http.sendGet(node, "/metrics", TIMEOUT, HttpResponse.BodyHandlers.ofString()).body();
+      long timeNs = System.nanoTime();
+      Map<String, Double> counters = new HashMap<>();
+      COUNTER_LINE
+          .matcher(text)
+          .results()
+          .forEach(line -> counters.put(line.group(1), Double.valueOf(line.group(2))));
+      int status =
+          http.sendGet(node, "/health/primary", TIMEOUT, HttpResponse.BodyHandlers.discarding())
+              .statusCode();
+      return Optional.of(
+          new Sample(node.id(), status == HttpURLConnection.HTTP_OK, timeNs, counters));
+    } catch (IOException e) {
+      LOGGER.warn(
+          "Cannot read the metrics of {}, so server_cores omits it: {}", node.id(), e.toString());
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package io.tidemark.testkit.load;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.EncodedValues;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.testkit.check.LogAuditor;
+import io.tidemark.testkit.check.Promise;
+import io.tidemark.testkit.check.ReadBackChecker;
+import io.tidemark.testkit.history.HistoryRecord;
+import io.tidemark.testkit.history.HistoryWriter;
+import io.tidemark.testkit.history.RowId;
+import io.tidemark.testkit.load.Measurements.Counter;
+import io.tidemark.testkit.load.Measurements.Timer;
+import io.tidemark.testkit.workload.BenchSchema;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One consumer's handling of one shard: it reads every event's row back and checks the answer.
+ *
+ * <p>One consumer per shard also audits the event sequence. The others only hash it; equal hashes
+ * extend the audit to them without per-key state. Confined to the client's I/O thread, except where
+ * a method says otherwise.
+ */
+final class ShardConsumer {
+  /** A history has the events and reads of this many consumers. */
+  private static final int RECORDED_CONSUMER_COUNT = 4;
+
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private final RunContext context;
+  private final TidemarkClient client;
+  private final Recorder recorder;
+  private final int consumerIndex;
+  private final String name;
+  private final int shard;
+  private final ReadBackChecker<Row> checker;
+  private final @Nullable LogAuditor auditor;
+  private final @Nullable HistoryWriter history;
+  private final CRC32C rowChecksum = new CRC32C();
+  private final CompletableFuture<StreamDigest> finished = new CompletableFuture<>();
+  private final Map<String, long[]> readCountsByNode = new ConcurrentHashMap<>();
+  private long eventCount;
+  private long hash;
+  private long pendingColdReadCount;
+  private boolean hasEnded;
+  private volatile boolean isAbandoned;
+
+  /** A delete has no new row, so it takes its time from the order that precedes it. */
+  private long transactionScheduledUs;
+
+  ShardConsumer(
+      RunContext context, TidemarkClient client, Recorder recorder, int consumerIndex, int shard) {
+    this.context = context;
+    this.client = client;
+    this.recorder = recorder;
+    this.consumerIndex = consumerIndex;
+    this.shard = shard;
+    name = LoadRun.CONSUMER_NAME_PREFIX + consumerIndex;
+    checker = new ReadBackChecker<>(shard, context.violations());
+    auditor =
+        shard % context.settings().consumerCount() == consumerIndex
+            ? new LogAuditor(
+                shard,
+                writeId -> context.workload().createTransaction(shard, writeId, 0).rows(),
+                context.violations())
+            : null;
+    history = consumerIndex < RECORDED_CONSUMER_COUNT ? context.history() : null;
+    appendRecord(new HistoryRecord.Subscribe(name, shard));
+  }
+
+  void handleBatch(EventBatch batch) {
+    long receivedUs = context.clock().getTimeUs();
+    for (ChangeEvent event : batch.events()) {
+      if (hasEnded
+          || event.key() == null
+          || !event.table().database().equals(context.schema().database())) {
+        continue;
+      }
+      RowId rowId = new RowId(event.table().table(), event.key().getLong(0));
+      if (!rowId.table().equals(BenchSchema.MARKERS)) {
+        readBack(event, rowId, receivedUs);
+        checkSequence(event, rowId, receivedUs);
+      } else if (rowId.id() == RunDatabase.END_MARKER_ID) {
+        hasEnded = true;
+        appendRecord(new HistoryRecord.StreamEnd(name, shard));
+      }
+    }
+    // No write follows the end marker, so it decides every answer.
+    checker.advancePosition(hasEnded ? Long.MAX_VALUE : batch.resumeToken().position() - 1);
+    finishIfDone();
+  }
+
+  /** Completes after the end marker, once every read is decided. Any thread may call this. */
+  CompletableFuture<StreamDigest> whenFinished() {
+    return finished;
+  }
+
+  /** Adds this consumer's results to {@code result}, once it has finished or been closed. */
+  void reportResult(WorkerResult result) {
+    result.measurements().addCount(Counter.EVENT, eventCount);
+    readCountsByNode.forEach(
+        (node, count) -> result.readCountsByNode().merge(node, count[0], Long::sum));
+    if (!finished.isDone()) {
+      result.measurements().addCount(Counter.INCOMPLETE_STREAM, 1);
+      return;
+    }
+    result.streamDigests().add(finished.join());
+    if (auditor != null) {
+      result.logSummaries().add(auditor.finishLog());
+    }
+  }
+
+  private void checkSequence(ChangeEvent event, RowId rowId, long receivedUs) {
+    Token token = event.token();
+    eventCount++;
+    rowChecksum.reset();
+    updateChecksum(event.key());
+    updateChecksum(event.before());
+    updateChecksum(event.after());
+    hash = ((hash + token.position()) * HASH_MULTIPLIER + token.index()) * HASH_MULTIPLIER;
+    hash = (hash + rowChecksum.getValue()) * HASH_MULTIPLIER;
+    if (auditor != null || history != null) {
+      var record =
+          new HistoryRecord.Event(
+              name,
+              shard,
+              token.position(),
+              token.index(),
+              event.transaction().eventCount(),
+              rowId,
+              BenchSchema.toImage(event.before()),
+              BenchSchema.toImage(event.after()),
+              receivedUs);
+      appendRecord(record);
+      if (auditor != null) {
+        auditor.addEvent(record);
+      }
+    }
+  }
+
+  private void updateChecksum(@Nullable EncodedValues values) {
+    if (values != null) {
+      rowChecksum.update(values.getArray(), values.getOffset(), values.getLength());
+    }
+  }
+
+  private void readBack(ChangeEvent event, RowId rowId, long receivedUs) {
+    if (event.after() != null) {
+      transactionScheduledUs = BenchSchema.getScheduledUs(event.after());
+    }
+    long scheduledUs = transactionScheduledUs;
+    long position = event.token().position();
+    recorder.recordLatency(Timer.EVENT, shard, scheduledUs, receivedUs);
+    var version = checker.addEvent(rowId, position, event.after());
+    client
+        .readAsync(event)
+        .whenComplete(
+            (result, error) -> {
+              if (error != null) {
+                checker.releaseVersion(version);
+                recordFailure(error);
+              } else {
+                long endUs = context.clock().getTimeUs();
+                checker.checkAnswer(version, result.getFirstRow(), result.token().position());
+                recorder.recordLatency(Timer.READ_BACK, shard, scheduledUs, endUs);
+                readCountsByNode.computeIfAbsent(result.nodeId(), node -> new long[1])[0]++;
+                if (history != null) {
+                  history.append(
+                      new HistoryRecord.Read(
+                          name,
+                          shard,
+                          position,
+                          List.of(rowId),
+                          Collections.singletonList(BenchSchema.toImage(result.getFirstRow())),
+                          result.token().position(),
+                          result.nodeId(),
+                          receivedUs,
+                          endUs));
+                }
+              }
+              finishIfDone();
+            });
+    if (context.settings().coldReads() != LoadSettings.ColdReads.NONE) {
+      readCustomer(event.token(), scheduledUs);
+    }
+  }
+
+  private void readCustomer(Token token, long scheduledUs) {
+    int customerCount = context.settings().orderCount();
+    Key key =
+        Key.of(
+            1
+                + (context.settings().coldReads() == LoadSettings.ColdReads.SHARED
+                    ? eventCount % customerCount
+                    : ThreadLocalRandom.current().nextLong(customerCount)));
+    pendingColdReadCount++;
+    client
+        .readAsync(token, context.schema().getTable(BenchSchema.CUSTOMERS), List.of(key))
+        .whenComplete(
+            (result, error) -> {
+              if (error != null) {
+                recordFailure(error);
+              } else if (BenchSchema.isCustomer(result.getFirstRow(), key)) {
+                recorder.recordLatency(
+                    Timer.COLD_READ, shard, scheduledUs, context.clock().getTimeUs());
+              } else {
+                context
+                    .violations()
+                    .add(
+                        Promise.FRESH_READS,
+                        shard,
+                        "read of customer " + key + " returned " + result.getFirstRow());
+              }
+              pendingColdReadCount--;
+              finishIfDone();
+            });
+  }
+
+  private void recordFailure(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    boolean isRetryable = cause instanceof RetryableException;
+    recorder.addCount(Counter.FAILED_READ, 1);
+    appendRecord(
+        new HistoryRecord.Refusal(
+            name, shard, String.valueOf(cause), isRetryable, context.clock().getTimeUs()));
+    if (!isRetryable && !isAbandoned) {
+      context.violations().add(Promise.FRESH_READS, shard, "a read failed permanently: " + cause);
+    }
+  }
+
+  /** Declares that the client is about to be closed, which fails pending reads. Thread-safe. */
+  void abandonReads() {
+    isAbandoned = true;
+  }
+
+  private void finishIfDone() {
+    if (hasEnded && !isAbandoned && checker.getUndecidedCount() == 0 && pendingColdReadCount == 0) {
+      finished.complete(new StreamDigest(consumerIndex, shard, eventCount, hash));
+    }
+  }
+
+  private void appendRecord(HistoryRecord record) {
+    if (history != null) {
+      history.append(record);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.tidemark.testkit.load;
+
+import io.tidemark.testkit.workload.WorkloadKind;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open-loop schedule of one shard: the time of a write does not depend on how long earlier
+ * writes took. Thread-safe.
+ */
+final class WriteSchedule {
+  record Slot(int writeId, long scheduledUs) {}
+
+  private final double meanIntervalUs;
+  private final @Nullable SplittableRandom arrivalRandom;
+  private final long startUs;
+  private volatile long endUs;
+  private double elapsedUs;
+  private int lastWriteId;
+
+  WriteSchedule(LoadSettings settings, int shard, RunWindow window) {
+    meanIntervalUs = RunClock.SECOND_US / settings.ratesPerSecond().get(shard);
+    arrivalRandom =
+        settings.workload() == WorkloadKind.ORDERS
+            ? new SplittableRandom(settings.seed() + shard)
+            : null;
+    startUs = window.startUs();
+    endUs = window.endUs();
+    elapsedUs = meanIntervalUs * shard / settings.countShards();
+  }
+
+  /** Returns the next write, or null after the end. */
+  synchronized @Nullable Slot claimSlot() {
+    long scheduledUs = startUs + (long) elapsedUs;
+    if (scheduledUs >= endUs) {
+      return null;
+    }
+    elapsedUs += meanIntervalUs * (arrivalRandom == null ? 1 : arrivalRandom.nextExponential());
+    return new Slot(++lastWriteId, scheduledUs);
+  }
+
+  synchronized void truncateAt(long timeUs) {
+    endUs = Math.min(endUs, timeUs);
+  }
+
+  long getEndUs() {
+    return endUs;
+  }
+}
