@@ -23,4 +23,20 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <tidemark.launcher>${maven.multiModuleProjectDirectory}/bin/tidemark</tidemark.launcher>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <TIDEMARK_SKIP_BUILD>true</TIDEMARK_SKIP_BUILD>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

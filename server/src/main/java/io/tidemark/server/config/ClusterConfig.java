@@ -1,6 +1,8 @@
 package io.tidemark.server.config;
 
+import io.tidemark.client.ClientConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -48,6 +50,24 @@ public record ClusterConfig(
         .filter(node -> node.id().equals(nodeId))
         .findFirst()
         .orElseThrow(() -> new ConfigException("the cluster has no node '" + nodeId + "'"));
+  }
+
+  /** Returns the content of {@code client.json}, from the stored credentials. */
+  public ClientConfig createClientConfig() throws IOException {
+    Credentials credentials = Credentials.load(credentialsDirectory);
+    return new ClientConfig(
+        credentials.apiKey(),
+        credentials.adminKey(),
+        new ClientConfig.MysqlAccount(
+            credentials.applicationUser(), credentials.applicationPassword()),
+        Files.readString(credentialsDirectory.resolve(Credentials.AUTHORITY_FILE_NAME)),
+        shards.stream()
+            .map(
+                shard ->
+                    new ClientConfig.Shard(
+                        shard.shard(), shard.nodes().stream().map(NodeSpec::toClientNode).toList()))
+            .toList(),
+        List.of());
   }
 
   /** Returns a copy in which each node is replaced by the result of {@code mapper}. */

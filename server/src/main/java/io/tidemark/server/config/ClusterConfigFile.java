@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import io.tidemark.mysql.control.MysqlOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ final class ClusterConfigFile {
           "settings",
           "shards");
   private static final List<String> NODE_KEYS =
-      List.of("id", "host", "bind_host", "ports", "data_directory", "raft_addresses");
+      List.of("id", "host", "bind_host", "ports", "data_directory", "raft_addresses", "generation");
 
   private final Path baseDirectory;
   private final Set<String> nodeIds = new HashSet<>();
@@ -49,6 +50,7 @@ final class ClusterConfigFile {
     if (root.get("version").asInt() != FORMAT_VERSION) {
       throw root.get("version").createError("this release reads only version " + FORMAT_VERSION);
     }
+    root.get("mysql_options").asMap().forEach(ClusterConfigFile::checkMysqlOption);
     Path markerDirectory = readPath(root.get("marker_directory"));
     List<ShardSpec> shards = new ArrayList<>();
     for (ConfigValue shard : root.get("shards").asList()) {
@@ -63,6 +65,14 @@ final class ClusterConfigFile {
         root.get("mysql_options"),
         root.get("settings"),
         shards);
+  }
+
+  private static void checkMysqlOption(String name, ConfigValue value) {
+    value.parse(
+        text -> {
+          MysqlOptions.checkUserOption(name);
+          return text;
+        });
   }
 
   private ShardSpec readShard(ConfigValue value, int shard, Path markerDirectory) {
@@ -86,6 +96,7 @@ final class ClusterConfigFile {
     value.checkKeys(NODE_KEYS);
     String host = value.get("host").parse(NodeSpec::checkHost);
     ConfigValue bindHost = value.get("bind_host");
+    ConfigValue generation = value.get("generation");
     Map<String, HostPort> raftAddresses = new HashMap<>();
     value
         .get("raft_addresses")
@@ -95,10 +106,13 @@ final class ClusterConfigFile {
         value.get("id").parse(NodeSpec::checkId),
         shard,
         host,
-        bindHost.isPresent() ? bindHost.parse(NodeSpec::checkHost) : host,
+        bindHost.isPresent()
+            ? bindHost.parse(NodeSpec::checkHost)
+            : NodeSpec.getDefaultBindHost(host),
         SettingsBinder.bind(value.get("ports"), Ports.DEFAULTS),
         readPath(value.get("data_directory")),
-        raftAddresses);
+        raftAddresses,
+        generation.isPresent() ? generation.asInt() : NodeSpec.FIRST_GENERATION);
   }
 
   private void checkConflicts(NodeSpec node, ConfigValue value, Path markerDirectory) {
@@ -153,8 +167,11 @@ final class ClusterConfigFile {
     Map<String, Object> entries = new LinkedHashMap<>();
     entries.put("id", node.id());
     entries.put("host", node.host());
-    if (!node.bindHost().equals(node.host())) {
+    if (!node.bindHost().equals(NodeSpec.getDefaultBindHost(node.host()))) {
       entries.put("bind_host", node.bindHost());
+    }
+    if (node.generation() != NodeSpec.FIRST_GENERATION) {
+      entries.put("generation", node.generation());
     }
     entries.put("data_directory", formatPath(node.dataDirectory()));
     if (!node.ports().equals(Ports.DEFAULTS)) {

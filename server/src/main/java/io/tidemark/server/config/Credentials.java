@@ -26,6 +26,9 @@ public record Credentials(
     String adminKey) {
   public static final String FILE_NAME = "secrets.yaml";
 
+  /** The trusted certificate authorities, in the same directory. */
+  public static final String AUTHORITY_FILE_NAME = "ca.pem";
+
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int SECRET_BYTES = 16;
   private static final int MIN_SECRET_LENGTH = 16;

@@ -1,5 +1,7 @@
 package io.tidemark.server.config;
 
+import io.tidemark.client.ClientConfig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,11 @@ public record NodeConfig(ClusterConfig cluster, NodeSpec self, Credentials crede
   /** Returns the other two nodes of the shard. */
   public List<NodeSpec> getPeers() {
     return getShardSpec().nodes().stream().filter(node -> !node.id().equals(self.id())).toList();
+  }
+
+  /** Returns the configuration with which this node reaches other nodes as a client. */
+  public ClientConfig createClientConfig() throws IOException {
+    return cluster.createClientConfig();
   }
 
   public boolean isSeed() {

@@ -1,6 +1,7 @@
 package io.tidemark.server.config;
 
 import io.netty.util.NetUtil;
+import io.tidemark.client.ClientConfig;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -12,6 +13,8 @@ import java.util.regex.Pattern;
  * @param bindHost the address that the listeners bind
  * @param dataDirectory all persistent state of the node, on its own machine
  * @param raftAddresses by peer id, the address that this node dials instead of the peer's own
+ * @param generation counts the machines that have had this id; peers accept only a certificate of
+ *     this generation, which fences a replaced machine
  */
 public record NodeSpec(
     String id,
@@ -20,7 +23,10 @@ public record NodeSpec(
     String bindHost,
     Ports ports,
     Path dataDirectory,
-    Map<String, HostPort> raftAddresses) {
+    Map<String, HostPort> raftAddresses,
+    int generation) {
+  public static final int FIRST_GENERATION = 1;
+
   private static final Pattern ID = Pattern.compile("[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?");
   private static final Pattern HOST_NAME =
       Pattern.compile("(?=.*[A-Za-z])[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?");
@@ -30,6 +36,18 @@ public record NodeSpec(
     checkHost(host);
     checkHost(bindHost);
     raftAddresses = Map.copyOf(raftAddresses);
+  }
+
+  /** Creates a node that has never been replaced. */
+  public NodeSpec(
+      String id,
+      int shard,
+      String host,
+      String bindHost,
+      Ports ports,
+      Path dataDirectory,
+      Map<String, HostPort> raftAddresses) {
+    this(id, shard, host, bindHost, ports, dataDirectory, raftAddresses, FIRST_GENERATION);
   }
 
   static String checkId(String id) {
@@ -50,6 +68,15 @@ public record NodeSpec(
           "expected a host name or an IP address without a port, found '" + host + "'");
     }
     return host;
+  }
+
+  /**
+   * Returns {@code host} if it is an IP address or {@code localhost}, and otherwise the wildcard
+   * address, because a machine often resolves its own name to a loopback address.
+   */
+  public static String getDefaultBindHost(String host) {
+    boolean isLiteral = NetUtil.createByteArrayFromIpAddressString(host) != null;
+    return isLiteral || HostPort.isLoopback(host) ? host : "0.0.0.0";
   }
 
   /** Returns whether the HTTP and binary listeners use TLS, as they do everywhere off loopback. */
@@ -74,11 +101,23 @@ public record NodeSpec(
     return raftAddresses.getOrDefault(peer.id, new HostPort(peer.host, peer.ports.raft()));
   }
 
+  public ClientConfig.Node toClientNode() {
+    return new ClientConfig.Node(
+        id, getBinaryAddress().toString(), getHttpUrl(), getMysqlAddress().toString());
+  }
+
   public NodeSpec withHosts(String newHost, String newBindHost) {
-    return new NodeSpec(id, shard, newHost, newBindHost, ports, dataDirectory, raftAddresses);
+    return new NodeSpec(
+        id, shard, newHost, newBindHost, ports, dataDirectory, raftAddresses, generation);
   }
 
   public NodeSpec withRaftAddresses(Map<String, HostPort> newRaftAddresses) {
-    return new NodeSpec(id, shard, host, bindHost, ports, dataDirectory, newRaftAddresses);
+    return new NodeSpec(
+        id, shard, host, bindHost, ports, dataDirectory, newRaftAddresses, generation);
+  }
+
+  public NodeSpec withNextGeneration() {
+    return new NodeSpec(
+        id, shard, host, bindHost, ports, dataDirectory, raftAddresses, generation + 1);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.server.security;
 
 import io.netty.util.NetUtil;
+import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.PrivateFiles;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -83,15 +84,28 @@ public final class CertificateAuthority {
 
   /** Writes a new key and certificate for a node, valid for {@link #DEFAULT_NODE_VALIDITY}. */
   public CertificateFiles issueCertificate(String nodeId, String host) throws IOException {
-    return issueCertificate(nodeId, host, DEFAULT_NODE_VALIDITY);
+    return issueCertificate(
+        new PeerIdentity(nodeId, NodeSpec.FIRST_GENERATION), host, DEFAULT_NODE_VALIDITY);
   }
 
-  /** Writes a new key and a certificate that names {@code nodeId}, {@code host} and loopback. */
-  public CertificateFiles issueCertificate(String nodeId, String host, Duration validity)
+  /**
+   * Writes a new key and a certificate that names the node, its generation, its host and loopback.
+   */
+  public CertificateFiles issueCertificate(NodeSpec node, Duration validity) throws IOException {
+    return issueCertificate(new PeerIdentity(node.id(), node.generation()), node.host(), validity);
+  }
+
+  private CertificateFiles issueCertificate(PeerIdentity identity, String host, Duration validity)
       throws IOException {
     KeyPair keyPair = generateKeyPair();
+    String nodeId = identity.nodeId();
     GeneralName[] names =
-        Stream.of(NodeTls.getPeerName(nodeId), host, "localhost", "127.0.0.1")
+        Stream.of(
+                PeerIdentity.getNodeName(nodeId),
+                identity.getGenerationName(),
+                host,
+                "localhost",
+                "127.0.0.1")
             .distinct()
             .map(CertificateAuthority::toGeneralName)
             .toArray(GeneralName[]::new);

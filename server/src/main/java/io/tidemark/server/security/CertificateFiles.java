@@ -1,5 +1,6 @@
 package io.tidemark.server.security;
 
+import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
 import java.nio.file.Path;
 
@@ -22,6 +23,6 @@ public record CertificateFiles(Path authorityFile, Path identityFile) {
   }
 
   public static Path getAuthorityFile(Path credentialsDirectory) {
-    return credentialsDirectory.resolve("ca.pem");
+    return credentialsDirectory.resolve(Credentials.AUTHORITY_FILE_NAME);
   }
 }

@@ -5,19 +5,20 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.tidemark.server.config.NodeSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.CertificateParsingException;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -27,7 +28,6 @@ import javax.net.ssl.SSLSession;
  * connection, so that new connections use a rotated certificate. Thread-safe.
  */
 public final class NodeTls {
-  private static final String PEER_NAME_SUFFIX = ".node.tidemark.internal";
 
   private record Contexts(
       String identityPem,
@@ -39,6 +39,7 @@ public final class NodeTls {
 
   private final CertificateFiles files;
   private volatile Contexts contexts;
+  private volatile Predicate<PeerIdentity> peerFilter = identity -> true;
 
   private NodeTls(CertificateFiles files) throws IOException {
     this.files = files;
@@ -57,28 +58,29 @@ public final class NodeTls {
 
   /** Returns the handler for an accepted peer connection. It requires a node certificate. */
   public SslHandler newPeerServerHandler(ByteBufAllocator allocator) {
-    return contexts.peerServer.newHandler(allocator);
+    return new PeerSslHandler(contexts.peerServer.newEngine(allocator), this::isAccepted);
   }
 
   /** Returns the handler for a connection to a peer. It accepts only {@code peerNodeId}. */
   public SslHandler newPeerClientHandler(ByteBufAllocator allocator, String peerNodeId) {
-    return contexts.peerClient.newHandler(allocator, getPeerName(peerNodeId), 0);
+    return new PeerSslHandler(
+        contexts.peerClient.newEngine(allocator, PeerIdentity.getNodeName(peerNodeId), 0),
+        this::isAccepted);
   }
 
   /** Returns the node id in the peer's certificate, after a successful mutual handshake. */
   public static String getPeerNodeId(SSLSession session) throws SSLPeerUnverifiedException {
-    Collection<List<?>> names;
-    try {
-      names = ((X509Certificate) session.getPeerCertificates()[0]).getSubjectAlternativeNames();
-    } catch (CertificateParsingException e) {
-      throw new SSLPeerUnverifiedException("invalid subject alternative names: " + e.getMessage());
-    }
-    for (List<?> entry : names == null ? List.<List<?>>of() : names) {
-      if (entry.get(1) instanceof String name && name.endsWith(PEER_NAME_SUFFIX)) {
-        return name.substring(0, name.length() - PEER_NAME_SUFFIX.length());
-      }
-    }
-    throw new SSLPeerUnverifiedException("the certificate has no name *" + PEER_NAME_SUFFIX);
+    return getPeerIdentity(session).nodeId();
+  }
+
+  /**
+   * Accepts data only from {@code peers} in their stated generations, on established connections
+   * too. Before the first call, every node certificate of the cluster is accepted.
+   */
+  public void setPeers(List<NodeSpec> peers) {
+    List<PeerIdentity> identities =
+        peers.stream().map(peer -> new PeerIdentity(peer.id(), peer.generation())).toList();
+    peerFilter = identities::contains;
   }
 
   /** Returns when the certificate in use expires. */
@@ -100,8 +102,16 @@ public final class NodeTls {
     return true;
   }
 
-  static String getPeerName(String nodeId) {
-    return nodeId + PEER_NAME_SUFFIX;
+  static PeerIdentity getPeerIdentity(SSLSession session) throws SSLPeerUnverifiedException {
+    try {
+      return PeerIdentity.of((X509Certificate) session.getPeerCertificates()[0]);
+    } catch (CertificateException e) {
+      throw new SSLPeerUnverifiedException(e.getMessage());
+    }
+  }
+
+  private boolean isAccepted(PeerIdentity identity) {
+    return peerFilter.test(identity);
   }
 
   private static Contexts loadContexts(CertificateFiles files) throws IOException {

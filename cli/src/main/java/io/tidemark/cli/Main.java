@@ -1,0 +1,95 @@
+package io.tidemark.cli;
+
+import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.consumer.ReadCommand;
+import io.tidemark.cli.consumer.SqlCommand;
+import io.tidemark.cli.consumer.TailCommand;
+import io.tidemark.cli.operator.ForceRecoverCommand;
+import io.tidemark.cli.operator.StatusCommand;
+import io.tidemark.cli.operator.SwitchoverCommand;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.config.Quantities;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The entry point of {@code bin/tidemark}. Each command runs on the main thread. */
+@Command(
+    name = "tidemark",
+    description = "Change capture for sharded MySQL in which a read-back is never stale.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = "%nExit status: 0 success, 1 failure, 2 usage error.",
+    subcommands = {
+      ClusterCommand.class,
+      StatusCommand.class,
+      TailCommand.class,
+      ReadCommand.class,
+      SqlCommand.class,
+      SwitchoverCommand.class,
+      ForceRecoverCommand.class,
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private static final int HELP_WIDTH = 100;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Show the version.")
+  boolean isVersionRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the parser of all commands, which writes UTF-8 regardless of the locale. */
+  public static CommandLine createCommandLine() {
+    CommandLine commandLine = new CommandLine(new Main());
+    commandLine
+        .getCommandSpec()
+        .version("Tidemark " + Main.class.getPackage().getImplementationVersion());
+    registerParser(commandLine, Duration.class, Quantities::parseDuration);
+    registerParser(commandLine, TableName.class, TableName::parse);
+    registerParser(commandLine, Token.class, Token::parse);
+    registerParser(commandLine, StartPosition.class, StartPosition::parse);
+    return commandLine
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(HELP_WIDTH)
+        .setParameterExceptionHandler(ErrorReporter::reportUsageError)
+        .setExecutionExceptionHandler(ErrorReporter::reportFailure);
+  }
+
+  private static <T> void registerParser(
+      CommandLine commandLine, Class<T> type, Function<String, T> parser) {
+    commandLine.registerConverter(
+        type,
+        text -> {
+          try {
+            return parser.apply(text);
+          } catch (IllegalArgumentException | TidemarkException e) {
+            throw new TypeConversionException(e.getMessage());
+          }
+        });
+  }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.ConfigValue;
+import io.tidemark.server.config.Credentials;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.PrivateFiles;
+import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.security.CertificateAuthority;
+import io.tidemark.server.security.CertificateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * A directory with a cluster's configuration, credentials and {@code client.json}. Immutable; only
+ * one process at a time may change the files.
+ */
+public record ClusterDirectory(Path path) {
+  private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
+
+  public ClusterDirectory {
+    path = path.toAbsolutePath().normalize();
+  }
+
+  /** Returns the id of the node with {@code nodeIndex} in the list of all nodes, such as s0-a. */
+  public static String getNodeId(int nodeIndex) {
+    return "s"
+        + nodeIndex / ShardSpec.NODE_COUNT
+        + "-"
+        + (char) ('a' + nodeIndex % ShardSpec.NODE_COUNT);
+  }
+
+  public Path getConfigFile() {
+    return path.resolve(ClusterConfig.FILE_NAME);
+  }
+
+  public Path getClientConfigFile() {
+    return path.resolve("client.json");
+  }
+
+  /** Returns the parent of the directories that are copied to the nodes' machines. */
+  public Path getBundlesDirectory() {
+    return path.resolve("bundles");
+  }
+
+  /** Returns whether the nodes run on other machines, each from a copy of its bundle. */
+  public boolean hasBundles() {
+    return Files.isDirectory(getBundlesDirectory());
+  }
+
+  public boolean isInitialized() {
+    return Files.exists(getConfigFile());
+  }
+
+  public ClusterConfig loadConfig() {
+    if (!isInitialized()) {
+      throw new CommandException(
+          path
+              + " has no "
+              + ClusterConfig.FILE_NAME
+              + "; expected the directory that 'cluster start' or 'cluster init' wrote");
+    }
+    return ClusterConfig.load(getConfigFile());
+  }
+
+  /**
+   * Generates the credentials and configuration of a new cluster.
+   *
+   * @param nodes three consecutive nodes per shard, of which the first is the seed
+   */
+  public void initialize(
+      List<NodeSpec> nodes, Map<String, String> mysqlOptions, Map<String, ?> settings)
+      throws IOException {
+    if (isInitialized()) {
+      throw new CommandException(getConfigFile() + " already exists");
+    }
+    Path credentialsDirectory = path.resolve("credentials");
+    Credentials.generate().save(credentialsDirectory);
+    CertificateAuthority authority = CertificateAuthority.create(credentialsDirectory);
+    for (NodeSpec node : nodes) {
+      authority.issueCertificate(node, CertificateAuthority.DEFAULT_NODE_VALIDITY);
+    }
+    List<ShardSpec> shards = new ArrayList<>();
+    for (int index = 0; index < nodes.size(); index += ShardSpec.NODE_COUNT) {
+      List<NodeSpec> shardNodes = nodes.subList(index, index + ShardSpec.NODE_COUNT);
+      shards.add(new ShardSpec(shards.size(), shardNodes.get(0).id(), shardNodes));
+    }
+    Path markerDirectory = SHARED_MEMORY_DIRECTORY.resolve("tidemark-" + UUID.randomUUID());
+    new ClusterConfig(
+            credentialsDirectory,
+            markerDirectory,
+            ConfigValue.of(mysqlOptions),
+            ConfigValue.of(settings),
+            shards)
+        .save(getConfigFile());
+    writeDerivedFiles();
+  }
+
+  /** Rewrites {@code client.json} and the bundles from the configuration and the credentials. */
+  public void writeDerivedFiles() throws IOException {
+    ClusterConfig config = loadConfig();
+    PrivateFiles.write(getClientConfigFile(), config.createClientConfig().toJson());
+    if (hasBundles()) {
+      for (NodeSpec node : config.getNodes()) {
+        writeBundle(config, node.id());
+      }
+    }
+  }
+
+  /** A bundle holds neither the authority's key nor the key of another node. */
+  private void writeBundle(ClusterConfig config, String nodeId) throws IOException {
+    if (!config.credentialsDirectory().startsWith(path)) {
+      throw new CommandException("bundles require a credentials_directory inside " + path);
+    }
+    CertificateFiles certificateFiles = CertificateFiles.of(config.credentialsDirectory(), nodeId);
+    for (Path file :
+        List.of(
+            getConfigFile(),
+            config.credentialsDirectory().resolve(Credentials.FILE_NAME),
+            certificateFiles.authorityFile(),
+            certificateFiles.identityFile())) {
+      PrivateFiles.write(
+          getBundlesDirectory().resolve(nodeId).resolve(path.relativize(file)),
+          Files.readString(file));
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.cli.support.StatusReport;
+import io.tidemark.protocol.NodeStatus;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show the role, processes and watermarks of every node.")
+final class ClusterStatusCommand extends LocalClusterCommand {
+  @Option(names = "--json", description = "Print JSON instead of a table.")
+  private boolean isJson;
+
+  @Override
+  protected void run() throws IOException, InterruptedException {
+    List<NodeStatus> statuses = LocalCluster.open(dataDirectory).getStatuses();
+    printResult(isJson ? StatusReport.formatJson(statuses) : StatusReport.formatTable(statuses));
+  }
+}

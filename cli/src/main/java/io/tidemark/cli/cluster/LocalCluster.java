@@ -1,0 +1,307 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.cli.support.Polling;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.control.MysqlInstallation;
+import io.tidemark.mysql.control.PortReservation;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.Ports;
+import io.tidemark.server.config.ShardSpec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A cluster whose nodes are processes on this machine's loopback interface. Its whole state is in
+ * its directory, so any process can manage it. Thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+  public static final int PORTS_PER_SHARD = 20;
+  public static final int DEFAULT_BASE_PORT = 7100;
+  public static final int MAX_SHARD_COUNT = 256;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LocalCluster.class);
+  private static final String HOST = "127.0.0.1";
+  private static final int PORTS_PER_NODE = 5;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(45);
+  private static final String NODE_OPTIONS_VARIABLE = "TIDEMARK_NODE_JAVA_OPTS";
+
+  private final ClusterDirectory directory;
+  private final boolean isTemporary;
+  private final AdminClient adminClient;
+  private volatile List<String> nodeJavaOptions = List.of();
+  private volatile @Nullable PortReservation portReservation;
+  private boolean isDeleted;
+
+  private LocalCluster(ClusterDirectory directory, boolean isTemporary) throws IOException {
+    if (directory.hasBundles()) {
+      throw new CommandException(
+          directory.path()
+              + " was written by 'cluster init'; manage its nodes on their own machines");
+    }
+    this.directory = directory;
+    this.isTemporary = isTemporary;
+    this.adminClient = new AdminClient(directory.loadConfig().createClientConfig());
+  }
+
+  /** Writes the configuration and credentials of a new local cluster. Starts nothing. */
+  public static void initialize(Path directory, int shardCount, int basePort) throws IOException {
+    ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      for (int index = 0; index < ShardSpec.NODE_COUNT; index++) {
+        String id = ClusterDirectory.getNodeId(nodes.size());
+        Ports ports = Ports.startingAt(basePort + shard * PORTS_PER_SHARD + index * PORTS_PER_NODE);
+        Path dataDirectory = clusterDirectory.path().resolve("data").resolve(id);
+        nodes.add(new NodeSpec(id, shard, HOST, HOST, ports, dataDirectory, Map.of()));
+      }
+    }
+    // Checked before any file exists, so that the user can retry with another base port.
+    nodes.forEach(LocalPorts::checkAvailable);
+    clusterDirectory.initialize(
+        nodes, LocalSizing.forThisMachine(nodes.size()).getMysqlOptions(), Map.of());
+  }
+
+  /** Opens an initialized cluster whose nodes outlive this process. */
+  public static LocalCluster open(Path directory) throws IOException {
+    return new LocalCluster(new ClusterDirectory(directory), false);
+  }
+
+  /**
+   * Opens an initialized cluster that belongs to this process: {@link #close} or the end of the JVM
+   * kills its nodes and deletes {@code directory}.
+   */
+  public static LocalCluster openTemporary(Path directory) throws IOException {
+    LocalCluster cluster = new LocalCluster(new ClusterDirectory(directory), true);
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "local-cluster-cleanup"));
+    return cluster;
+  }
+
+  /** Starts a cluster as {@link #openTemporary} describes, in a new directory and on free ports. */
+  public static LocalCluster startTemporary(int shardCount)
+      throws IOException, InterruptedException {
+    PortReservation ports = PortReservation.reserve(shardCount * PORTS_PER_SHARD);
+    Path directory = Files.createTempDirectory("tidemark-");
+    initialize(directory, shardCount, ports.getFirstPort());
+    LocalCluster cluster = openTemporary(directory);
+    cluster.portReservation = ports;
+    try {
+      cluster.start();
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Returns the path of {@code bin/tidemark}, which passes it as a system property. */
+  public static Path getLauncher() {
+    return Path.of(
+        Objects.requireNonNull(
+            System.getProperty("tidemark.launcher"),
+            "system property tidemark.launcher is not set"));
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public Path getClientConfigFile() {
+    return directory.getClientConfigFile();
+  }
+
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
+
+  public Path getLogFile(String nodeId) {
+    return getNode(nodeId).getLogFile();
+  }
+
+  /** Returns the node's process if it exists, also while it is paused. */
+  public Optional<ProcessIdentity> findProcess(String nodeId) throws IOException {
+    return getNode(nodeId).findProcess();
+  }
+
+  /** Sets JVM options, which override the defaults, for the nodes that start from now on. */
+  public void setNodeJavaOptions(List<String> options) {
+    nodeJavaOptions = List.copyOf(options);
+  }
+
+  /** Starts the nodes that have no process, and returns when every shard accepts writes. */
+  public void start() throws IOException, InterruptedException {
+    start(Duration.ofSeconds(120 + 10L * adminClient.getConfig().shards().size()));
+  }
+
+  /** Calls {@link #start()} with a time limit. The nodes keep running if it throws. */
+  public void start(Duration timeout) throws IOException, InterruptedException {
+    directory.writeDerivedFiles();
+    List<LocalNode> startedNodes = startProcesses(directory.loadConfig().getNodes());
+    new StartupWaiter(adminClient, startedNodes).waitUntilReady(timeout);
+  }
+
+  /** Starts the process of one node unless it has one. Does not wait for the node to serve. */
+  public void startNode(String nodeId) throws IOException, InterruptedException {
+    startProcesses(List.of(directory.loadConfig().getNode(nodeId)));
+  }
+
+  /** Stops every node and keeps the data. */
+  public void stop() throws IOException, InterruptedException {
+    stopProcesses(getNodeIds(), "TERM");
+  }
+
+  /** Stops one node, which first hands its primary role to a peer. */
+  public void stopNode(String nodeId) throws IOException, InterruptedException {
+    stopProcesses(List.of(nodeId), "TERM");
+  }
+
+  /** Kills one node, and returns when its MySQL server has ended too. */
+  public void killNode(String nodeId) throws IOException, InterruptedException {
+    stopProcesses(List.of(nodeId), "KILL");
+  }
+
+  /** Returns every node's status. A node that is down still has its pids and data directory. */
+  public List<NodeStatus> getStatuses() throws IOException, InterruptedException {
+    ClusterConfig config = directory.loadConfig();
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (NodeStatus status : adminClient.fetchStatuses()) {
+      statuses.add(status.role() == NodeRole.DOWN ? addLocalFields(status, config) : status);
+    }
+    return statuses;
+  }
+
+  /** Kills and deletes a temporary cluster. Has no effect on any other. */
+  @Override
+  public synchronized void close() {
+    if (!isTemporary || isDeleted) {
+      return;
+    }
+    isDeleted = true;
+    try {
+      stopProcesses(getNodeIds(), "KILL");
+      DurableFiles.deleteRecursively(directory.loadConfig().markerDirectory());
+      DurableFiles.deleteRecursively(directory.path());
+      if (portReservation != null) {
+        portReservation.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      // The shutdown hook repeats the cleanup.
+      isDeleted = false;
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private NodeStatus addLocalFields(NodeStatus status, ClusterConfig config) throws IOException {
+    Optional<ProcessIdentity> process = findProcess(status.id());
+    return new NodeStatus(
+        status.id(),
+        status.shard(),
+        status.role(),
+        process.map(ProcessIdentity::pid).orElse(null),
+        findMysqlProcess(status.id()).map(ProcessIdentity::pid).orElse(null),
+        config.getNode(status.id()).dataDirectory().toString(),
+        status.mysqlAddress(),
+        status.httpUrl(),
+        null,
+        null,
+        null,
+        null,
+        process.isPresent() ? status.detail() : "no process");
+  }
+
+  /** Returns the process of the node's MySQL server, which is the node's only child. */
+  public Optional<ProcessIdentity> findMysqlProcess(String nodeId) throws IOException {
+    return findProcess(nodeId).flatMap(node -> node.findDescendants().stream().findFirst());
+  }
+
+  private synchronized List<LocalNode> startProcesses(List<NodeSpec> nodes)
+      throws IOException, InterruptedException {
+    Map<String, String> environment = createNodeEnvironment();
+    try (FileChannel lockFile =
+        FileChannel.open(
+            directory.path().resolve(".lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      // Excludes a concurrent 'cluster start' until the pid files are written.
+      lockFile.lock();
+      List<LocalNode> stoppedNodes = new ArrayList<>();
+      for (NodeSpec node : nodes) {
+        if (findProcess(node.id()).isEmpty()) {
+          LocalPorts.waitUntilAvailable(node);
+          stoppedNodes.add(getNode(node.id()));
+        }
+      }
+      for (LocalNode node : stoppedNodes) {
+        node.startProcess(environment, isTemporary);
+      }
+      return stoppedNodes;
+    }
+  }
+
+  private Map<String, String> createNodeEnvironment() throws IOException {
+    List<String> options =
+        new ArrayList<>(LocalSizing.forThisMachine(getNodeIds().size()).getJavaOptions());
+    options.add(System.getenv().getOrDefault(NODE_OPTIONS_VARIABLE, ""));
+    options.addAll(nodeJavaOptions);
+    return Map.of(
+        NODE_OPTIONS_VARIABLE,
+        String.join(" ", options),
+        // Located here, so that an installation runs once and reports to the terminal.
+        MysqlInstallation.HOME_VARIABLE,
+        MysqlInstallation.locate().getHomeDirectory().toAbsolutePath().toString());
+  }
+
+  private void stopProcesses(List<String> nodeIds, String signalName)
+      throws IOException, InterruptedException {
+    List<ProcessIdentity> nodes = new ArrayList<>();
+    for (String nodeId : nodeIds) {
+      findProcess(nodeId).ifPresent(nodes::add);
+    }
+    List<ProcessIdentity> processes = new ArrayList<>(nodes);
+    nodes.forEach(node -> processes.addAll(node.findDescendants()));
+    ProcessIdentity.sendSignal(nodes, signalName);
+    // A paused process handles SIGTERM only after it continues.
+    ProcessIdentity.sendSignal(processes, "CONT");
+    Polling.Condition haveEnded = () -> processes.stream().noneMatch(ProcessIdentity::isRunning);
+    if (!Polling.waitUntil(STOP_TIMEOUT, haveEnded)) {
+      LOG.warn("Killing the processes that did not stop within {} s", STOP_TIMEOUT.toSeconds());
+      ProcessIdentity.sendSignal(processes, "KILL");
+      if (!Polling.waitUntil(STOP_TIMEOUT, haveEnded)) {
+        throw new IOException(
+            "processes did not end after SIGKILL: "
+                + processes.stream()
+                    .filter(ProcessIdentity::isRunning)
+                    .map(ProcessIdentity::pid)
+                    .toList());
+      }
+    }
+  }
+
+  private List<String> getNodeIds() {
+    return adminClient.getNodes().stream().map(ClientConfig.Node::id).toList();
+  }
+
+  private LocalNode getNode(String nodeId) {
+    return new LocalNode(directory, nodeId);
+  }
+}

@@ -1,0 +1,120 @@
+package io.tidemark.cli.consumer;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.ClientConfigOption;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.SnapshotProgress;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.json.EventJson;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code tail} command. */
+@Command(name = "tail", description = "Print change events as newline-delimited JSON.")
+public final class TailCommand extends BaseCommand {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
+
+  private final Map<Integer, @Nullable SnapshotProgress> progressByShard = new HashMap<>();
+
+  @Mixin private ClientConfigOption clientConfig;
+
+  @Option(names = "--shard", paramLabel = "S", description = "A shard; repeatable. Default: all.")
+  private final List<Integer> shards = new ArrayList<>();
+
+  @Option(
+      names = "--table",
+      paramLabel = "DB.TABLE",
+      description = "A table; repeatable. Default: all.")
+  private final List<TableName> tables = new ArrayList<>();
+
+  @Option(
+      names = "--from",
+      paramLabel = "START",
+      description =
+          "earliest, latest, snapshot, or one token or cursor per shard. Default: latest.")
+  private final List<StartPosition> startPositions = new ArrayList<>();
+
+  @Option(names = "--keys-only", description = "Omit the rows.")
+  private boolean isKeysOnly;
+
+  @Option(names = "--heartbeats", description = "Print heartbeats too.")
+  private boolean printsHeartbeats;
+
+  @Option(names = "--int64-as-string", description = "Print 64-bit integers as strings.")
+  private boolean isInt64AsString;
+
+  @Option(
+      names = {"-n", "--limit"},
+      paramLabel = "N",
+      description = "Exit after N events.")
+  private long remainingEventCount = Long.MAX_VALUE;
+
+  @Override
+  protected void run() throws IOException, InterruptedException {
+    checkUsage(remainingEventCount > 0, "--limit must be positive");
+    SubscriptionRequest.Builder request =
+        SubscriptionRequest.builder().from(startPositions).keysOnly(isKeysOnly);
+    shards.forEach(request::shard);
+    tables.forEach(request::table);
+    try (TidemarkClient client = TidemarkClient.connect(clientConfig.load());
+        Subscription subscription = client.subscribe(request.build())) {
+      JsonGenerator generator = Json.MAPPER.createGenerator((OutputStream) System.out);
+      generator.setRootValueSeparator(null);
+      long startNs = System.nanoTime();
+      // checkError is true once the reader of a pipe, such as head, has exited.
+      while (remainingEventCount > 0 && !System.out.checkError()) {
+        EventBatch batch = subscription.pollBatch(POLL_TIMEOUT);
+        if (batch != null) {
+          writeBatch(generator, batch);
+        }
+        if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()
+            && !subscription.whenStarted().isDone()) {
+          throw new CommandException(
+              "a shard did not answer within "
+                  + START_TIMEOUT.toSeconds()
+                  + " s; see 'tidemark status'");
+        }
+      }
+    }
+  }
+
+  private void writeBatch(JsonGenerator generator, EventBatch batch) throws IOException {
+    SnapshotProgress previousProgress = progressByShard.put(batch.getShard(), batch.snapshot());
+    if (batch.snapshot() == null) {
+      previousProgress = null;
+    }
+    if (batch.events().isEmpty() && printsHeartbeats) {
+      EventJson.writeHeartbeat(generator, batch.resumeToken(), batch.snapshot());
+      generator.writeRaw('\n');
+    }
+    for (int index = 0; index < batch.events().size() && remainingEventCount > 0; index++) {
+      // A batch's cursor resumes after its last event, so it would skip rows on an earlier one.
+      boolean isLast = index == batch.events().size() - 1;
+      EventJson.writeEvent(
+          generator,
+          batch.events().get(index),
+          isLast ? batch.snapshot() : previousProgress,
+          isInt64AsString);
+      generator.writeRaw('\n');
+      remainingEventCount--;
+    }
+    generator.flush();
+  }
+}

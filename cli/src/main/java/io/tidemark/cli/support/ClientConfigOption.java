@@ -1,0 +1,30 @@
+package io.tidemark.cli.support;
+
+import io.tidemark.client.ClientConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The {@code --client-config} option, as a picocli mixin. Not thread-safe. */
+public final class ClientConfigOption {
+  @Option(
+      names = "--client-config",
+      paramLabel = "FILE",
+      defaultValue = "${env:TIDEMARK_CLIENT_CONFIG:-client.json}",
+      description = "The cluster's client.json. Default: TIDEMARK_CLIENT_CONFIG, or ./client.json.")
+  private Path file;
+
+  public Path getFile() {
+    return file;
+  }
+
+  public ClientConfig load() throws IOException {
+    if (Files.notExists(file) || Files.isDirectory(file)) {
+      throw new CommandException(
+          file
+              + " is not a file; pass --client-config with the client.json that 'cluster start' or 'cluster init' wrote");
+    }
+    return ClientConfig.load(file);
+  }
+}

@@ -1,0 +1,74 @@
+package io.tidemark.cli.support;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.server.config.ShardSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Summarizes and formats the statuses of a cluster's nodes. Thread-safe. */
+public final class StatusReport {
+  record ShardStatus(int shard, List<NodeStatus> nodes) {}
+
+  private StatusReport() {}
+
+  /** Returns {@code {"shards": [{"shard": 0, "nodes": [...]}]}}. */
+  public static String formatJson(List<NodeStatus> statuses) throws JsonProcessingException {
+    List<ShardStatus> shards = new ArrayList<>();
+    statuses.stream()
+        .collect(Collectors.groupingBy(NodeStatus::shard, TreeMap::new, Collectors.toList()))
+        .forEach((shard, nodes) -> shards.add(new ShardStatus(shard, nodes)));
+    return Json.MAPPER.writeValueAsString(Map.of("shards", shards));
+  }
+
+  public static Set<Integer> findShardsWithoutPrimary(List<NodeStatus> statuses) {
+    Set<Integer> shards =
+        statuses.stream().map(NodeStatus::shard).collect(Collectors.toCollection(TreeSet::new));
+    statuses.stream()
+        .filter(status -> status.role() == NodeRole.PRIMARY)
+        .forEach(primary -> shards.remove(primary.shard()));
+    return shards;
+  }
+
+  /** Returns whether each shard in {@code statuses} has one primary and two replicas. */
+  public static boolean isHealthy(List<NodeStatus> statuses) {
+    long replicaCount =
+        statuses.stream().filter(status -> status.role() == NodeRole.REPLICA).count();
+    return findShardsWithoutPrimary(statuses).isEmpty()
+        && replicaCount == statuses.size() - statuses.size() / ShardSpec.NODE_COUNT;
+  }
+
+  public static String formatTable(List<NodeStatus> statuses) {
+    TextTable table =
+        new TextTable(
+            "SHARD",
+            "NODE",
+            "ROLE",
+            "DURABLE",
+            "PRIMARY_VISIBLE",
+            "VISIBLE",
+            "MYSQL",
+            "HTTP",
+            "DETAIL");
+    for (NodeStatus status : statuses) {
+      table.addRow(
+          status.shard(),
+          status.id(),
+          status.role(),
+          status.durablePosition(),
+          status.primaryVisiblePosition(),
+          status.visiblePosition(),
+          status.mysqlAddress(),
+          status.httpUrl(),
+          status.detail());
+    }
+    return table.toString();
+  }
+}

@@ -1,0 +1,323 @@
+package io.tidemark.it.support;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.cluster.ProcessIdentity;
+import io.tidemark.cli.support.Polling;
+import io.tidemark.cli.support.StatusReport;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.ConfigValue;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/**
+ * A temporary cluster of real node and MySQL processes. Closing it kills them, copies their logs to
+ * {@code target/cluster-logs} and deletes their data. Thread-safe.
+ */
+public final class TestCluster implements AutoCloseable {
+  /** The limit of every wait. It is generous, because tests also run on two busy cores. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(120);
+
+  private final LocalCluster cluster;
+  private final HttpClient httpClient;
+
+  private TestCluster(LocalCluster cluster) throws IOException {
+    this.cluster = cluster;
+    this.httpClient =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(AdminClient.createSslContext(getClientConfig().caCertificate()))
+            .build();
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Starts a cluster with default settings, and waits until all of its nodes serve. */
+  public static TestCluster start(int shardCount) throws IOException, InterruptedException {
+    return builder().shardCount(shardCount).start();
+  }
+
+  /** Starts the nodes that have no process, and waits until all nodes serve. */
+  public void start() throws IOException, InterruptedException {
+    cluster.start();
+    waitUntilHealthy();
+  }
+
+  public LocalCluster getLocalCluster() {
+    return cluster;
+  }
+
+  /** Returns the value for {@code --data-dir}. */
+  public Path getDirectory() {
+    return cluster.getDirectory().path();
+  }
+
+  public ClusterConfig getConfig() {
+    return cluster.getDirectory().loadConfig();
+  }
+
+  public Path getClientConfigFile() {
+    return cluster.getClientConfigFile();
+  }
+
+  public ClientConfig getClientConfig() {
+    return cluster.getAdminClient().getConfig();
+  }
+
+  public Path getLogFile(String nodeId) {
+    return cluster.getLogFile(nodeId);
+  }
+
+  public List<NodeStatus> getStatuses() throws IOException, InterruptedException {
+    return cluster.getStatuses();
+  }
+
+  public NodeStatus getStatus(String nodeId) {
+    return cluster.getAdminClient().fetchStatus(nodeId);
+  }
+
+  /** Returns the nodes of {@code shard} that are replicas now. */
+  public List<NodeStatus> getReplicas(int shard) throws InterruptedException {
+    return cluster.getAdminClient().fetchStatuses(shard).stream()
+        .filter(status -> status.role() == NodeRole.REPLICA)
+        .toList();
+  }
+
+  public NodeStatus waitForPrimary(int shard) throws IOException, InterruptedException {
+    List<NodeStatus> primaries = new ArrayList<>();
+    waitUntil(
+        "shard " + shard + " has a primary",
+        () -> cluster.getAdminClient().findPrimary(shard).map(primaries::add).isPresent());
+    return primaries.get(0);
+  }
+
+  /** Waits until every shard has one primary and two replicas. */
+  public void waitUntilHealthy() throws IOException, InterruptedException {
+    waitUntil("all nodes serve", () -> StatusReport.isHealthy(getStatuses()));
+  }
+
+  /** Waits for {@code condition}, or fails the test with {@code description} and the statuses. */
+  public void waitUntil(String description, Polling.Condition condition)
+      throws IOException, InterruptedException {
+    if (!Polling.waitUntil(TIMEOUT, condition)) {
+      throw new AssertionError(
+          "timeout while waiting until "
+              + description
+              + " in "
+              + getDirectory()
+              + ":\n"
+              + StatusReport.formatTable(getStatuses()));
+    }
+  }
+
+  /** Starts the node's process, without waiting for it to serve. */
+  public void startNode(String nodeId) throws IOException, InterruptedException {
+    cluster.startNode(nodeId);
+  }
+
+  /** Sends SIGTERM, and waits for the end of the node and its MySQL server. */
+  public void stopNode(String nodeId) throws IOException, InterruptedException {
+    cluster.stopNode(nodeId);
+  }
+
+  /** Sends SIGKILL, and waits for the end of the node and its MySQL server. */
+  public void killNode(String nodeId) throws IOException, InterruptedException {
+    cluster.killNode(nodeId);
+  }
+
+  /** Sends a signal such as {@code STOP} or {@code CONT} to the node's JVM. */
+  public void signalNode(String nodeId, String signalName)
+      throws IOException, InterruptedException {
+    ProcessIdentity.sendSignal(List.of(cluster.findProcess(nodeId).orElseThrow()), signalName);
+  }
+
+  /** Sends a signal to the node's MySQL server. */
+  public void signalMysql(String nodeId, String signalName)
+      throws IOException, InterruptedException {
+    ProcessIdentity.sendSignal(List.of(cluster.findMysqlProcess(nodeId).orElseThrow()), signalName);
+  }
+
+  public TidemarkClient connectClient() {
+    return TidemarkClient.connect(getClientConfig());
+  }
+
+  public Connection openPrimaryConnection(int shard)
+      throws IOException, InterruptedException, SQLException {
+    return openConnection(waitForPrimary(shard).mysqlAddress());
+  }
+
+  /** Connects to {@code host:port} with the application's account, over TLS. */
+  public Connection openConnection(String mysqlAddress) throws SQLException {
+    ClientConfig.MysqlAccount account = getClientConfig().mysql();
+    return DriverManager.getConnection(
+        "jdbc:mysql://" + mysqlAddress + "/?sslMode=REQUIRED&socketTimeout=" + TIMEOUT.toMillis(),
+        account.user(),
+        account.password());
+  }
+
+  /** Runs {@code statements} in order on one new connection to the primary of {@code shard}. */
+  public void executeSql(int shard, String... statements)
+      throws IOException, InterruptedException, SQLException {
+    try (Connection connection = openPrimaryConnection(shard);
+        Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    }
+  }
+
+  /** Returns an HTTP client that trusts the cluster's certificate authority. */
+  public HttpClient getHttpClient() {
+    return httpClient;
+  }
+
+  /** Returns a request to one node that carries the API key. */
+  public HttpRequest.Builder newHttpRequest(String nodeId, String pathAndQuery) {
+    return HttpRequest.newBuilder(
+            URI.create(cluster.getAdminClient().getNode(nodeId).httpUrl() + pathAndQuery))
+        .timeout(TIMEOUT)
+        .header("Authorization", "Bearer " + getClientConfig().apiKey());
+  }
+
+  public HttpResponse<String> sendHttpRequest(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  /**
+   * Runs {@code bin/tidemark} with {@code arguments} and this cluster's {@code --client-config}.
+   */
+  public CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {
+    ProcessBuilder builder = Launcher.createProcessBuilder(arguments);
+    builder.command().add("--client-config=" + getClientConfigFile());
+    return Launcher.runProcess(builder);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (cluster) {
+      Path logDirectory =
+          Files.createDirectories(
+              Path.of("target", "cluster-logs").resolve(getDirectory().getFileName()));
+      for (ClientConfig.Node node : cluster.getAdminClient().getNodes()) {
+        Path logFile = getLogFile(node.id());
+        if (Files.exists(logFile)) {
+          Files.copy(logFile, logDirectory.resolve(logFile.getFileName()));
+        }
+      }
+    }
+  }
+
+  /** Configures a {@link TestCluster}. Not thread-safe. */
+  public static final class Builder {
+    private final Map<String, String> mysqlOptions = new LinkedHashMap<>();
+    private final Map<String, Object> settings = new LinkedHashMap<>();
+    private final List<String> nodeJavaOptions =
+        new ArrayList<>(
+            List.of(
+                "-Xmx512m",
+                "-XX:ActiveProcessorCount="
+                    + Math.min(4, Runtime.getRuntime().availableProcessors())));
+    private Function<ClusterConfig, ClusterConfig> configEditor = Function.identity();
+    private int shardCount = 1;
+
+    private Builder() {}
+
+    public Builder shardCount(int count) {
+      shardCount = count;
+      return this;
+    }
+
+    /** Adds JVM options of the nodes; they override the defaults of a 512 MiB heap and 4 cores. */
+    public Builder nodeJavaOptions(String... options) {
+      nodeJavaOptions.addAll(List.of(options));
+      return this;
+    }
+
+    public Builder mysqlOption(String name, String value) {
+      mysqlOptions.put(name, value);
+      return this;
+    }
+
+    /** Overrides a setting, such as {@code consensus.retention_bytes}. */
+    @SuppressWarnings("unchecked") // Only this method fills the nested maps.
+    public Builder setting(String dottedKey, Object value) {
+      String[] keys = dottedKey.split("\\.");
+      Map<String, Object> section = settings;
+      for (int index = 0; index < keys.length - 1; index++) {
+        section =
+            (Map<String, Object>)
+                section.computeIfAbsent(keys[index], key -> new LinkedHashMap<>());
+      }
+      section.put(keys[keys.length - 1], value.toString());
+      return this;
+    }
+
+    /** Edits the generated configuration before any node starts. */
+    public Builder configure(UnaryOperator<ClusterConfig> editor) {
+      configEditor = configEditor.andThen(editor);
+      return this;
+    }
+
+    /** Writes the cluster's files and starts no node. */
+    public TestCluster create() throws IOException {
+      Path directory = Files.createTempDirectory("tidemark-it-");
+      LocalCluster.initialize(
+          directory, shardCount, TestPorts.reserveRange(shardCount * LocalCluster.PORTS_PER_SHARD));
+      ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
+      ClusterConfig generated = clusterDirectory.loadConfig();
+      generated
+          .mysqlOptions()
+          .asMap()
+          .forEach((name, value) -> mysqlOptions.putIfAbsent(name, value.asString()));
+      ClusterConfig config =
+          new ClusterConfig(
+              generated.credentialsDirectory(),
+              generated.markerDirectory(),
+              ConfigValue.of(mysqlOptions),
+              ConfigValue.of(settings),
+              generated.shards());
+      configEditor.apply(config).save(clusterDirectory.getConfigFile());
+      clusterDirectory.writeDerivedFiles();
+      LocalCluster cluster = LocalCluster.openTemporary(directory);
+      cluster.setNodeJavaOptions(nodeJavaOptions);
+      return new TestCluster(cluster);
+    }
+
+    /** Creates the cluster, and waits until all of its nodes serve. */
+    public TestCluster start() throws IOException, InterruptedException {
+      TestCluster cluster = create();
+      try {
+        cluster.start();
+        return cluster;
+      } catch (IOException | InterruptedException | RuntimeException | AssertionError e) {
+        cluster.close();
+        throw e;
+      }
+    }
+  }
+}

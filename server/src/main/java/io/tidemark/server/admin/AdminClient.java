@@ -1,0 +1,259 @@
+package io.tidemark.server.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.json.Json;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends status and operator requests to the HTTP listeners of a cluster's nodes. Thread-safe.
+ *
+ * <p>It uses {@link HttpURLConnection}, whose timeouts count only time spent on the socket. The
+ * newer HTTP client also counts its own class loading, which reports healthy nodes as down when a
+ * new JVM runs on a busy machine.
+ */
+public final class AdminClient {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+  private final ClientConfig config;
+  private final @Nullable SSLSocketFactory socketFactory;
+  // Bounded by the node count: a call uses one thread per node and waits for all of them.
+  private final ExecutorService executor = Executors.newCachedThreadPool(AdminClient::createThread);
+
+  public AdminClient(ClientConfig config) throws IOException {
+    this.config = config;
+    boolean usesTls = getNodes().stream().anyMatch(ClientConfig.Node::usesTls);
+    this.socketFactory =
+        usesTls && config.caCertificate() != null
+            ? createSslContext(config.caCertificate()).getSocketFactory()
+            : null;
+  }
+
+  public ClientConfig getConfig() {
+    return config;
+  }
+
+  /** Returns the shard of {@code nodeId}, or throws {@link ErrorCode#INVALID_REQUEST}. */
+  public int getShardOf(String nodeId) {
+    ClientConfig.Node node = getNode(nodeId);
+    return config.shards().stream()
+        .filter(shard -> shard.nodes().contains(node))
+        .findFirst()
+        .orElseThrow()
+        .shard();
+  }
+
+  /**
+   * Returns the status of every node, fetched concurrently. A node that does not answer within a
+   * second is {@link NodeRole#DOWN}.
+   *
+   * @throws TidemarkException if a node rejects the API key
+   */
+  public List<NodeStatus> fetchStatuses() throws InterruptedException {
+    return fetchStatuses(getNodes());
+  }
+
+  /** Returns {@link #fetchStatuses()} for one shard. */
+  public List<NodeStatus> fetchStatuses(int shard) throws InterruptedException {
+    return fetchStatuses(config.getNodes(shard));
+  }
+
+  private List<NodeStatus> fetchStatuses(List<ClientConfig.Node> nodes)
+      throws InterruptedException {
+    List<Future<NodeStatus>> futures =
+        nodes.stream().map(node -> executor.submit(() -> fetchStatus(node.id()))).toList();
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (Future<NodeStatus> future : futures) {
+      try {
+        statuses.add(future.get());
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+      }
+    }
+    return statuses;
+  }
+
+  /** Returns {@link #fetchStatuses()} for one node. */
+  public NodeStatus fetchStatus(String nodeId) {
+    try {
+      JsonNode body = send(nodeId, "/v1/status", null, config.apiKey(), STATUS_TIMEOUT);
+      NodeStatus status = Json.MAPPER.treeToValue(body, NodeStatus.class);
+      return nodeId.equals(status.id())
+          ? status
+          : createDownStatus(nodeId, "node " + status.id() + " answers at this address");
+    } catch (IOException e) {
+      return createDownStatus(nodeId, String.valueOf(e.getMessage()));
+    } catch (TidemarkException e) {
+      if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
+        throw e;
+      }
+      return createDownStatus(nodeId, e.getMessage());
+    }
+  }
+
+  /** Returns the primary of {@code shard} with the highest term, if the shard has a primary. */
+  public Optional<NodeStatus> findPrimary(int shard) throws InterruptedException {
+    return fetchStatuses(shard).stream()
+        .filter(status -> status.role() == NodeRole.PRIMARY)
+        .max(Comparator.comparingLong(status -> Objects.requireNonNullElse(status.term(), 0L)));
+  }
+
+  /** Returns {@link #findPrimary}, or throws {@link ErrorCode#UNAVAILABLE}. */
+  public NodeStatus getPrimary(int shard) throws InterruptedException {
+    return findPrimary(shard)
+        .orElseThrow(
+            () ->
+                TidemarkException.of(ErrorCode.UNAVAILABLE, "shard " + shard + " has no primary"));
+  }
+
+  /**
+   * Sends {@code body} as JSON in a POST request, or a GET request if it is null, with the admin
+   * key.
+   *
+   * @throws TidemarkException if the node answers with an error
+   * @throws IOException if it does not answer
+   */
+  public JsonNode sendAdminRequest(String nodeId, String path, @Nullable Object body)
+      throws IOException {
+    if (config.adminKey() == null) {
+      throw TidemarkException.of(
+          ErrorCode.PERMISSION_DENIED, "the client configuration has no admin_key");
+    }
+    try {
+      return send(nodeId, path, body, config.adminKey(), OPERATION_TIMEOUT);
+    } catch (IOException e) {
+      throw new IOException("node " + nodeId + " did not answer: " + e.getMessage(), e);
+    }
+  }
+
+  private JsonNode send(
+      String nodeId, String path, @Nullable Object body, String key, Duration timeout)
+      throws IOException {
+    URI uri = URI.create(getNode(nodeId).httpUrl()).resolve(path);
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    if (socketFactory != null && connection instanceof HttpsURLConnection tlsConnection) {
+      tlsConnection.setSSLSocketFactory(socketFactory);
+    }
+    connection.setConnectTimeout((int) timeout.toMillis());
+    connection.setReadTimeout((int) timeout.toMillis());
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestProperty("Authorization", "Bearer " + key);
+    if (body != null) {
+      connection.setDoOutput(true);
+      connection.setRequestProperty("Content-Type", "application/json");
+      Json.MAPPER.writeValue(connection.getOutputStream(), body);
+    }
+    return readResponse(connection);
+  }
+
+  private static JsonNode readResponse(HttpURLConnection connection) throws IOException {
+    int statusCode = connection.getResponseCode();
+    boolean isSuccess = statusCode / 100 == 2;
+    try (InputStream input =
+        isSuccess ? connection.getInputStream() : connection.getErrorStream()) {
+      JsonNode response =
+          Json.MAPPER.readTree(input == null ? new byte[0] : input.readNBytes(MAX_RESPONSE_BYTES));
+      if (isSuccess) {
+        return response.isMissingNode() ? Json.MAPPER.createObjectNode() : response;
+      }
+      JsonNode error = response.path("error");
+      for (ErrorCode code : ErrorCode.values()) {
+        if (code.name().equals(error.path("code").asText())) {
+          throw TidemarkException.of(code, error.path("message").asText());
+        }
+      }
+      throw new IOException("unexpected HTTP status " + statusCode);
+    }
+  }
+
+  private NodeStatus createDownStatus(String nodeId, String detail) {
+    ClientConfig.Node node = getNode(nodeId);
+    return new NodeStatus(
+        nodeId,
+        getShardOf(nodeId),
+        NodeRole.DOWN,
+        null,
+        null,
+        null,
+        node.mysqlAddress(),
+        node.httpUrl(),
+        null,
+        null,
+        null,
+        null,
+        detail);
+  }
+
+  /** Returns the nodes of all shards. */
+  public List<ClientConfig.Node> getNodes() {
+    return config.shards().stream().flatMap(shard -> shard.nodes().stream()).toList();
+  }
+
+  /** Returns the node {@code nodeId}, or throws {@link ErrorCode#INVALID_REQUEST}. */
+  public ClientConfig.Node getNode(String nodeId) {
+    return getNodes().stream()
+        .filter(node -> node.id().equals(nodeId))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                TidemarkException.of(
+                    ErrorCode.INVALID_REQUEST, "the cluster has no node '" + nodeId + "'"));
+  }
+
+  private static Thread createThread(Runnable task) {
+    Thread thread = new Thread(task, "admin-client");
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  /** Returns a context that trusts only the certificates in {@code authorityPem}. */
+  public static SSLContext createSslContext(String authorityPem) throws IOException {
+    try {
+      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+      trustStore.load(null, null);
+      InputStream pem = new ByteArrayInputStream(authorityPem.getBytes(StandardCharsets.UTF_8));
+      for (Certificate authority :
+          CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+        trustStore.setCertificateEntry("authority-" + trustStore.size(), authority);
+      }
+      TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+      trustManagers.init(trustStore);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trustManagers.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("ca_certificate is invalid: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.tidemark.server.security;
+
+import io.tidemark.server.config.NodeSpec;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The node id and generation that a node certificate states in its DNS names. Immutable.
+ *
+ * <p>The names are {@code ID.node.tidemark.internal} and {@code N.generation.tidemark.internal}. A
+ * certificate without the second is of the first generation.
+ */
+record PeerIdentity(String nodeId, int generation) {
+  private static final String NODE_SUFFIX = ".node.tidemark.internal";
+  private static final String GENERATION_SUFFIX = ".generation.tidemark.internal";
+
+  static PeerIdentity of(X509Certificate certificate) throws CertificateException {
+    String nodeId =
+        findLabel(certificate, NODE_SUFFIX)
+            .orElseThrow(
+                () -> new CertificateException("the certificate has no name *" + NODE_SUFFIX));
+    try {
+      return new PeerIdentity(
+          nodeId,
+          findLabel(certificate, GENERATION_SUFFIX)
+              .map(Integer::valueOf)
+              .orElse(NodeSpec.FIRST_GENERATION));
+    } catch (NumberFormatException e) {
+      throw new CertificateException("the certificate's generation is not a number", e);
+    }
+  }
+
+  static String getNodeName(String nodeId) {
+    return nodeId + NODE_SUFFIX;
+  }
+
+  String getGenerationName() {
+    return generation + GENERATION_SUFFIX;
+  }
+
+  private static Optional<String> findLabel(X509Certificate certificate, String suffix)
+      throws CertificateException {
+    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+    for (List<?> entry : names == null ? List.<List<?>>of() : names) {
+      if (entry.get(1) instanceof String name && name.endsWith(suffix)) {
+        return Optional.of(name.substring(0, name.length() - suffix.length()));
+      }
+    }
+    return Optional.empty();
+  }
+}
