@@ -120,8 +120,7 @@ public enum CharacterSet {
     while (position < limit) {
       int byteCount = encoding.getCharacterLength(source, position, limit);
       if (byteCount > limit - position) {
-        output.write(CharacterTable.UNMAPPED);
-        break;
+        break; // MySQL also drops an incomplete last character, which eucjpms can store.
       }
       int code = encoding.readCode(source, position, byteCount);
       writeUtf8(output, encoding.needsTable() ? getTable().getCodePoint(code) : code);

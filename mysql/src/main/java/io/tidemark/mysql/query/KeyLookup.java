@@ -2,6 +2,8 @@ package io.tidemark.mysql.query;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
@@ -28,7 +30,11 @@ final class KeyLookup {
   private final RowWriter writer = new RowWriter();
   private final Map<Key, Row> rowsByKey = new HashMap<>();
 
-  KeyLookup(TableDescription description) {
+  private final long maxBytes;
+  private long byteCount;
+
+  KeyLookup(TableDescription description, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.description = description;
     this.schema = description.getSchema();
     this.selectList = description.getSelectList();
@@ -76,7 +82,7 @@ final class KeyLookup {
             + tuples;
     try (ResultSet result = description.executeQuery(statement, sql, 0)) {
       while (result.next()) {
-        Row row = selectList.readRow(result, schema, writer);
+        Row row = readRow(result);
         rowsByKey.put(row.getKey(), row);
       }
     }
@@ -97,7 +103,7 @@ final class KeyLookup {
             .formatted(selectList.toSql(), tuples, description.getTableReference(), condition);
     try (ResultSet result = description.executeQuery(statement, sql, 1)) {
       while (result.next()) {
-        Row row = selectList.readRow(result, schema, writer);
+        Row row = readRow(result);
         Key key = keys.get(result.getInt(selectList.getColumnCount() + 1));
         if (hasExactValues(row, key)) {
           rowsByKey.put(key, row);
@@ -105,6 +111,18 @@ final class KeyLookup {
       }
     }
     keys.stream().filter(key -> !rowsByKey.containsKey(key)).forEach(this::checkUnambiguous);
+  }
+
+  private Row readRow(ResultSet result) throws SQLException {
+    Row row = selectList.readRow(result, schema, writer);
+    byteCount += row.getLength();
+    if (byteCount > Math.max(maxBytes, row.getLength())) {
+      throw TidemarkException.of(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "the requested rows of %s exceed %s bytes; read fewer keys at a time"
+              .formatted(schema.getTable(), maxBytes));
+    }
+    return row;
   }
 
   private static String formatCondition(ColumnDefinition definition, String value) {

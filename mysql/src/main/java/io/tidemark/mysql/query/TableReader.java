@@ -1,6 +1,7 @@
 package io.tidemark.mysql.query;
 
 import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
@@ -64,15 +65,17 @@ public final class TableReader {
    * absent. Keys compare as they do in MySQL, so a row's own key can differ from the requested one.
    *
    * @throws IllegalArgumentException if a key does not fit the table's primary key
+   * @throws TidemarkException REQUEST_TOO_LARGE if several rows together exceed {@code maxBytes}
    * @throws SchemaChangedException if the visible columns no longer match {@code description}
    */
   public static List<@Nullable Row> readRows(
-      Connection connection, TableDescription description, List<Key> keys) throws SQLException {
+      Connection connection, TableDescription description, List<Key> keys, long maxBytes)
+      throws SQLException {
     if (keys.isEmpty()) {
       return List.of();
     }
-    try (Statement statement = connection.createStatement()) {
-      return new KeyLookup(description).readRows(statement, keys);
+    try (Statement statement = createStreamingStatement(connection)) {
+      return new KeyLookup(description, maxBytes).readRows(statement, keys);
     }
   }
 

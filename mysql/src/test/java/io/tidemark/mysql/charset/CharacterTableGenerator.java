@@ -48,7 +48,7 @@ final class CharacterTableGenerator {
         characterSet,
         (stored, utf8) -> {
           int code = characterSet.getEncoding().readCode(stored, 0, stored.length);
-          if (code < Encoding.FIRST_SUPPLEMENTARY_CODE) {
+          if (code < Encoding.FIRST_SUPPLEMENTARY_CODE && utf8.length > 0) {
             while (table.length() <= code) {
               table.append(CharacterTable.UNMAPPED);
             }
