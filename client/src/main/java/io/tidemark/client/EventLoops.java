@@ -2,14 +2,7 @@ package io.tidemark.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,11 +14,7 @@ public final class EventLoops implements AutoCloseable {
 
   /** Creates {@code threadCount} threads, which use epoll where it is available. */
   public EventLoops(int threadCount) {
-    group =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("tidemark-client", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group = NettyTransport.createEventLoopGroup(threadCount, "tidemark-client");
   }
 
   EventLoop selectEventLoop() {
@@ -33,7 +22,7 @@ public final class EventLoops implements AutoCloseable {
   }
 
   static Class<? extends SocketChannel> getChannelClass() {
-    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    return NettyTransport.getChannelClass();
   }
 
   /** Stops the threads after their queued tasks, without waiting for them. */

@@ -1,8 +1,11 @@
 package io.tidemark.mysql.control;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,9 +18,19 @@ public final class DurableFiles {
 
   /** Replaces {@code file} so that a crash leaves either its old or its new content. */
   public static void writeAtomically(Path file, byte[] content) throws IOException {
-    Path temporaryFile = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), content);
-    sync(temporaryFile);
-    rename(temporaryFile, file);
+    writeAtomically(file, new ByteArrayInputStream(content));
+  }
+
+  /** Replaces {@code file} atomically by the rest of {@code content}. */
+  public static void writeAtomically(Path file, InputStream content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try {
+      Files.copy(content, temporaryFile, REPLACE_EXISTING);
+      sync(temporaryFile);
+      rename(temporaryFile, file);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
   }
 
   /** Renames {@code source} atomically and fsyncs the directory of {@code target}. */

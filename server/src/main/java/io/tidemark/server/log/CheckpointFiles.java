@@ -1,6 +1,7 @@
 package io.tidemark.server.log;
 
-import io.tidemark.server.log.store.DurableFiles;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.server.log.store.LogFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -31,8 +32,8 @@ final class CheckpointFiles {
   List<Checkpoint> loadCheckpoints() throws IOException {
     CheckpointCodec codec = new CheckpointCodec();
     List<Checkpoint> checkpoints = new ArrayList<>(List.of(Checkpoint.INITIAL));
-    for (long index : DurableFiles.listFileNumbers(directory, CHECKPOINT_SUFFIX)) {
-      ByteBuffer content = DurableFiles.readEnvelope(getCheckpointFile(index));
+    for (long index : LogFiles.listFileNumbers(directory, CHECKPOINT_SUFFIX)) {
+      ByteBuffer content = LogFiles.readEnvelope(getCheckpointFile(index));
       if (content == null) {
         LOGGER.warn("Ignoring the corrupt checkpoint {}", getCheckpointFile(index));
       } else {
@@ -43,7 +44,7 @@ final class CheckpointFiles {
   }
 
   Checkpoint readCheckpoint(long index) throws IOException {
-    ByteBuffer content = DurableFiles.readEnvelope(getCheckpointFile(index));
+    ByteBuffer content = LogFiles.readEnvelope(getCheckpointFile(index));
     if (content == null) {
       throw new IOException(getCheckpointFile(index) + " is missing or corrupt");
     }
@@ -51,7 +52,7 @@ final class CheckpointFiles {
   }
 
   void writeCheckpoint(Checkpoint checkpoint) throws IOException {
-    DurableFiles.writeEnvelope(
+    LogFiles.writeEnvelope(
         getCheckpointFile(checkpoint.getIndex()), CheckpointCodec.encodeCheckpoint(checkpoint));
   }
 
@@ -61,7 +62,7 @@ final class CheckpointFiles {
       Path file = getPreparedFile(location.position());
       if (Files.notExists(file)) {
         try (InputStream events = new TransactionInputStream(location, entryReader)) {
-          DurableFiles.replaceFile(file, events);
+          DurableFiles.writeAtomically(file, events);
         }
       }
     }
@@ -70,7 +71,7 @@ final class CheckpointFiles {
   /** Deletes the checkpoints up to {@code maxIndex} that are not in {@code retained}. */
   void deleteOtherCheckpoints(List<Checkpoint> retained, long maxIndex) throws IOException {
     Set<Long> indexes = retained.stream().map(Checkpoint::getIndex).collect(Collectors.toSet());
-    for (long index : DurableFiles.listFileNumbers(directory, CHECKPOINT_SUFFIX)) {
+    for (long index : LogFiles.listFileNumbers(directory, CHECKPOINT_SUFFIX)) {
       if (index <= maxIndex && !indexes.contains(index)) {
         Files.delete(getCheckpointFile(index));
       }
@@ -80,7 +81,7 @@ final class CheckpointFiles {
   /** Deletes the copies of prepares that were resolved up to {@code base}. */
   void deleteResolvedPrepares(LogState base) throws IOException {
     List<Path> required = listSnapshotFiles(base);
-    for (long position : DurableFiles.listFileNumbers(directory, PREPARED_SUFFIX)) {
+    for (long position : LogFiles.listFileNumbers(directory, PREPARED_SUFFIX)) {
       if (position <= base.getPosition() && !required.contains(getPreparedFile(position))) {
         Files.delete(getPreparedFile(position));
       }
@@ -103,10 +104,10 @@ final class CheckpointFiles {
   }
 
   Path getPreparedFile(long position) {
-    return directory.resolve(DurableFiles.formatFileName(position, PREPARED_SUFFIX));
+    return directory.resolve(LogFiles.formatFileName(position, PREPARED_SUFFIX));
   }
 
   private Path getCheckpointFile(long index) {
-    return directory.resolve(DurableFiles.formatFileName(index, CHECKPOINT_SUFFIX));
+    return directory.resolve(LogFiles.formatFileName(index, CHECKPOINT_SUFFIX));
   }
 }

@@ -12,10 +12,6 @@ import java.time.Duration;
  */
 public record LogSettings(
     long segmentBytes, long retentionBytes, Duration retentionAge, long tailBytes) {
-  /** Retains about seven hours of 1,458 transactions per second. */
-  public static final LogSettings DEFAULTS =
-      new LogSettings(16L << 20, 32L << 30, Duration.ofDays(7), 8L << 20);
-
   /** Validates the ranges. */
   public LogSettings {
     if (segmentBytes < (64 << 10) || segmentBytes > (1 << 30)) {

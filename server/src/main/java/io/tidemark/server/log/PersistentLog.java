@@ -1,8 +1,8 @@
 package io.tidemark.server.log;
 
+import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.log.store.CorruptLogException;
-import io.tidemark.server.log.store.DurableFiles;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.SegmentStore;
 import io.tidemark.server.log.store.StoredEntry;
@@ -62,7 +62,7 @@ public final class PersistentLog implements Closeable {
   /** Opens the directory, and moves the committed end forward to the newest checkpoint. */
   public synchronized SegmentStore open() throws IOException {
     PrivateFiles.createDirectories(directory);
-    DurableFiles.syncDirectory(directory.resolve(".."));
+    DurableFiles.sync(directory.resolve(".."));
     setCheckpoints(openStore(files.loadCheckpoints()));
     int corruptCount = countCorruptCheckpoints();
     corruption.set(null);

@@ -22,7 +22,7 @@ final class RecordCodec {
     output.putInt(0).putInt(entry.payload().length).putLong(entry.term()).putLong(entry.index());
     output.put(entry.payload());
     int checksum =
-        DurableFiles.computeChecksum(
+        LogFiles.computeChecksum(
             output.array(),
             output.arrayOffset() + start + Integer.BYTES,
             getRecordBytes(entry) - Integer.BYTES);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
   static final String SUFFIX = ".segment";
-  static final int HEADER_BYTES = DurableFiles.ENVELOPE_BYTES + 2 * Long.BYTES;
+  static final int HEADER_BYTES = LogFiles.ENVELOPE_BYTES + 2 * Long.BYTES;
 
   /** The distance between indexed offsets, and so the size of a read. */
   private static final int BLOCK_BYTES = 64 << 10;
@@ -38,12 +38,12 @@ final class Segment {
   private long endOffset;
 
   Segment(Path directory, long firstIndex) {
-    this.file = directory.resolve(DurableFiles.formatFileName(firstIndex, SUFFIX));
+    this.file = directory.resolve(LogFiles.formatFileName(firstIndex, SUFFIX));
     this.firstIndex = firstIndex;
   }
 
   static byte[] encodeHeader(EntryId previousId) {
-    return DurableFiles.wrapInEnvelope(
+    return LogFiles.wrapInEnvelope(
         ByteBuffer.allocate(2 * Long.BYTES)
             .putLong(previousId.term())
             .putLong(previousId.index())
@@ -66,7 +66,7 @@ final class Segment {
   /** Returns the id of the entry before this segment, or null if the header is corrupt. */
   @Nullable EntryId readPreviousId() throws IOException {
     try (InputStream input = new FileInputStream(file.toFile())) {
-      ByteBuffer header = DurableFiles.unwrapEnvelope(file, input.readNBytes(HEADER_BYTES));
+      ByteBuffer header = LogFiles.unwrapEnvelope(file, input.readNBytes(HEADER_BYTES));
       EntryId previousId = header == null ? null : new EntryId(header.getLong(), header.getLong());
       return previousId != null && previousId.index() + 1 == firstIndex ? previousId : null;
     }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidemark.mysql.control.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -48,11 +49,11 @@ final class SegmentAllocator {
   /** Creates {@code file} from the spare, or empty if appends have outpaced the allocation. */
   FileChannel createSegmentFile(Path file) throws IOException {
     if (hasSpare) {
-      DurableFiles.renameFile(spareFile, file);
+      DurableFiles.rename(spareFile, file);
       hasSpare = false;
     } else {
       Files.createFile(file);
-      DurableFiles.syncDirectory(file.resolveSibling("."));
+      DurableFiles.sync(file.resolveSibling("."));
     }
     return FileChannel.open(file, WRITE);
   }
@@ -61,7 +62,7 @@ final class SegmentAllocator {
   static void writeZeros(FileChannel channel, long startOffset, long endOffset) throws IOException {
     for (long offset = startOffset; offset < endOffset; offset += ZERO_STEP_BYTES) {
       int length = (int) Math.min(ZERO_STEP_BYTES, endOffset - offset);
-      DurableFiles.writeFully(channel, ZEROS.slice(0, length), offset);
+      LogFiles.writeFully(channel, ZEROS.slice(0, length), offset);
       channel.force(false);
     }
   }

@@ -2,6 +2,7 @@ package io.tidemark.server.log.store;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidemark.mysql.control.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -208,7 +209,7 @@ public final class SegmentStore implements Closeable {
   }
 
   private synchronized void recoverSegments(long verifyFromIndex) throws IOException {
-    for (long index : DurableFiles.listFileNumbers(directory, Segment.SUFFIX)) {
+    for (long index : LogFiles.listFileNumbers(directory, Segment.SUFFIX)) {
       segments.put(index, new Segment(directory, index));
     }
     while (!segments.isEmpty() && terms.isEmpty()) {
@@ -257,7 +258,7 @@ public final class SegmentStore implements Closeable {
     Map.Entry<Long, Segment> sealed = segments.lastEntry();
     Segment segment = new Segment(directory, lastId.index() + 1);
     replaceActiveChannel(allocator.createSegmentFile(segment.getFile()));
-    DurableFiles.writeFully(getActiveChannel(), ByteBuffer.wrap(Segment.encodeHeader(lastId)), 0);
+    LogFiles.writeFully(getActiveChannel(), ByteBuffer.wrap(Segment.encodeHeader(lastId)), 0);
     segment.resetIndex();
     segments.put(segment.getFirstIndex(), segment);
     if (sealed != null) {
@@ -284,14 +285,14 @@ public final class SegmentStore implements Closeable {
       expectedIndex++;
       int recordBytes = RecordCodec.getRecordBytes(entry);
       if (recordBytes > buffer.remaining()) {
-        DurableFiles.writeFully(getActiveChannel(), buffer.flip(), offset);
+        LogFiles.writeFully(getActiveChannel(), buffer.flip(), offset);
         offset += buffer.limit();
         buffer =
             recordBytes > buffer.capacity() ? ByteBuffer.allocate(recordBytes) : buffer.clear();
       }
       RecordCodec.writeRecord(buffer, entry);
     }
-    DurableFiles.writeFully(getActiveChannel(), buffer.flip(), offset);
+    LogFiles.writeFully(getActiveChannel(), buffer.flip(), offset);
     getActiveChannel().force(false);
     for (StoredEntry entry : entries) {
       segment.indexRecord(entry);
@@ -354,7 +355,7 @@ public final class SegmentStore implements Closeable {
       segments.remove(segment.getFirstIndex());
       Files.deleteIfExists(segment.getFile());
     }
-    DurableFiles.syncDirectory(directory);
+    DurableFiles.sync(directory);
   }
 
   private Segment getActiveSegment() {

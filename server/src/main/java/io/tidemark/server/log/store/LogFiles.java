@@ -1,20 +1,12 @@
 package io.tidemark.server.log.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.ByteArrayInputStream;
+import io.tidemark.mysql.control.DurableFiles;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -22,8 +14,8 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The file conventions of the log: versioned, checksummed envelopes and atomic replacement. */
-public final class DurableFiles {
+/** The file conventions of the log: versioned, checksummed envelopes and numbered names. */
+public final class LogFiles {
   /** The bytes that {@link #wrapInEnvelope} adds: CRC-32C, magic number and format version. */
   static final int ENVELOPE_BYTES = 12;
 
@@ -31,7 +23,7 @@ public final class DurableFiles {
   private static final int FORMAT_VERSION = 1;
   private static final int NUMBER_DIGITS = 19;
 
-  private DurableFiles() {}
+  private LogFiles() {}
 
   /** Returns {@code content} behind a checksum, a magic number and the format version. */
   public static byte[] wrapInEnvelope(byte[] content) {
@@ -66,32 +58,7 @@ public final class DurableFiles {
 
   /** Replaces {@code file} atomically and durably by an envelope around {@code content}. */
   public static void writeEnvelope(Path file, byte[] content) throws IOException {
-    replaceFile(file, new ByteArrayInputStream(wrapInEnvelope(content)));
-  }
-
-  /** Replaces {@code file} atomically and durably by {@code content}. */
-  public static void replaceFile(Path file, InputStream content) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      content.transferTo(Channels.newOutputStream(channel));
-      channel.force(true);
-      renameFile(temporaryFile, file);
-    } finally {
-      Files.deleteIfExists(temporaryFile);
-    }
-  }
-
-  /** Renames a file within its directory, durably. */
-  static void renameFile(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(target.resolveSibling("."));
-  }
-
-  /** Makes the creations, renames and deletions in {@code directory} durable. */
-  public static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
-    }
+    DurableFiles.writeAtomically(file, wrapInEnvelope(content));
   }
 
   /** Writes all remaining bytes of {@code buffer} at {@code offset}. */

@@ -1,0 +1,66 @@
+package io.tidemark.server.consensus.raft;
+
+import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.log.store.EntryId;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Tells followers the leader's commit index and {@code primary_visible} as soon as they move. JRaft
+ * alone would tell them only with the next append or heartbeat. Thread-safe.
+ */
+final class CommitNotifier {
+  private static final Duration REPEAT_INTERVAL = Duration.ofMillis(100);
+
+  private final RaftContext context;
+  private final RaftSupervisor supervisor;
+  private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final Runnable listener = this::scheduleNotice;
+
+  CommitNotifier(RaftContext context, RaftSupervisor supervisor) {
+    this.context = context;
+    this.supervisor = supervisor;
+  }
+
+  void start() {
+    context.watermarks().durable().addListener(listener);
+    context.watermarks().primaryVisible().addListener(listener);
+    context.tracker().addListener(listener);
+    context.transport().scheduleTask(listener, REPEAT_INTERVAL);
+  }
+
+  void stop() {
+    context.watermarks().durable().removeListener(listener);
+    context.watermarks().primaryVisible().removeListener(listener);
+  }
+
+  /** Both values are facts that no failover revokes, so even a deposed leader's notice is true. */
+  void handleNotice(byte[] body) {
+    ByteBuffer fields = ByteBuffer.wrap(body);
+    EntryId committedId = new EntryId(fields.getLong(), fields.getLong());
+    RaftNode node = supervisor.getNode();
+    if (node != null) {
+      node.handleCommitNotice(committedId);
+      context.watermarks().primaryVisible().advance(fields.getLong());
+    }
+  }
+
+  private void scheduleNotice() {
+    if (context.tracker().getState().isLeader() && !isScheduled.getAndSet(true)) {
+      context.transport().submitTask(this::sendNotice);
+    }
+  }
+
+  private void sendNotice() {
+    isScheduled.set(false);
+    ConsensusState state = context.tracker().getState();
+    EntryId appliedId = context.log().getAppliedId();
+    if (state.isLeader() && state.term() == appliedId.term()) {
+      ByteBuffer fields = ByteBuffer.allocate(3 * Long.BYTES);
+      fields.putLong(appliedId.term()).putLong(appliedId.index());
+      fields.putLong(context.watermarks().primaryVisible().get());
+      context.transport().broadcastNotice(MessageType.COMMIT_NOTICE, fields.array());
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.tidemark.server.consensus.raft;
+
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import io.tidemark.server.log.store.EntryId;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.concurrent.locks.Lock;
+import java.util.function.LongConsumer;
+
+/**
+ * The only code that uses private members of JRaft 1.4.1, for what its public API lacks; see
+ * journal/raft-integration.md. All members are looked up when Raft starts, so an incompatible
+ * version fails every cluster test. Thread-safe.
+ */
+final class JraftInternals {
+  private final NodeImpl node;
+  private final Lock nodeLock;
+  private final LogManagerImpl logManager;
+  private final Lock logLock;
+  private final BallotBox ballotBox;
+  private final FSMCaller fsmCaller;
+  private final Method stepDown;
+  private final Method truncatePrefix;
+
+  /** Accesses an initialized node. */
+  JraftInternals(NodeImpl node) {
+    this.node = node;
+    try {
+      nodeLock = readField(node, "writeLock", Lock.class);
+      logManager = readField(node, "logManager", LogManagerImpl.class);
+      logLock = readField(logManager, "writeLock", Lock.class);
+      ballotBox = readField(node, "ballotBox", BallotBox.class);
+      fsmCaller = readField(node, "fsmCaller", FSMCaller.class);
+      stepDown = findMethod(node, "stepDown", long.class, boolean.class, Status.class);
+      truncatePrefix = findMethod(logManager, "truncatePrefix", long.class, Lock.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this JRaft version is not compatible with 1.4.1", e);
+    }
+  }
+
+  /** Returns the last entry, synced or not. */
+  EntryId getLastId() {
+    LogId id = logManager.getLastLogId(false);
+    return new EntryId(id.getTerm(), id.getIndex());
+  }
+
+  /** Returns the term of an entry, synced or not, or 0 if the log lacks it. */
+  long getTerm(long index) {
+    return logManager.getTerm(index);
+  }
+
+  /** Returns whether the log holds the committed entry {@code id}, or held it before retention. */
+  boolean hasCommittedEntry(EntryId id) {
+    return getTerm(id.index()) == id.term() || id.index() < logManager.getFirstLogIndex();
+  }
+
+  /** Commits up to {@code id}, which a leader has committed, if the log already holds it. */
+  void commitIfPresent(EntryId id) {
+    if (id.index() > ballotBox.getLastCommittedIndex() && getTerm(id.index()) == id.term()) {
+      ballotBox.setLastCommittedIndex(id.index());
+    }
+  }
+
+  /** Reports each applied index on the state machine's thread, also for entries without data. */
+  void addAppliedListener(LongConsumer listener) {
+    fsmCaller.addLastAppliedLogIndexListener(listener::accept);
+  }
+
+  /** Makes a leader step down and ask its most current follower to start an election. */
+  void stepDownLeader(long term) {
+    nodeLock.lock();
+    try {
+      if (node.getNodeState() == State.STATE_LEADER && getLastId().term() == term) {
+        Status reason = new Status(RaftError.EPERM, "this node gave up leadership");
+        invokeMethod(stepDown, node, term, true, reason);
+      }
+    } finally {
+      nodeLock.unlock();
+    }
+  }
+
+  /** Makes JRaft stop reading entries before {@code firstKeptIndex}, without a new snapshot. */
+  void advanceFirstIndex(long firstKeptIndex) {
+    logLock.lock();
+    if (firstKeptIndex > logManager.getFirstLogIndex()
+        && firstKeptIndex <= logManager.getLastLogIndex()) {
+      invokeMethod(truncatePrefix, logManager, firstKeptIndex, logLock); // Releases the lock.
+    } else {
+      logLock.unlock();
+    }
+  }
+
+  private static <T> T readField(Object owner, String name, Class<T> type)
+      throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return type.cast(field.get(owner));
+  }
+
+  private static Method findMethod(Object owner, String name, Class<?>... parameterTypes)
+      throws NoSuchMethodException {
+    Method method = owner.getClass().getDeclaredMethod(name, parameterTypes);
+    method.setAccessible(true);
+    return method;
+  }
+
+  private static void invokeMethod(Method method, Object owner, Object... arguments) {
+    try {
+      method.invoke(owner, arguments);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("JRaft's " + method.getName() + " failed", e);
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package io.tidemark.server.consensus.raft;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.ConsensusConfig;
+import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.consensus.recovery.RecoveryRule;
+import io.tidemark.server.consensus.transport.PeerTransport;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.EntryCodec;
+import io.tidemark.server.log.LogWriter;
+import io.tidemark.server.log.PersistentLog;
+import io.tidemark.server.log.ReplicatedState;
+import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.watermark.Watermarks;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Consensus by SOFAJRaft, over the segmented log and the peer transport. Thread-safe. */
+public final class RaftConsensus implements Consensus, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftConsensus.class);
+  private static final int MAX_COMMAND_BYTES = 16 << 10;
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
+  private static final CompletableFuture<byte[]> NO_RESPONSE =
+      CompletableFuture.completedFuture(new byte[0]);
+
+  private final RaftContext context;
+  private final RaftSupervisor supervisor;
+  private final StatusExchange statusExchange;
+  private final CommitNotifier commitNotifier;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  private RaftConsensus(RaftContext context) {
+    this.context = context;
+    this.supervisor = new RaftSupervisor(context);
+    this.statusExchange = new StatusExchange(context, supervisor);
+    this.commitNotifier = new CommitNotifier(context, supervisor);
+  }
+
+  /**
+   * Opens the log and joins the Raft group in the background.
+   *
+   * @param states the replicated states by name; all nodes must register the same ones
+   * @throws IOException if the listener cannot bind, or the log has an unsupported format
+   */
+  public static RaftConsensus start(
+      ConsensusConfig config,
+      NodeTls tls,
+      Watermarks watermarks,
+      Map<String, ReplicatedState> states,
+      MeterRegistry registry)
+      throws IOException {
+    PersistentLog log =
+        new PersistentLog(
+            config.logDirectory(),
+            config.settings().toLogSettings(),
+            states,
+            InstantSource.system());
+    PeerTransport transport = new PeerTransport(config, tls);
+    StateTracker tracker = new StateTracker(config.nodeId());
+    RaftConsensus consensus =
+        new RaftConsensus(new RaftContext(config, log, transport, tracker, watermarks, registry));
+    try {
+      // Binding first keeps a second process of this node away from the log.
+      transport.start((peerId, type, body) -> consensus.handleMessage(type, body));
+      consensus.statusExchange.start();
+      consensus.commitNotifier.start();
+      consensus.supervisor.start();
+      consensus.registerMetrics();
+      return consensus;
+    } catch (IOException | RuntimeException e) {
+      consensus.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public ConsensusState getState() {
+    return context.tracker().getState();
+  }
+
+  @Override
+  public CommittedLog getLog() {
+    return context.log().getCommittedLog();
+  }
+
+  @Override
+  public void addListener(Runnable listener) {
+    context.tracker().addListener(listener);
+  }
+
+  @Override
+  public LogWriter openWriter(long term) {
+    RaftNode node = supervisor.getNode();
+    return node == null ? TermWriter.createClosed(term) : node.getWriter(term);
+  }
+
+  @Override
+  public boolean transferLeadership(String nodeId) {
+    RaftNode node = supervisor.getNode();
+    return node != null && node.transferLeadership(nodeId);
+  }
+
+  @Override
+  public void stepDown() {
+    RaftNode node = supervisor.getNode();
+    if (node != null) {
+      node.stepDown();
+    }
+  }
+
+  @Override
+  public void setLocalStatus(NodeRole role, boolean hasBase) {
+    statusExchange.setLocalStatus(role, hasBase);
+  }
+
+  @Override
+  public List<PeerStatus> getPeers() {
+    return statusExchange.getPeers();
+  }
+
+  @Override
+  public void forceRecover() {
+    RecoveryRule recovery = supervisor.getRecovery();
+    if (recovery != null) {
+      LOGGER.warn("Recovery is forced; writes that only a silent peer holds will be lost");
+      recovery.force();
+    }
+  }
+
+  @Override
+  public CompletableFuture<byte[]> submitCommand(String stateName, byte[] command) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      return CompletableFuture.failedFuture(
+          TidemarkException.of(
+              ErrorCode.REQUEST_TOO_LARGE,
+              "the command's "
+                  + command.length
+                  + " bytes exceed the limit of "
+                  + MAX_COMMAND_BYTES));
+    }
+    byte[] payload = context.log().encodeCommand(stateName, command);
+    ConsensusState state = getState();
+    if (state.leaderId() == null || state.isLeader()) {
+      return proposeCommand(payload);
+    }
+    return context
+        .transport()
+        .sendRequest(state.leaderId(), MessageType.COMMAND, payload, FORWARD_TIMEOUT)
+        .exceptionally(
+            error -> {
+              throw Proposal.createUnavailableError(String.valueOf(error.getMessage()));
+            });
+  }
+
+  /** Leaves the group. A leader first asks its most current follower to take over. */
+  @Override
+  public void close() {
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    commitNotifier.stop();
+    try {
+      supervisor.stop();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      context.transport().close();
+    }
+  }
+
+  private CompletableFuture<byte[]> handleMessage(byte type, byte[] body) {
+    return switch (type) {
+      case MessageType.STATUS ->
+          CompletableFuture.completedFuture(statusExchange.encodeLocalStatus());
+      case MessageType.COMMIT_NOTICE -> {
+        commitNotifier.handleNotice(body);
+        yield NO_RESPONSE;
+      }
+      case MessageType.COMMAND -> proposeCommand(body);
+      default -> {
+        RaftNode node = supervisor.getNode();
+        yield node == null
+            ? CompletableFuture.failedFuture(new IOException("Raft is not running: " + getState()))
+            : node.handleRequest(type, body);
+      }
+    };
+  }
+
+  private CompletableFuture<byte[]> proposeCommand(byte[] payload) {
+    if (!EntryCodec.isCommand(payload)) {
+      throw new IllegalArgumentException("the forwarded payload is not a command");
+    }
+    RaftNode node = supervisor.getNode();
+    return node != null && getState().isLeader()
+        ? node.proposeCommand(payload)
+        : CompletableFuture.failedFuture(Proposal.createUnavailableError("no leader is known"));
+  }
+
+  private void registerMetrics() {
+    registerGauge("raft.term", "Term of the last known leader", () -> getState().term());
+    registerGauge("raft.leader", "1 on the leader", () -> getState().isLeader() ? 1 : 0);
+    registerGauge(
+        "raft.recovering",
+        "1 while the node recovers from an old or empty disk",
+        () -> getState().isRecovering() ? 1 : 0);
+    registerGauge("log.first.position", "First retained position", getLog()::getFirstPosition);
+    registerGauge("log.size.bytes", "Size of the segment files", context.log()::getSizeBytes);
+    context.registry().counter("tidemark.raft.failures");
+  }
+
+  private void registerGauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder("tidemark." + name, value).description(description).register(context.registry());
+  }
+}

@@ -1,0 +1,141 @@
+package io.tidemark.server.consensus.raft;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import io.tidemark.server.consensus.recovery.VoteStore;
+import io.tidemark.server.log.ApplyResult;
+import io.tidemark.server.log.LogWriter;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.SegmentStore;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** One running JRaft node, from its start to a storage error or shutdown. Thread-safe. */
+final class RaftNode {
+  private static final int MAX_PENDING_COMMANDS = 1024;
+
+  private final RaftContext context;
+  private final SegmentStore store;
+  private final VoteStore votes;
+  private final NodeImpl node;
+  private final JraftInternals internals;
+  private final JraftRequestHandler requestHandler;
+  private final Set<Proposal> pendingCommands = ConcurrentHashMap.newKeySet();
+  private volatile TermWriter writer = TermWriter.createClosed(0);
+
+  /** The newest commit that a leader has announced. Confined to the transport's event loop. */
+  private EntryId announcedId = EntryId.NONE;
+
+  /** Starts the node as a follower. */
+  RaftNode(RaftContext context, SegmentStore store, VoteStore votes) throws IOException {
+    this.context = context;
+    this.store = store;
+    this.votes = votes;
+    String groupId = JraftThreads.getGroupId();
+    node = new NodeImpl(groupId, RaftContext.toPeerId(context.config().nodeId()));
+    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+    LogStateMachine stateMachine = new LogStateMachine(context, this);
+    JraftOptions options = new JraftOptions(context, store, votes);
+    options.setFsm(stateMachine);
+    if (!node.init(options)) {
+      node.shutdown();
+      throw new IOException("JRaft did not start; its log messages name the cause");
+    }
+    internals = new JraftInternals(node);
+    internals.addAppliedListener(stateMachine::handleApplied);
+    requestHandler = new JraftRequestHandler(context, node, internals, votes);
+  }
+
+  EntryId getLastId() {
+    return internals.getLastId();
+  }
+
+  long getTerm(long index) {
+    return internals.getTerm(index);
+  }
+
+  /** Handles a peer's Raft request. Called on the event loop. */
+  CompletableFuture<byte[]> handleRequest(byte type, byte[] body) {
+    CompletableFuture<byte[]> response = requestHandler.handleRequest(type, body);
+    // The slower follower can learn of a commit before it receives the entry.
+    internals.commitIfPresent(announcedId);
+    return response;
+  }
+
+  /** Handles a leader's notice that it has committed {@code id}. Called on the event loop. */
+  void handleCommitNotice(EntryId id) {
+    if (id.term() >= votes.getVote().term()) {
+      announcedId = id;
+      context.tracker().recordLeaderCommit(id.index());
+      internals.commitIfPresent(id);
+    }
+  }
+
+  /** Called after this node has applied the first entry of {@code term}. */
+  void beginLeading(long term) {
+    if (term == writer.getTerm()) {
+      // JRaft resumes the term after a failed transfer, but the term's writer is closed.
+      JraftThreads.getWorkers().execute(() -> internals.stepDownLeader(term));
+      return;
+    }
+    writer =
+        new TermWriter(
+            term, proposal -> proposal.submitTo(node, term), () -> store.getLastId().index());
+    context.tracker().recordLeaderCommit(context.log().getAppliedId().index());
+    context.tracker().setLeader(term, context.config().nodeId());
+  }
+
+  void endLeading() {
+    String reason = "this node no longer leads term " + writer.getTerm();
+    writer.close(reason);
+    pendingCommands.forEach(command -> command.fail(reason));
+  }
+
+  LogWriter getWriter(long term) {
+    TermWriter current = writer;
+    return current.getTerm() == term ? current : TermWriter.createClosed(term);
+  }
+
+  CompletableFuture<byte[]> proposeCommand(byte[] payload) {
+    Proposal proposal = new Proposal(payload);
+    if (pendingCommands.size() >= MAX_PENDING_COMMANDS) {
+      proposal.fail(MAX_PENDING_COMMANDS + " commands are already pending");
+    } else {
+      pendingCommands.add(proposal);
+      proposal.getResult().whenComplete((result, error) -> pendingCommands.remove(proposal));
+      proposal.submitTo(node, writer.getTerm());
+    }
+    return proposal.getResult().thenApply(ApplyResult::commandResult);
+  }
+
+  boolean transferLeadership(String nodeId) {
+    return context.config().peerIds().contains(nodeId)
+        && node.transferLeadershipTo(RaftContext.toPeerId(nodeId)).isOk();
+  }
+
+  void stepDown() {
+    internals.stepDownLeader(votes.getVote().term());
+  }
+
+  /** Resumes delayed appends and follows the log's base. Called periodically. */
+  void maintain() throws IOException {
+    if (node.getNodeState() == State.STATE_ERROR) {
+      throw new IOException("JRaft has stopped after an error");
+    }
+    writer.submitDelayed();
+    EntryId baseId = context.log().getBaseId();
+    if (store.hasEntry(baseId)) {
+      internals.advanceFirstIndex(baseId.index());
+    }
+  }
+
+  /** Stops the node. When this returns, it no longer touches the store or the log. */
+  void stop() throws InterruptedException {
+    node.shutdown();
+    node.join();
+    endLeading();
+  }
+}

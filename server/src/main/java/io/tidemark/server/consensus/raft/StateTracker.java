@@ -1,0 +1,109 @@
+package io.tidemark.server.consensus.raft;
+
+import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.log.store.EntryId;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Derives the {@link ConsensusState} from Raft's events, and notifies listeners. Thread-safe. */
+final class StateTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateTracker.class);
+  private static final long UNKNOWN_INDEX = Long.MAX_VALUE;
+
+  private final String nodeId;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private long term;
+  private @Nullable String leaderId;
+  private EntryId appliedId = EntryId.NONE;
+  private boolean isRecovering = true;
+  private @Nullable String failure;
+  private volatile long catchUpIndex = UNKNOWN_INDEX;
+  private volatile ConsensusState state;
+
+  StateTracker(String nodeId) {
+    this.nodeId = nodeId;
+    this.state = buildState();
+  }
+
+  ConsensusState getState() {
+    return state;
+  }
+
+  void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Records a leader. This node counts as one only after it has applied an entry of its term. */
+  void setLeader(long leaderTerm, String newLeaderId) {
+    LOGGER.info("The leader of term {} is {}", leaderTerm, newLeaderId);
+    updateState(
+        () -> {
+          term = leaderTerm;
+          leaderId = newLeaderId;
+        });
+  }
+
+  void clearLeader(String reason) {
+    LOGGER.info("No leader: {}", reason);
+    updateState(() -> leaderId = null);
+  }
+
+  void setAppliedId(EntryId newAppliedId) {
+    updateState(() -> appliedId = newAppliedId);
+  }
+
+  /** Records a current leader's commit index. Applying the first one completes catching up. */
+  void recordLeaderCommit(long index) {
+    if (catchUpIndex == UNKNOWN_INDEX) {
+      updateState(() -> catchUpIndex = Math.min(catchUpIndex, index));
+    }
+  }
+
+  void setRecovering(boolean newIsRecovering) {
+    updateState(() -> isRecovering = newIsRecovering);
+  }
+
+  /** Records that Raft must restart. The first of several errors is the cause. */
+  void setFailure(String message) {
+    updateState(() -> failure = Objects.requireNonNullElse(failure, message));
+  }
+
+  /** Forgets the failure, and what was learned before it. */
+  void resetAfterOpening(boolean newIsRecovering) {
+    updateState(
+        () -> {
+          failure = null;
+          leaderId = null;
+          catchUpIndex = UNKNOWN_INDEX;
+          isRecovering = newIsRecovering;
+        });
+  }
+
+  private void updateState(Runnable change) {
+    synchronized (this) {
+      change.run();
+      ConsensusState newState = buildState();
+      if (newState.equals(state)) {
+        return;
+      }
+      state = newState;
+    }
+    listeners.forEach(Runnable::run);
+  }
+
+  private ConsensusState buildState() {
+    String activeLeaderId = failure == null ? leaderId : null;
+    return new ConsensusState(
+        term,
+        activeLeaderId,
+        nodeId.equals(activeLeaderId),
+        appliedId.term(),
+        isRecovering,
+        failure == null && !isRecovering && appliedId.index() >= catchUpIndex,
+        failure);
+  }
+}

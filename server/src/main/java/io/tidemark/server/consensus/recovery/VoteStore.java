@@ -1,0 +1,148 @@
+package io.tidemark.server.consensus.recovery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.server.config.PrivateFiles;
+import io.tidemark.server.consensus.ConsensusConfig;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.LogFiles;
+import io.tidemark.server.log.store.SegmentStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the vote on disk, and mirrors it and the last entry to the marker. The marker is written
+ * after the disk and before any peer is told, and does not exist during recovery. Thread-safe.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // encodeVote allocates its buffer.
+public final class VoteStore implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VoteStore.class);
+
+  /** A fixed size within one page lets a single write replace the marker atomically. */
+  private static final int CONTENT_BYTES = 128;
+
+  private final Path voteFile;
+  private final Path markerFile;
+  private volatile Vote vote;
+  private volatile @Nullable RecoveryRule recovery;
+  private EntryId lastId;
+  private @Nullable FileChannel markerChannel;
+
+  private VoteStore(ConsensusConfig config, EntryId lastId) throws IOException {
+    this.voteFile = config.logDirectory().resolve("vote");
+    this.markerFile = config.markerDirectory().resolve("raft-marker");
+    this.lastId = lastId;
+    ByteBuffer content = LogFiles.readEnvelope(voteFile);
+    this.vote = content == null ? Vote.NONE : decodeVote(content);
+  }
+
+  /** Reads the vote, and starts a recovery unless it and {@code store} satisfy the marker. */
+  public static VoteStore open(ConsensusConfig config, SegmentStore store) throws IOException {
+    PrivateFiles.createDirectories(config.markerDirectory());
+    VoteStore votes = new VoteStore(config, store.getLastId());
+    RecoveryMarker marker = votes.readMarker();
+    if (marker != null && marker.isSatisfiedBy(votes.vote, store::hasEntry)) {
+      votes.createMarker();
+      return votes;
+    }
+    LOGGER.info(
+        "Recovering until {} have reported: the disk has {} and {}, and the marker is {}",
+        config.peerIds(),
+        votes.vote,
+        store.getLastId(),
+        marker == null ? "missing" : marker);
+    Files.deleteIfExists(votes.markerFile);
+    long localTerm = Math.max(votes.vote.term(), store.getLastId().term());
+    votes.recovery = new RecoveryRule(config.nodeId(), config.peerIds(), localTerm);
+    return votes;
+  }
+
+  /** Returns the state of the recovery, or null if the node is not recovering. */
+  public @Nullable RecoveryRule getRecovery() {
+    return recovery;
+  }
+
+  /** Ends the recovery if the synced log is complete. Call it after storing the spent vote. */
+  public synchronized void endRecoveryIfComplete() throws IOException {
+    RecoveryRule rule = recovery;
+    if (rule != null && rule.isCompleteLog(lastId)) {
+      createMarker();
+      recovery = null;
+      LOGGER.info("Recovery has ended at {}", lastId);
+    }
+  }
+
+  /** Returns the vote that is on disk. */
+  public Vote getVote() {
+    return vote;
+  }
+
+  /** Stores {@code newVote} durably. */
+  public synchronized void storeVote(Vote newVote) throws IOException {
+    LogFiles.writeEnvelope(voteFile, encodeVote(newVote).array());
+    vote = newVote;
+    writeMarker();
+  }
+
+  /** Records the log's last entry: after entries are synced, and before entries are removed. */
+  public synchronized void recordLastId(EntryId newLastId) throws IOException {
+    lastId = newLastId;
+    writeMarker();
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (markerChannel != null) {
+      markerChannel.close();
+    }
+  }
+
+  private @Nullable RecoveryMarker readMarker() throws IOException {
+    ByteBuffer content = LogFiles.readEnvelope(markerFile);
+    return content == null
+        ? null
+        : new RecoveryMarker(
+            decodeVote(content), new EntryId(content.getLong(), content.getLong()));
+  }
+
+  private synchronized void createMarker() throws IOException {
+    markerChannel =
+        FileChannel.open(markerFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      writeMarker();
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void writeMarker() throws IOException {
+    if (markerChannel != null) {
+      byte[] content = encodeVote(vote).putLong(lastId.term()).putLong(lastId.index()).array();
+      LogFiles.writeFully(markerChannel, ByteBuffer.wrap(LogFiles.wrapInEnvelope(content)), 0);
+    }
+  }
+
+  private static ByteBuffer encodeVote(Vote vote) {
+    byte[] candidateId = vote.candidateId().getBytes(UTF_8);
+    return ByteBuffer.allocate(CONTENT_BYTES)
+        .putLong(vote.term())
+        .put((byte) candidateId.length)
+        .put(candidateId);
+  }
+
+  private static Vote decodeVote(ByteBuffer input) {
+    long term = input.getLong();
+    byte[] candidateId = new byte[input.get()];
+    input.get(candidateId);
+    return new Vote(term, new String(candidateId, UTF_8));
+  }
+}

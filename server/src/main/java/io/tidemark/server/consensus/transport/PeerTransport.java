@@ -1,0 +1,172 @@
+package io.tidemark.server.consensus.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.client.NettyTransport;
+import io.tidemark.server.consensus.ConsensusConfig;
+import io.tidemark.server.security.NodeTls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Requests and notices between the nodes of one shard, over mutual TLS on one event loop. Messages
+ * to a peer keep their order. Lost connections are reopened automatically. Thread-safe.
+ */
+public final class PeerTransport implements AutoCloseable {
+  private static final long TICK_INTERVAL_MS = 100;
+  private static final int CONNECT_TIMEOUT_MS = 1000;
+
+  /** After a partition, a new connection works sooner than TCP's retransmission backoff ends. */
+  private static final int IDLE_ELECTION_TIMEOUTS = 5;
+
+  private final ConsensusConfig config;
+  private final NodeTls tls;
+  private final Map<String, PeerLink> links = new LinkedHashMap<>();
+  private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "raft-io");
+  private final EventLoop eventLoop = group.next();
+
+  /** Resolves addresses, which can block. It has at most one task per peer. */
+  private final ExecutorService connector =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("raft-connect", true));
+
+  /** Creates a transport that neither listens nor connects yet. */
+  public PeerTransport(ConsensusConfig config, NodeTls tls) {
+    this.config = config;
+    this.tls = tls;
+    config.peerIds().forEach(peerId -> links.put(peerId, new PeerLink(peerId)));
+  }
+
+  /** Binds the listener and starts to connect. The caller must keep the connections busy. */
+  public void start(MessageHandler handler) throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(NettyTransport.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                createInitializer(
+                    channel -> tls.newPeerServerHandler(channel.alloc()),
+                    () -> new InboundHandler(links.keySet(), handler)))
+            .bind(config.bindAddress().resolve())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen for Raft peers on " + config.bindAddress() + ": " + binding.cause(),
+          binding.cause());
+    }
+    eventLoop.scheduleWithFixedDelay(
+        this::maintainLinks, 0, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Sends a request. Unless the transport is closed, the future completes on the event loop. */
+  public CompletableFuture<byte[]> sendRequest(
+      String peerId, byte type, byte[] body, Duration timeout) {
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    sendRequest(peerId, type, body, timeout, response);
+    return response;
+  }
+
+  /** Sends a request and completes {@code response}, whose callbacks are already attached. */
+  public void sendRequest(
+      String peerId, byte type, byte[] body, Duration timeout, CompletableFuture<byte[]> response) {
+    PeerLink link = Objects.requireNonNull(links.get(peerId), peerId);
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    // Queued even on the event loop, so that it cannot overtake another thread's earlier request.
+    if (!submitTask(() -> link.sendRequest(type, body, deadlineNs, response))) {
+      response.completeExceptionally(new IOException("the peer transport is closed"));
+    }
+  }
+
+  /** Sends a notice to each connected peer. Must be called on the event loop. */
+  public void broadcastNotice(byte type, byte[] body) {
+    links.values().forEach(link -> link.sendNotice(type, body));
+  }
+
+  /** Queues {@code task} on the event loop, and returns false if the transport is closed. */
+  public boolean submitTask(Runnable task) {
+    try {
+      eventLoop.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  /** Runs {@code task} on the event loop at each {@code interval}. */
+  public void scheduleTask(Runnable task, Duration interval) {
+    eventLoop.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    connector.shutdownNow();
+  }
+
+  private void maintainLinks() {
+    links.forEach(
+        (peerId, link) -> {
+          link.expireRequests(System.nanoTime());
+          if (link.beginConnecting()) {
+            connector.execute(() -> connectLink(peerId, link));
+          }
+        });
+  }
+
+  private void connectLink(String peerId, PeerLink link) {
+    try {
+      new Bootstrap()
+          .group(eventLoop)
+          .channel(NettyTransport.getChannelClass())
+          .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+          .option(
+              ChannelOption.WRITE_BUFFER_WATER_MARK,
+              new WriteBufferWaterMark(FrameCodec.MAX_FRAME_BYTES / 2, FrameCodec.MAX_FRAME_BYTES))
+          .handler(
+              createInitializer(
+                  channel -> tls.newPeerClientHandler(channel.alloc(), peerId),
+                  link::createHandler))
+          .connect(config.peerAddresses().apply(peerId).resolve())
+          .addListener(
+              result -> {
+                if (!result.isSuccess()) {
+                  link.handleConnectFailure(result.cause());
+                }
+              });
+    } catch (RuntimeException e) {
+      submitTask(() -> link.handleConnectFailure(e));
+    }
+  }
+
+  private ChannelHandler createInitializer(
+      Function<Channel, SslHandler> tlsHandlers, Supplier<ChannelHandler> frameHandlers) {
+    Duration idleTimeout = config.settings().electionTimeout().multipliedBy(IDLE_ELECTION_TIMEOUTS);
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        FrameCodec.buildPipeline(
+            channel, tlsHandlers.apply(channel), idleTimeout, frameHandlers.get());
+      }
+    };
+  }
+}

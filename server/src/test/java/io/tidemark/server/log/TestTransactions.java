@@ -1,0 +1,64 @@
+package io.tidemark.server.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.mysql.gtid.GtidSet;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Creates transactions whose bytes follow from their GTID number, and verifies logs of them. */
+public final class TestTransactions {
+  public static final UUID SERVER_UUID = new UUID(1, 2);
+  public static final Genesis GENESIS =
+      new Genesis(42, GtidSet.parse(new UUID(3, 4) + ":1-5"), true, Catalog.EMPTY);
+
+  private TestTransactions() {}
+
+  public static BinlogTransaction createTransaction(long number, int sizeBytes) {
+    return createTransaction(number, sizeBytes, TransactionKind.ROWS, null);
+  }
+
+  /** The commit time is {@code number} seconds after the epoch. */
+  public static BinlogTransaction createTransaction(
+      long number, int sizeBytes, TransactionKind kind, @Nullable String xid) {
+    byte[] bytes = new byte[sizeBytes];
+    new SplittableRandom(number).nextBytes(bytes);
+    Gtid gtid = new Gtid(SERVER_UUID, number);
+    return new BinlogTransaction(
+        new TransactionInfo(gtid, kind, xid, number * 1_000_000, sizeBytes, ~number), bytes);
+  }
+
+  public static void verifyContent(LoggedTransaction transaction) throws IOException {
+    TransactionInfo info = transaction.getInfo();
+    BinlogTransaction expected =
+        createTransaction(info.gtid().number(), (int) info.sizeBytes(), info.kind(), info.xid());
+    assertThat(info).isEqualTo(expected.info());
+    try (InputStream input = transaction.openStream()) {
+      assertThat(Arrays.mismatch(input.readAllBytes(), expected.bytes())).isEqualTo(-1);
+    }
+  }
+
+  /** Verifies each retained transaction, and returns the GTID numbers in log order. */
+  public static List<Long> readNumbers(CommittedLog log) throws IOException {
+    List<Long> numbers = new ArrayList<>();
+    long firstPosition = log.getFirstPosition();
+    LogCursor cursor = log.openCursor(firstPosition - 1);
+    for (LoggedTransaction next = cursor.poll(); next != null; next = cursor.poll()) {
+      assertThat(next.getPosition()).isEqualTo(firstPosition + numbers.size());
+      verifyContent(next);
+      numbers.add(next.getGtid().number());
+    }
+    return numbers;
+  }
+}
