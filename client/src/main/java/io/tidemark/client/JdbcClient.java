@@ -82,6 +82,11 @@ public final class JdbcClient implements AutoCloseable {
     return replicaDataSources.computeIfAbsent(address, this::createReplicaPool).getConnection();
   }
 
+  /** Returns an unpooled data source for the MySQL server of {@code node}, whatever its role. */
+  public DataSource getNodeDataSource(ClientConfig.Node node) {
+    return createServerDataSource(node.mysqlAddress());
+  }
+
   /** Stops following failovers and closes the replica pools. Other connections stay open. */
   @Override
   public void close() {
@@ -107,14 +112,16 @@ public final class JdbcClient implements AutoCloseable {
   }
 
   private DataSource createReplicaPool(String address) {
-    DataSource server =
-        new AbstractDataSource() {
-          @Override
-          Connection openConnection(@Nullable MysqlAccount account) throws SQLException {
-            return connector.openConnection(address, account);
-          }
-        };
-    return options.replicaPoolFactory().apply(server);
+    return options.replicaPoolFactory().apply(createServerDataSource(address));
+  }
+
+  private DataSource createServerDataSource(String address) {
+    return new AbstractDataSource() {
+      @Override
+      Connection openConnection(@Nullable MysqlAccount account) throws SQLException {
+        return connector.openConnection(address, account);
+      }
+    };
   }
 
   private static void closeResource(AutoCloseable resource) {
