@@ -1,0 +1,93 @@
+package io.tidemark.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.json.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The result of an HTTP handler. Immutable and thread-safe. */
+public sealed interface ApiResponse {
+  /** A response whose body is in memory. */
+  record Complete(int status, String contentType, byte[] body, Map<String, String> headers)
+      implements ApiResponse {
+    /** Returns this response with one more header. */
+    public Complete withHeader(String name, String value) {
+      Map<String, String> newHeaders = new HashMap<>(headers);
+      newHeaders.put(name, value);
+      return new Complete(status, contentType, body, newHeaders);
+    }
+
+    /** Returns this response with another status code. */
+    public Complete withStatus(int newStatus) {
+      return new Complete(newStatus, contentType, body, headers);
+    }
+  }
+
+  /**
+   * A response without an end.
+   *
+   * @param opener opens the body, given the callback that reports from any thread that it has data
+   */
+  record Streaming(String contentType, Function<Runnable, ResponseStream> opener)
+      implements ApiResponse {}
+
+  /** Writes one JSON value. */
+  @FunctionalInterface
+  interface JsonWriter {
+    void writeTo(JsonGenerator generator) throws IOException;
+  }
+
+  /** Returns a 200 response. */
+  static Complete of(String contentType, byte[] body) {
+    return new Complete(200, contentType, body, Map.of());
+  }
+
+  /** Returns a 200 response with {@code value}, a record, map or list, as JSON. */
+  static Complete ofJson(Object value) {
+    return writeJson(generator -> Json.MAPPER.writeValue(generator, value));
+  }
+
+  /** Returns a 200 response with the output of {@code writer} and a line feed. */
+  static Complete writeJson(JsonWriter writer) {
+    var output = new ByteArrayBuilder();
+    try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+      writer.writeTo(generator);
+      generator.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return of("application/json", output.toByteArray());
+  }
+
+  /** Returns the response that reports {@code error}. */
+  static Complete ofError(TidemarkException error) {
+    Complete response =
+        writeJson(
+                generator -> {
+                  generator.writeStartObject();
+                  generator.writeObjectFieldStart("error");
+                  generator.writeStringField("code", error.getCode().name());
+                  generator.writeStringField("message", error.getMessage());
+                  generator.writeBooleanField("retryable", error.isRetryable());
+                  generator.writeEndObject();
+                  generator.writeEndObject();
+                })
+            .withStatus(error.getCode().getHttpStatus());
+    if (error.getCode() == ErrorCode.UNAUTHENTICATED) {
+      return response.withHeader("www-authenticate", "Bearer");
+    }
+    return error.isRetryable() ? response.withHeader("retry-after", "1") : response;
+  }
+
+  /** Returns this response as the result of a handler that does not wait. */
+  default CompletableFuture<ApiResponse> toFuture() {
+    return CompletableFuture.completedFuture(this);
+  }
+}

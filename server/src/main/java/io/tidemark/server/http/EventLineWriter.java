@@ -1,0 +1,92 @@
+package io.tidemark.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.SnapshotProgress;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.EventJson;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.server.stream.Delivery;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Frames events as newline-delimited JSON or as server-sent events. Not thread-safe. */
+final class EventLineWriter {
+  private final boolean isServerSent;
+  private final boolean isSingleShard;
+  private final boolean isInt64AsString;
+  private @Nullable String nextEventId;
+
+  EventLineWriter(EventsQuery query) {
+    this.isServerSent = query.isServerSent();
+    this.isSingleShard = query.starts().size() == 1;
+    this.isInt64AsString = query.isInt64AsString();
+  }
+
+  /** Sets the id of the next server-sent event of a stream of several shards. */
+  void setNextEventId(String eventId) {
+    nextEventId = eventId;
+  }
+
+  /** Writes events that are already encoded as JSON lines. */
+  void writeEncoded(StreamOutput output, Delivery delivery) {
+    if (delivery.getEventCount() == 0) {
+      writeHeartbeat(output, delivery.getResumeToken(), null);
+    } else if (isServerSent) {
+      delivery.forEachEvent(
+          (token, data, offset, length) -> {
+            writePrefix(output, token);
+            output.writeShared(data, offset, length);
+            output.write('\n');
+          });
+    } else {
+      delivery.forEachRange(output::writeShared);
+    }
+  }
+
+  void writeEvent(StreamOutput output, ChangeEvent event, @Nullable SnapshotProgress snapshot) {
+    writeLine(
+        output,
+        snapshot == null ? event.token() : snapshot.cursor(),
+        generator -> EventJson.writeEvent(generator, event, snapshot, isInt64AsString));
+  }
+
+  void writeHeartbeat(StreamOutput output, Token token, @Nullable SnapshotProgress snapshot) {
+    writeLine(
+        output,
+        snapshot == null ? token : snapshot.cursor(),
+        generator -> EventJson.writeHeartbeat(generator, token, snapshot));
+  }
+
+  void writeError(StreamOutput output, TidemarkException error) {
+    String line = new String(ApiResponse.ofError(error).body(), StandardCharsets.UTF_8);
+    writeText(output, isServerSent ? "data: " + line + "\n" : line);
+  }
+
+  private void writeLine(
+      StreamOutput output, Object resumePosition, ApiResponse.JsonWriter writer) {
+    if (isServerSent) {
+      writePrefix(output, resumePosition);
+    }
+    try (JsonGenerator generator = Json.MAPPER.getFactory().createGenerator(output)) {
+      writer.writeTo(generator);
+      generator.writeRaw(isServerSent ? "\n\n" : "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void writePrefix(StreamOutput output, Object resumePosition) {
+    Object eventId = isSingleShard ? resumePosition : nextEventId;
+    nextEventId = null;
+    writeText(output, eventId == null ? "data: " : "id: " + eventId + "\ndata: ");
+  }
+
+  private static void writeText(StreamOutput output, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    output.write(bytes, 0, bytes.length);
+  }
+}

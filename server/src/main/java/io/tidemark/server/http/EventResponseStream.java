@@ -1,0 +1,104 @@
+package io.tidemark.server.http;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.stream.EventSource;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The body of {@code GET /v1/events}: the lines of its shards, in turns. Not thread-safe. */
+final class EventResponseStream implements ResponseStream {
+  /** How long the status line waits for an unreachable shard when others have started. */
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(1);
+
+  /** How long every shard may be unreachable before the stream fails. It exceeds a failover. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * The id of a server-sent event lists every shard's position, so it is sent only periodically.
+   */
+  private static final Duration EVENT_ID_INTERVAL = Duration.ofSeconds(1);
+
+  private final List<ShardStream> streams = new ArrayList<>();
+  private final EventLineWriter lines;
+  private final boolean hasCombinedEventIds;
+  private final long startTimeNs = System.nanoTime();
+  private long lastEventIdTimeNs = startTimeNs - EVENT_ID_INTERVAL.toNanos();
+  private int nextStreamIndex;
+
+  private EventResponseStream(ShardStream.Context context) {
+    this.lines = context.lines();
+    this.hasCombinedEventIds =
+        context.query().isServerSent() && context.query().starts().size() > 1;
+    try {
+      context
+          .query()
+          .starts()
+          .forEach((shard, start) -> streams.add(new ShardStream(context, shard, start)));
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  static ApiResponse createResponse(ApiRequest request, EventSource events, ShardDirectory shards) {
+    EventsQuery query = EventsQuery.parse(request, shards);
+    shards.checkServing();
+    var lines = new EventLineWriter(query);
+    return new ApiResponse.Streaming(
+        query.isServerSent() ? EventsQuery.SERVER_SENT_TYPE : "application/x-ndjson",
+        onReadable ->
+            new EventResponseStream(
+                new ShardStream.Context(request, query, events, shards, lines, onReadable)));
+  }
+
+  @Override
+  public boolean isStarted() {
+    checkReachable();
+    long startedCount = streams.stream().filter(ShardStream::isStarted).count();
+    return startedCount == streams.size()
+        || (startedCount > 0 && System.nanoTime() - startTimeNs > START_TIMEOUT.toNanos());
+  }
+
+  @Override
+  public boolean writeAvailable(StreamOutput output) {
+    boolean hasMore = false;
+    for (int count = 0; count < streams.size() && !output.isFull(); count++) {
+      hasMore |= streams.get(nextStreamIndex).writeAvailable(output);
+      nextStreamIndex = (nextStreamIndex + 1) % streams.size();
+    }
+    checkReachable();
+    if (hasCombinedEventIds
+        && System.nanoTime() - lastEventIdTimeNs >= EVENT_ID_INTERVAL.toNanos()) {
+      lastEventIdTimeNs = System.nanoTime();
+      lines.setNextEventId(
+          streams.stream()
+              .map(stream -> stream.getResumePosition().toString())
+              .collect(Collectors.joining(",")));
+    }
+    return hasMore || output.isFull();
+  }
+
+  @Override
+  public void writeError(StreamOutput output, TidemarkException error) {
+    lines.writeError(output, error);
+  }
+
+  @Override
+  public void close() {
+    streams.forEach(ShardStream::close);
+  }
+
+  private void checkReachable() {
+    for (ShardStream stream : streams) {
+      if (!stream.isSilentFor(SILENCE_TIMEOUT.toNanos())) {
+        return;
+      }
+    }
+    throw TidemarkException.of(
+        ErrorCode.UNAVAILABLE,
+        "no copy of the subscribed shards has answered for " + SILENCE_TIMEOUT.toSeconds() + " s");
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+
+/**
+ * The validated parameters of {@code GET /v1/events}. Immutable and thread-safe.
+ *
+ * @param starts the start position of each subscribed shard
+ */
+record EventsQuery(
+    SubscriptionRequest subscription,
+    SortedMap<Integer, StartPosition> starts,
+    boolean isServerSent,
+    boolean isInt64AsString) {
+  static final String SERVER_SENT_TYPE = "text/event-stream";
+
+  /** The memory for the unsent events of other shards, per stream and at least per shard. */
+  private static final int FORWARDING_BUFFER_BYTES = 256 << 10;
+
+  private static final int MIN_SHARD_BUFFER_BYTES = 16 << 10;
+
+  static EventsQuery parse(ApiRequest request, ShardDirectory shards) {
+    request.checkParameterNames(List.of("shard", "from", "table", "int64"));
+    SubscriptionRequest.Builder builder = SubscriptionRequest.builder();
+    for (String shard : request.getParameters("shard")) {
+      builder.shard(ApiRequest.parseValue("shard", () -> Integer.parseInt(shard)));
+    }
+    for (String table : request.getParameters("table")) {
+      builder.table(ApiRequest.<TableName>parseValue("table", () -> TableName.parse(table)));
+    }
+    addStartPositions(request, builder, shards);
+    var starts = builder.build().resolveStartPositions(shards.getShardCount());
+    builder.bufferBytes(Math.max(MIN_SHARD_BUFFER_BYTES, FORWARDING_BUFFER_BYTES / starts.size()));
+    String accept = Objects.requireNonNullElse(request.getHeader(HttpHeaderNames.ACCEPT), "");
+    return new EventsQuery(
+        builder.build(),
+        starts,
+        accept.toLowerCase(Locale.ROOT).contains(SERVER_SENT_TYPE),
+        request.isInt64AsString());
+  }
+
+  private static void addStartPositions(
+      ApiRequest request, SubscriptionRequest.Builder builder, ShardDirectory shards) {
+    String lastEventId = Objects.requireNonNullElse(request.getHeader("last-event-id"), "");
+    List<String> values =
+        lastEventId.isEmpty() ? request.getParameters("from") : List.of(lastEventId.split(",", -1));
+    Set<String> scopes = new HashSet<>();
+    for (String value : values) {
+      StartPosition start = StartPosition.parse(value);
+      Token token = start.getLogToken();
+      if (token != null) {
+        shards.checkToken(token);
+      }
+      String scope = token == null ? "all shards" : "shard " + token.shard();
+      if (!scopes.add(scope)) {
+        throw ApiRequest.createInvalidError("'from' has more than one value for " + scope);
+      }
+      builder.from(start);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.tidemark.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the exchanges of one connection one at a time, and closes the connection when it has waited
+ * too long for the client. Confined to the channel's I/O thread, except where noted.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpExchange.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  private final HttpExchange.Services services;
+  private final Channel channel;
+  private final StreamScheduler scheduler;
+  // Bounded by one socket read: reading stops while it is not empty.
+  private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>();
+  private @Nullable HttpExchange exchange;
+  private @Nullable ScheduledFuture<?> idleTimer;
+  private volatile boolean isIdle = true;
+  private volatile long idleStartTimeNs = System.nanoTime();
+
+  HttpConnection(HttpExchange.Services services, Channel channel, StreamScheduler scheduler) {
+    this.services = services;
+    this.channel = channel;
+    this.scheduler = scheduler;
+  }
+
+  /** Returns how long the connection has waited for its client, or -1. Thread-safe. */
+  long getIdleDurationNs() {
+    return isIdle ? System.nanoTime() - idleStartTimeNs : -1;
+  }
+
+  /** Closes the connection. Thread-safe. */
+  void close() {
+    channel.close();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    checkIdleTimeout();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof HttpObject httpMessage) {
+      pipelinedMessages.add(httpMessage);
+      processMessages();
+    } else {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (exchange != null && channel.isWritable()) {
+      exchange.handleWritable();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (idleTimer != null) {
+      idleTimer.cancel(false);
+    }
+    if (exchange != null) {
+      exchange.close();
+    }
+    pipelinedMessages.forEach(ReferenceCountUtil::release);
+    pipelinedMessages.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    close();
+  }
+
+  @Override
+  public void handleDispatched() {
+    isIdle = false;
+  }
+
+  @Override
+  public void handleResponseStarted() {
+    idleStartTimeNs = System.nanoTime();
+    isIdle = true;
+  }
+
+  @Override
+  public void handleResponseSent() {
+    if (!pipelinedMessages.isEmpty()) {
+      channel.eventLoop().execute(this::processMessages);
+    }
+  }
+
+  private void processMessages() {
+    while (!pipelinedMessages.isEmpty() && channel.isActive() && canProcessMessage()) {
+      HttpObject message = pipelinedMessages.remove();
+      try {
+        if (message instanceof HttpRequest head) {
+          exchange = new HttpExchange(services, channel, scheduler, this, head);
+        }
+        if (exchange != null) {
+          exchange.handleMessage(message);
+        }
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+    channel.config().setAutoRead(pipelinedMessages.isEmpty());
+  }
+
+  private boolean canProcessMessage() {
+    return exchange == null || !exchange.isRequestComplete() || exchange.isFinished();
+  }
+
+  private void checkIdleTimeout() {
+    long remainingNs = services.settings().idleTimeout().toNanos() - getIdleDurationNs();
+    if (remainingNs <= 0) {
+      close();
+    } else {
+      idleTimer =
+          channel.eventLoop().schedule(this::checkIdleTimeout, remainingNs, TimeUnit.NANOSECONDS);
+    }
+  }
+}

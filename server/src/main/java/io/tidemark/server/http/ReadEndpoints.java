@@ -1,0 +1,168 @@
+package io.tidemark.server.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.tidemark.client.VisiblePosition;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.json.RowJson;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.server.read.ReadService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Handles {@code POST /v1/read} and {@code POST /v1/wait}. Thread-safe. */
+record ReadEndpoints(ReadService reads, ShardDirectory shards) {
+  private static final int DEFAULT_TIMEOUT_MS = 5_000;
+  private static final int MAX_TIMEOUT_MS = 60_000;
+
+  /** A forwarded request needs time for the network even if it may not wait for visibility. */
+  private static final Duration MIN_FORWARDING_TIMEOUT = Duration.ofMillis(500);
+
+  CompletableFuture<ApiResponse> handleRead(ApiRequest request) {
+    request.checkParameterNames(List.of("int64"));
+    boolean isInt64AsString = request.isInt64AsString();
+    JsonBody body = request.parseBody(List.of("token", "table", "keys", "timeout_ms"));
+    Token token = parseToken(body.getString("token"));
+    TableName table =
+        ApiRequest.parseValue("table", () -> TableName.parse(body.getString("table")));
+    boolean hasKeys = !body.getArray("keys").isEmpty();
+    Duration timeout = parseTimeout(body);
+    shards.checkServing();
+    long startTimeNs = System.nanoTime();
+    // JSON keys name their columns, so a read of zero keys first fetches the schema.
+    return readRows(request, token, table, List.of(), timeout)
+        .thenComposeAsync(
+            described ->
+                hasKeys
+                    ? readRows(
+                        request,
+                        token,
+                        table,
+                        parseKeys(request.getBody(), described.schema()),
+                        timeout.minusNanos(System.nanoTime() - startTimeNs))
+                    : CompletableFuture.completedFuture(described),
+            request.getExecutor())
+        .thenApplyAsync(result -> formatRows(result, isInt64AsString), request.getExecutor());
+  }
+
+  CompletableFuture<ApiResponse> handleWait(ApiRequest request) {
+    request.checkParameterNames(List.of("int64"));
+    JsonBody body = request.parseBody(List.of("token", "shard", "gtid", "timeout_ms"));
+    String token = body.findString("token");
+    String gtid = body.findString("gtid");
+    Integer shard = body.findInteger("shard");
+    CompletableFuture<VisiblePosition> result;
+    if (token != null && gtid == null && (shard == null || shard == Token.parse(token).shard())) {
+      result = awaitToken(request, parseToken(token), parseTimeout(body));
+    } else if (token == null && gtid != null && shard != null) {
+      result = awaitGtids(request, shard, gtid, parseTimeout(body));
+    } else {
+      throw ApiRequest.createInvalidError("the body needs either 'token', or 'shard' and 'gtid'");
+    }
+    return result.thenApply(
+        position ->
+            ApiResponse.writeJson(
+                generator -> {
+                  generator.writeStartObject();
+                  generator.writeStringField("token", position.token().toString());
+                  generator.writeStringField("mysql_address", position.mysqlAddress());
+                  generator.writeEndObject();
+                }));
+  }
+
+  private CompletableFuture<ReadResult> readRows(
+      ApiRequest request, Token token, TableName table, List<Key> keys, Duration timeout) {
+    return shards.isLocal(token.shard())
+        ? reads.read(request.getPrincipal(), token, table, keys, Math.max(0, timeout.toMillis()))
+        : shards.getClient(request).readAsync(token, table, keys, getForwardingTimeout(timeout));
+  }
+
+  private CompletableFuture<VisiblePosition> awaitToken(
+      ApiRequest request, Token token, Duration timeout) {
+    shards.checkServing();
+    return shards.isLocal(token.shard())
+        ? reads
+            .awaitToken(request.getPrincipal(), token, timeout.toMillis())
+            .thenApply(this::createLocalPosition)
+        : shards.getClient(request).waitForTokenAsync(token, getForwardingTimeout(timeout));
+  }
+
+  private CompletableFuture<VisiblePosition> awaitGtids(
+      ApiRequest request, int shard, String gtidText, Duration timeout) {
+    GtidSet gtids = ApiRequest.parseValue("gtid", () -> GtidSet.parse(gtidText));
+    if (gtids.isEmpty()) {
+      throw ApiRequest.createInvalidError("field 'gtid' is empty");
+    }
+    shards.checkServing();
+    return shards.isLocal(shard)
+        ? reads
+            .awaitGtids(request.getPrincipal(), gtids, timeout.toMillis())
+            .thenApply(this::createLocalPosition)
+        : shards
+            .getClient(request)
+            .waitForGtidAsync(shard, gtidText, getForwardingTimeout(timeout));
+  }
+
+  private VisiblePosition createLocalPosition(Token token) {
+    return new VisiblePosition(token, shards.getLocalMysqlAddress());
+  }
+
+  private Token parseToken(String text) {
+    Token token = Token.parse(text);
+    shards.checkToken(token);
+    return token;
+  }
+
+  private static Duration parseTimeout(JsonBody body) {
+    Integer timeoutMs = body.findInteger("timeout_ms");
+    return Duration.ofMillis(
+        timeoutMs == null ? DEFAULT_TIMEOUT_MS : Math.min(timeoutMs, MAX_TIMEOUT_MS));
+  }
+
+  private static Duration getForwardingTimeout(Duration timeout) {
+    return timeout.compareTo(MIN_FORWARDING_TIMEOUT) < 0 ? MIN_FORWARDING_TIMEOUT : timeout;
+  }
+
+  /** Parses the keys from the body's text, because a JSON tree would round decimal numbers. */
+  private static List<Key> parseKeys(byte[] body, TableSchema schema) {
+    List<Key> keys = new ArrayList<>();
+    try (JsonParser parser = Json.MAPPER.createParser(body)) {
+      parser.nextToken();
+      while (!"keys".equals(parser.nextFieldName())) {
+        parser.nextToken();
+        parser.skipChildren();
+      }
+      parser.nextToken();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        keys.add(RowJson.readKey(parser, schema));
+      }
+      return keys;
+    } catch (IOException | IllegalArgumentException e) {
+      throw ApiRequest.createInvalidError("keys[" + keys.size() + "]: " + e.getMessage());
+    }
+  }
+
+  private static ApiResponse formatRows(ReadResult result, boolean isInt64AsString) {
+    return ApiResponse.writeJson(
+        generator -> {
+          generator.writeStartObject();
+          generator.writeArrayFieldStart("rows");
+          for (Row row : result.rows()) {
+            RowJson.writeRow(generator, row, isInt64AsString);
+          }
+          generator.writeEndArray();
+          generator.writeStringField("token", result.token().toString());
+          generator.writeStringField("node", result.nodeId());
+          generator.writeEndObject();
+        });
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.server.http;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.security.Principal;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds the requests in progress and the memory of their bodies, and leaves half of each limit to
+ * other API keys. Thread-safe.
+ */
+final class RequestQuotas {
+  private static final class Usage {
+    int requestCount;
+    long byteCount;
+  }
+
+  /** The resources of one request. */
+  final class Permit {
+    private final Principal principal;
+    private final Usage usage;
+    private long byteCount;
+
+    private Permit(Principal principal, Usage usage) {
+      this.principal = principal;
+      this.usage = usage;
+    }
+
+    /**
+     * Reserves memory, or throws {@code OVERLOADED} if other requests have exhausted it. The limit
+     * ignores this request's own size, so that a row larger than the limit stays readable.
+     */
+    void reserveBytes(long additionalBytes) {
+      synchronized (RequestQuotas.this) {
+        if (usage.byteCount - byteCount >= settings.maxBufferedBytes() / 2
+            || (totalBytes - byteCount >= settings.maxBufferedBytes() && usage.requestCount > 1)) {
+          throw TidemarkException.of(
+              ErrorCode.OVERLOADED,
+              "the requests of API key '%s' already buffer %d bytes"
+                  .formatted(principal, usage.byteCount));
+        }
+        byteCount += additionalBytes;
+        usage.byteCount += additionalBytes;
+        totalBytes += additionalBytes;
+      }
+    }
+
+    void release() {
+      synchronized (RequestQuotas.this) {
+        usage.byteCount -= byteCount;
+        totalBytes -= byteCount;
+        if (--usage.requestCount == 0) {
+          usageByPrincipal.remove(principal);
+        }
+      }
+    }
+  }
+
+  private final HttpSettings settings;
+  private final Map<Principal, Usage> usageByPrincipal = new HashMap<>();
+  private long totalBytes;
+
+  RequestQuotas(HttpSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Admits one request, or throws {@code OVERLOADED}. */
+  synchronized Permit acquirePermit(Principal principal) {
+    Usage usage = usageByPrincipal.computeIfAbsent(principal, unused -> new Usage());
+    if (usage.requestCount >= settings.maxConnections() / 2) {
+      throw TidemarkException.of(
+          ErrorCode.OVERLOADED,
+          "API key '%s' already has %d HTTP requests or streams in progress"
+              .formatted(principal, usage.requestCount));
+    }
+    usage.requestCount++;
+    return new Permit(principal, usage);
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.server.http;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.EventLoops;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.watermark.ServingState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Locates the shard of an HTTP request, and holds the clients that reach other shards. Each API key
+ * has its own client, so the target node applies the caller's permissions and limits. Thread-safe.
+ */
+public final class ShardDirectory {
+  private final NodeSpec self;
+  private final ServingState servingState;
+  private final ClientConfig config;
+  private final EventLoops eventLoops = new EventLoops(1);
+  private final Map<Principal, TidemarkClient> clientsByPrincipal = new HashMap<>();
+
+  ShardDirectory(NodeSpec self, ServingState servingState, ClientConfig config) {
+    this.self = self;
+    this.servingState = servingState;
+    this.config = config.withGateways(List.of());
+  }
+
+  public int getShardCount() {
+    return config.shards().size();
+  }
+
+  /** Returns the client that acts with the API key of {@code request}. Callers do not close it. */
+  public synchronized TidemarkClient getClient(ApiRequest request) {
+    TidemarkClient client = clientsByPrincipal.get(request.getPrincipal());
+    if (client == null) {
+      closeRevokedClients();
+      client =
+          TidemarkClient.connect(
+              config.withApiKey(request.getApiKey()),
+              ClientOptions.DEFAULTS
+                  .withClientName("http@" + self.id())
+                  .withEventLoops(eventLoops));
+      clientsByPrincipal.put(request.getPrincipal(), client);
+    }
+    return client;
+  }
+
+  boolean isLocal(int shard) {
+    return shard == self.shard();
+  }
+
+  String getLocalMysqlAddress() {
+    return self.getMysqlAddress().toString();
+  }
+
+  /** Refuses consumers' requests for any shard while this node is recovering. */
+  void checkServing() {
+    if (!servingState.getRole().isServing()) {
+      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "node " + self.id() + " is recovering");
+    }
+  }
+
+  void checkToken(Token token) {
+    if (token.shard() >= getShardCount()) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_TOKEN,
+          "the token is from shard " + token.shard() + ", which this cluster does not have");
+    }
+  }
+
+  synchronized void close() {
+    clientsByPrincipal.values().forEach(TidemarkClient::close);
+    eventLoops.close();
+  }
+
+  private void closeRevokedClients() {
+    for (var entries = clientsByPrincipal.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Principal, TidemarkClient> entry = entries.next();
+      if (entry.getKey().isRevoked()) {
+        entry.getValue().close();
+        entries.remove();
+      }
+    }
+  }
+}

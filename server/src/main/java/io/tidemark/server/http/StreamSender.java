@@ -1,0 +1,134 @@
+package io.tidemark.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.Failures;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one {@link ResponseStream} under the socket's backpressure. Confined to the channel's I/O
+ * thread, except for {@link #scheduleSend}.
+ */
+final class StreamSender {
+  private enum State {
+    STARTING,
+    STREAMING,
+    FAILED,
+    CLOSED
+  }
+
+  private final Channel channel;
+  private final StreamScheduler scheduler;
+  private final @Nullable Principal principal;
+  private final Supplier<HttpResponse> headFactory;
+  private final Consumer<TidemarkException> onRefused;
+  private final StreamOutput output;
+  private final AtomicBoolean isSendScheduled = new AtomicBoolean();
+  private @Nullable ResponseStream stream;
+  private State state = State.STARTING;
+
+  /** Creates a sender; {@code onRefused} answers an error that precedes the response headers. */
+  StreamSender(
+      Channel channel,
+      StreamScheduler scheduler,
+      @Nullable Principal principal,
+      Supplier<HttpResponse> headFactory,
+      Consumer<TidemarkException> onRefused) {
+    this.channel = channel;
+    this.scheduler = scheduler;
+    this.principal = principal;
+    this.headFactory = headFactory;
+    this.onRefused = onRefused;
+    this.output = new StreamOutput(channel);
+  }
+
+  void start(Function<Runnable, ResponseStream> opener) {
+    try {
+      stream = opener.apply(this::scheduleSend);
+    } catch (RuntimeException e) {
+      handleFailure(e);
+      return;
+    }
+    scheduler.addSender(this);
+    sendAvailable();
+  }
+
+  void scheduleSend() {
+    if (isSendScheduled.compareAndSet(false, true) && channel.isActive()) {
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                isSendScheduled.set(false);
+                sendAvailable();
+              });
+    }
+  }
+
+  void sendAvailable() {
+    if (stream == null || state == State.CLOSED) {
+      return;
+    }
+    try {
+      pollStream(stream);
+    } catch (RuntimeException e) {
+      handleFailure(e);
+    }
+    if (output.sendPending() && state == State.FAILED) {
+      close();
+      channel
+          .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
+          .addListener(ChannelFutureListener.CLOSE);
+    } else if (state == State.FAILED && isRevoked()) {
+      channel.close();
+    }
+  }
+
+  void close() {
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      scheduler.removeSender(this);
+      output.discardPending();
+      if (stream != null) {
+        stream.close();
+      }
+    }
+  }
+
+  private void pollStream(ResponseStream source) {
+    if (state != State.FAILED && isRevoked()) {
+      throw TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key has been revoked");
+    }
+    if (state == State.STARTING && source.isStarted()) {
+      state = State.STREAMING;
+      channel.writeAndFlush(headFactory.get());
+    }
+    if (state == State.STREAMING && output.sendPending() && source.writeAvailable(output)) {
+      scheduleSend();
+    }
+  }
+
+  private boolean isRevoked() {
+    return principal != null && principal.isRevoked();
+  }
+
+  private void handleFailure(RuntimeException failure) {
+    TidemarkException error = Failures.translate(failure);
+    if (stream == null || state == State.STARTING) {
+      close();
+      onRefused.accept(error);
+    } else {
+      state = State.FAILED;
+      stream.writeError(output, error);
+    }
+  }
+}

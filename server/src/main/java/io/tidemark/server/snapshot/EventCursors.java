@@ -1,0 +1,32 @@
+package io.tidemark.server.snapshot;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.SnapshotCursor;
+import io.tidemark.protocol.SnapshotProgress;
+import io.tidemark.protocol.Token;
+import java.util.List;
+
+/**
+ * Derives the snapshot cursor after each event of a batch from the cursor after the whole batch. A
+ * batch holds either log events or rows of one chunk. Immutable and thread-safe.
+ */
+public final class EventCursors {
+  private final List<ChangeEvent> events;
+  private final Token endToken;
+  private final ScanState endState;
+
+  public EventCursors(List<ChangeEvent> events, SnapshotCursor endCursor) {
+    this.events = events;
+    this.endToken = endCursor.getLogToken();
+    this.endState = ScanState.fromCursor(endCursor);
+  }
+
+  /** Returns the progress just after the event at {@code index}. */
+  public SnapshotProgress getProgressAfter(int index) {
+    ChangeEvent event = events.get(index);
+    return event.operation() == Operation.READ
+        ? endState.moveByRows(index + 1 - events.size(), event.key()).toProgress(endToken)
+        : endState.toProgress(event.token());
+  }
+}

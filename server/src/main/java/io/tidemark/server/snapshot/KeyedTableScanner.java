@@ -1,0 +1,104 @@
+package io.tidemark.server.snapshot;
+
+import io.tidemark.mysql.query.ScanChunk;
+import io.tidemark.mysql.query.TableDescription;
+import io.tidemark.mysql.query.TableReader;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a table with a primary key in key-ordered chunks. Blocking and not thread-safe. */
+final class KeyedTableScanner {
+  /** MySQL sends every requested row, so the row limit starts low until the row size is known. */
+  private static final int INITIAL_MAX_ROWS = 16;
+
+  private static final int GROWTH_FACTOR = 4;
+
+  private final LogWindows windows;
+  private int maxRows = INITIAL_MAX_ROWS;
+
+  KeyedTableScanner(LogWindows windows) {
+    this.windows = windows;
+  }
+
+  /**
+   * Reads the next chunk of the current table of {@code state}, or returns null after a conflict.
+   *
+   * @param lowPosition a position that was visible before this call
+   */
+  @Nullable RowChunk scanChunk(
+      Connection connection, TableDescription description, ScanState state, long lowPosition)
+      throws SQLException, InterruptedException {
+    TableCursor cursor = Objects.requireNonNull(state.current());
+    if (cursor.orderFingerprint() != description.getSchema().getFingerprint()) {
+      cursor = TableCursor.createAtStart(cursor.table(), description.getSchema().getFingerprint());
+      maxRows = INITIAL_MAX_ROWS;
+    } else if (cursor.lastKey() != null) {
+      cursor = skipDeliveredRows(connection, description, cursor, cursor.lastKey());
+    }
+    ScanChunk scan =
+        TableReader.scanRows(
+            connection, description, cursor.rangeStart(), maxRows, RowChunk.TARGET_BYTES);
+    long highPosition = windows.awaitUpperBound();
+    adjustMaxRows(scan.rows());
+
+    var reconciler = new ChunkReconciler(scan.rows());
+    windows.forEachChange(cursor.table(), lowPosition, highPosition, reconciler::applyChange);
+    List<Row> rows = reconciler.getRows();
+    if (rows == null) {
+      // A shorter query has a shorter window.
+      maxRows = Math.max(1, scan.rows().size() / GROWTH_FACTOR);
+      return null;
+    }
+    ScanState startState = state.withCurrent(cursor);
+    ScanState endState = startState.moveByRows(rows.size(), null);
+    return new RowChunk(
+        lowPosition,
+        reconciler.hasCascade() ? highPosition : lowPosition,
+        rows,
+        startState,
+        scan.nextCursor() == null
+            ? endState.completeTable()
+            : endState.withCurrent(cursor.moveToRange(scan.nextCursor())));
+  }
+
+  /**
+   * Converts a resumed cursor's last key to a scan cursor, which only MySQL can derive for a key
+   * with a collation. If that row no longer exists, the range is delivered again, which is safe.
+   */
+  private static TableCursor skipDeliveredRows(
+      Connection connection, TableDescription description, TableCursor cursor, Key lastKey)
+      throws SQLException {
+    long maxBytes = 2L * RowChunk.TARGET_BYTES;
+    long deliveredCount = Math.max(0, Math.min(RowChunk.MAX_ROWS, cursor.deliveredCount()));
+    int searchRows = 2 * (int) deliveredCount + INITIAL_MAX_ROWS;
+    ScanChunk scan =
+        TableReader.scanRows(connection, description, cursor.rangeStart(), searchRows, maxBytes);
+    int prefixRows = countRowsThrough(scan, lastKey);
+    if (prefixRows > 0) {
+      scan =
+          TableReader.scanRows(connection, description, cursor.rangeStart(), prefixRows, maxBytes);
+      if (scan.nextCursor() != null && countRowsThrough(scan, lastKey) == scan.rows().size()) {
+        return cursor.moveToRange(scan.nextCursor());
+      }
+    }
+    return cursor.moveToRange(cursor.rangeStart());
+  }
+
+  private static int countRowsThrough(ScanChunk scan, Key key) {
+    return scan.rows().stream().map(Row::getKey).toList().indexOf(key) + 1;
+  }
+
+  private void adjustMaxRows(List<Row> rows) {
+    long byteCount = Math.max(1, rows.stream().mapToLong(Row::getLength).sum());
+    long fittingRows = (long) RowChunk.TARGET_BYTES * rows.size() / byteCount;
+    maxRows =
+        (int)
+            Math.max(
+                1, Math.min(fittingRows, Math.min(RowChunk.MAX_ROWS, GROWTH_FACTOR * maxRows)));
+  }
+}

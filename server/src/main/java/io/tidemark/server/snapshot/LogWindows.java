@@ -1,0 +1,123 @@
+package io.tidemark.server.snapshot;
+
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.decode.Change;
+import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.TransactionDecoder;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogCursor;
+import io.tidemark.server.log.LoggedTransaction;
+import io.tidemark.server.stream.CommittedChanges;
+import io.tidemark.server.watermark.Watermark;
+import io.tidemark.server.watermark.Watermarks;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Bounds the state that a query saw by two log positions, and reads the changes in such a window.
+ * Every window excludes its first position and includes its last. Blocking and not thread-safe.
+ */
+final class LogWindows {
+  private static final Duration WATERMARK_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A DDL or TRUNCATE statement; {@code sql} is empty for TRUNCATE. */
+  record SchemaChange(long position, String sql, List<TableName> tables) {
+    boolean affectsTable(TableName table) {
+      return tables.contains(table) || tables.contains(new TableName(table.database(), ""));
+    }
+  }
+
+  private final CommittedLog log;
+  private final Watermarks watermarks;
+  private final TransactionDecoder decoder = new TransactionDecoder();
+
+  LogWindows(CommittedLog log, Watermarks watermarks) {
+    this.log = log;
+    this.watermarks = watermarks;
+  }
+
+  /** Returns a position, at least {@code minPosition}, that every later query sees. */
+  long awaitLowerBound(long minPosition) throws InterruptedException {
+    return awaitPosition(watermarks.visible(), minPosition);
+  }
+
+  /** Returns a readable position beyond which no earlier query has seen anything. */
+  long awaitUpperBound() throws InterruptedException {
+    long fedPosition = watermarks.fed().get();
+    awaitPosition(watermarks.durable(), fedPosition);
+    return fedPosition;
+  }
+
+  List<SchemaChange> readSchemaChanges(long afterPosition, long lastPosition) {
+    List<SchemaChange> statements = new ArrayList<>();
+    for (LogCursor cursor = log.openCursor(afterPosition); cursor.getPosition() < lastPosition; ) {
+      LoggedTransaction transaction = Objects.requireNonNull(cursor.poll());
+      if (transaction.getKind() == TransactionKind.DDL) {
+        statements.add(readSchemaChange(transaction));
+      }
+    }
+    return statements;
+  }
+
+  void forEachChange(
+      TableName table, long afterPosition, long lastPosition, Consumer<Change> action) {
+    hasChange(
+        table,
+        afterPosition,
+        lastPosition,
+        change -> {
+          action.accept(change);
+          return false;
+        });
+  }
+
+  boolean hasChange(
+      TableName table, long afterPosition, long lastPosition, Predicate<Change> predicate) {
+    for (LogCursor cursor = log.openCursor(afterPosition); cursor.getPosition() < lastPosition; ) {
+      try (var changes = CommittedChanges.open(Objects.requireNonNull(cursor.poll()), decoder)) {
+        for (Change change = changes.next(); change != null; change = changes.next()) {
+          if (change.table().equals(table) && predicate.test(change)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private SchemaChange readSchemaChange(LoggedTransaction transaction) {
+    List<TableName> tables = new ArrayList<>();
+    String sql = "";
+    try (ChangeReader changes = CommittedChanges.open(transaction, decoder)) {
+      // The rows of CREATE TABLE ... SELECT follow the statement.
+      for (Change change = changes.next();
+          change != null && change.operation() != Operation.CREATE;
+          change = changes.next()) {
+        tables.add(change.table());
+        sql = Objects.requireNonNullElse(change.ddl(), "");
+      }
+    }
+    return new SchemaChange(transaction.getPosition(), sql, tables);
+  }
+
+  private static long awaitPosition(Watermark watermark, long minPosition)
+      throws InterruptedException {
+    watermark.await(minPosition, WATERMARK_TIMEOUT);
+    long position = watermark.get();
+    if (position < minPosition) {
+      throw TidemarkException.of(
+          ErrorCode.NOT_VISIBLE_YET,
+          "the snapshot needs position %d, but this copy is at %d"
+              .formatted(minPosition, position));
+    }
+    return position;
+  }
+}

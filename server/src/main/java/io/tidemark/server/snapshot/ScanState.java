@@ -1,0 +1,164 @@
+package io.tidemark.server.snapshot;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.SnapshotCursor;
+import io.tidemark.protocol.SnapshotProgress;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.RowWriter;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.ValueReader;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of a snapshot's scan, which its cursor carries. Tables are scanned in name order,
+ * after any tables that must be scanned again. Immutable and thread-safe.
+ *
+ * @param startPosition the log position at which the snapshot started
+ * @param rowCount the rows delivered so far
+ * @param estimatedRowCount MySQL's estimate of the total
+ * @param highestTable the highest table that the scan in name order has reached
+ * @param rescanTables tables whose rows were moved by DDL, so the subscriber may have only some
+ * @param current the table in progress, or null between two tables
+ */
+record ScanState(
+    long startPosition,
+    long rowCount,
+    long estimatedRowCount,
+    TableName highestTable,
+    List<TableName> rescanTables,
+    @Nullable TableCursor current) {
+  private static final int FORMAT_VERSION = 1;
+  private static final TableName BEFORE_ALL_TABLES = new TableName("", "");
+
+  static ScanState createInitial(long startPosition) {
+    return new ScanState(startPosition, 0, 0, BEFORE_ALL_TABLES, List.of(), null);
+  }
+
+  boolean isInitial() {
+    return highestTable.equals(BEFORE_ALL_TABLES) && current == null;
+  }
+
+  /** Returns whether the subscriber has received every row of {@code table}. */
+  boolean isComplete(TableName table) {
+    return table.compareTo(highestTable) <= 0 && !isCurrent(table) && !rescanTables.contains(table);
+  }
+
+  ScanState withEstimate(long value) {
+    return new ScanState(startPosition, rowCount, value, highestTable, rescanTables, current);
+  }
+
+  ScanState withCurrent(TableCursor cursor) {
+    TableName table = cursor.table();
+    boolean isInNameOrder = table.compareTo(highestTable) > 0;
+    return new ScanState(
+        startPosition,
+        rowCount,
+        estimatedRowCount,
+        isInNameOrder ? table : highestTable,
+        rescanTables,
+        cursor);
+  }
+
+  /** Returns the state after the last row of the current table. */
+  ScanState completeTable() {
+    List<TableName> remaining = rescanTables.stream().filter(table -> !isCurrent(table)).toList();
+    return new ScanState(startPosition, rowCount, estimatedRowCount, highestTable, remaining, null);
+  }
+
+  /** Moves by {@code rowDelta} rows of the current chunk, to just after {@code lastKey}. */
+  ScanState moveByRows(int rowDelta, @Nullable Key lastKey) {
+    return new ScanState(
+        startPosition,
+        rowCount + rowDelta,
+        estimatedRowCount,
+        highestTable,
+        rescanTables,
+        current == null ? null : current.moveByRows(rowDelta, lastKey));
+  }
+
+  /** Returns the state after a statement that moved rows between {@code tables}. */
+  ScanState applyRowMove(Collection<TableName> tables) {
+    if (tables.stream().allMatch(this::isComplete) || tables.stream().allMatch(this::isUnstarted)) {
+      return this;
+    }
+    SortedSet<TableName> merged = new TreeSet<>(rescanTables);
+    merged.addAll(tables);
+    return new ScanState(
+        startPosition,
+        rowCount,
+        estimatedRowCount,
+        highestTable,
+        List.copyOf(merged),
+        tables.stream().anyMatch(this::isCurrent) ? null : current);
+  }
+
+  SnapshotProgress toProgress(Token logToken) {
+    RowWriter writer = new RowWriter();
+    writer.writeLong(FORMAT_VERSION);
+    writer.writeLong(startPosition);
+    writer.writeLong(rowCount);
+    writer.writeLong(estimatedRowCount);
+    writeTable(writer, highestTable);
+    writer.writeLong(rescanTables.size());
+    rescanTables.forEach(table -> writeTable(writer, table));
+    if (current != null) {
+      writer.writeLong(rescanTables.indexOf(current.table()));
+      current.writeTo(writer);
+    }
+    return new SnapshotProgress(
+        new SnapshotCursor(logToken, writer.toByteArray()), rowCount, estimatedRowCount);
+  }
+
+  /** Decodes the state of {@code cursor}, or throws {@link ErrorCode#INVALID_TOKEN}. */
+  static ScanState fromCursor(SnapshotCursor cursor) {
+    try {
+      ValueReader reader = new ValueReader(cursor.getScanState());
+      int version = reader.readInt();
+      if (version != FORMAT_VERSION) {
+        throw new IllegalArgumentException("unsupported format version " + version);
+      }
+      long startPosition = TableCursor.readLong(reader);
+      long rowCount = TableCursor.readLong(reader);
+      long estimatedRowCount = TableCursor.readLong(reader);
+      TableName highestTable = readTable(reader);
+      List<TableName> rescanTables = new ArrayList<>();
+      for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
+        rescanTables.add(readTable(reader));
+      }
+      TableCursor current = null;
+      if (reader.hasNext()) {
+        int index = reader.readInt();
+        current = TableCursor.readFrom(reader, index < 0 ? highestTable : rescanTables.get(index));
+      }
+      return new ScanState(
+          startPosition, rowCount, estimatedRowCount, highestTable, rescanTables, current);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException e) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_TOKEN, "malformed snapshot cursor: " + e.getMessage());
+    }
+  }
+
+  private boolean isCurrent(TableName table) {
+    return current != null && current.table().equals(table);
+  }
+
+  private boolean isUnstarted(TableName table) {
+    return table.compareTo(highestTable) > 0 && !rescanTables.contains(table);
+  }
+
+  private static void writeTable(RowWriter writer, TableName table) {
+    writer.writeString(table.database());
+    writer.writeString(table.table());
+  }
+
+  private static TableName readTable(ValueReader reader) {
+    return new TableName(reader.readString(), reader.readString());
+  }
+}

@@ -1,0 +1,119 @@
+package io.tidemark.server.snapshot;
+
+import io.tidemark.protocol.Token;
+import io.tidemark.server.stream.Delivery;
+import io.tidemark.server.stream.EncodedBatch;
+import io.tidemark.server.stream.EventFilter;
+import io.tidemark.server.stream.EventReader;
+import io.tidemark.server.stream.Failures;
+import io.tidemark.server.stream.LogEventReader;
+import io.tidemark.server.watermark.Watermark;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges a snapshot's chunks into the log's events, each at its position, and continues with the
+ * log alone after the last chunk. One chunk is scanned while the previous one is delivered. Not
+ * thread-safe.
+ */
+final class SnapshotReader implements EventReader {
+  /** A {@link RowChunk} with its rows encoded as events. */
+  record EncodedChunk(
+      long position, EncodedBatch rows, ScanState startState, ScanState endState, boolean isLast) {}
+
+  private final LogEventReader logReader;
+  private final EventFilter subscriptionFilter;
+  private final Watermark emittable;
+  private final Supplier<CompletableFuture<EncodedChunk>> chunkLoader;
+  private final Runnable onFinished;
+  private ScanState state;
+  private CompletableFuture<EncodedChunk> nextChunk;
+  private @Nullable EncodedChunk currentChunk;
+  private boolean isFinished;
+
+  SnapshotReader(
+      LogEventReader logReader,
+      ScanState initialState,
+      Watermark emittable,
+      Supplier<CompletableFuture<EncodedChunk>> chunkLoader,
+      Runnable onFinished) {
+    this.logReader = logReader;
+    this.subscriptionFilter = logReader.getFilter();
+    this.state = initialState;
+    this.emittable = emittable;
+    this.chunkLoader = chunkLoader;
+    this.onFinished = onFinished;
+    this.nextChunk = chunkLoader.get();
+  }
+
+  @Override
+  public void readEvents(Delivery delivery, int maxBytes) {
+    if (isFinished) {
+      logReader.readEvents(delivery, maxBytes);
+      return;
+    }
+    if (maxBytes > 0) {
+      EncodedChunk chunk = currentChunk != null ? currentChunk : takeChunk();
+      if (chunk != null) {
+        readThroughChunk(chunk, delivery, maxBytes);
+      }
+    }
+    if (!isFinished) {
+      delivery.setSnapshot(state.toProgress(logReader.getResumeToken()));
+    }
+    if (currentChunk == null && nextChunk.isDone()) {
+      delivery.setHasMore(true);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!isFinished) {
+      isFinished = true;
+      nextChunk.cancel(false);
+      onFinished.run();
+    }
+  }
+
+  private @Nullable EncodedChunk takeChunk() {
+    if (!nextChunk.isDone()) {
+      return null;
+    }
+    EncodedChunk chunk = Failures.getResult(nextChunk);
+    if (!chunk.isLast()) {
+      nextChunk = chunkLoader.get();
+    }
+    ScanState startState = chunk.startState();
+    currentChunk = chunk;
+    state = startState;
+    logReader.setLimitPosition(chunk.position());
+    logReader.setFilter(
+        (table, isKeylessRow) ->
+            subscriptionFilter.accepts(table, isKeylessRow)
+                && (!isKeylessRow || startState.isComplete(table)));
+    return chunk;
+  }
+
+  private void readThroughChunk(EncodedChunk chunk, Delivery delivery, int maxBytes) {
+    logReader.readEvents(delivery, maxBytes);
+    Token readToken = chunk.rows().getEndToken();
+    if (LogEventReader.getNextPosition(logReader.getResumeToken()) <= chunk.position()
+        || emittable.get() < readToken.position()) {
+      return;
+    }
+    if (delivery.getEventCount() > 0) {
+      // EventCursors requires log events and rows in separate batches.
+      delivery.setHasMore(true);
+      return;
+    }
+    delivery.addRange(chunk.rows(), 0, chunk.rows().getEventCount());
+    state = chunk.endState();
+    currentChunk = null;
+    if (chunk.isLast()) {
+      logReader.setLimitPosition(Long.MAX_VALUE);
+      logReader.setFilter(subscriptionFilter);
+      close();
+    }
+  }
+}

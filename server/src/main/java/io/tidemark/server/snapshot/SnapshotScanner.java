@@ -1,0 +1,194 @@
+package io.tidemark.server.snapshot;
+
+import com.mysql.cj.exceptions.MysqlErrorNumbers;
+import io.tidemark.mysql.query.SchemaChangedException;
+import io.tidemark.mysql.query.TableDescription;
+import io.tidemark.mysql.query.TableReader;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.snapshot.LogWindows.SchemaChange;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Produces the chunks of one snapshot: it selects each table, and adjusts the scan to the DDL that
+ * is committed meanwhile. Blocking and not thread-safe.
+ */
+final class SnapshotScanner {
+  private static final Pattern ROW_MOVE_KEYWORD =
+      Pattern.compile("RENAME|EXCHANGE", Pattern.CASE_INSENSITIVE);
+
+  private final LogWindows windows;
+  private final Predicate<TableName> tableFilter;
+  private final KeyedTableScanner keyedScanner;
+  private final KeylessTableScanner keylessScanner;
+  private final Map<TableName, Long> lastDdlPositions = new HashMap<>();
+  private long lastDdlSearchPosition;
+  private ScanState state;
+  private boolean isEstimated;
+  // The state reflects all DDL through this position.
+  private long position;
+  private @Nullable NavigableSet<TableName> cachedTables;
+  private @Nullable TableDescription cachedDescription;
+
+  SnapshotScanner(
+      LogWindows windows,
+      Predicate<TableName> tableFilter,
+      ScanState state,
+      long deliveredPosition,
+      long keylessRangeBytes) {
+    this.windows = windows;
+    this.tableFilter = tableFilter;
+    this.keyedScanner = new KeyedTableScanner(windows);
+    this.keylessScanner = new KeylessTableScanner(windows, keylessRangeBytes);
+    this.state = state;
+    this.position = deliveredPosition;
+    this.lastDdlSearchPosition = state.startPosition();
+  }
+
+  /** Returns the next chunk, or null if a concurrent change requires another attempt. */
+  @Nullable RowChunk scanChunk(Connection connection) throws SQLException, InterruptedException {
+    long lowPosition = windows.awaitLowerBound(position);
+    RowChunk chunk;
+    try {
+      TableCursor cursor = state.current();
+      boolean isInKeylessTable =
+          cursor != null
+              && cursor.orderFingerprint() == TableCursor.NO_PRIMARY_KEY
+              && !cursor.isAtStart();
+      chunk =
+          isInKeylessTable
+              ? keylessScanner.continueTable(connection, state, position)
+              : scanAtPosition(connection, lowPosition);
+    } catch (SQLException e) {
+      if (!(e instanceof SchemaChangedException)
+          && e.getErrorCode() != MysqlErrorNumbers.ER_TABLE_DEF_CHANGED) {
+        throw e;
+      }
+      cachedDescription = null;
+      return null;
+    }
+    if (chunk != null) {
+      state = Objects.requireNonNullElse(chunk.nextState(), state);
+      position = chunk.position();
+    }
+    return chunk;
+  }
+
+  private @Nullable RowChunk scanAtPosition(Connection connection, long lowPosition)
+      throws SQLException, InterruptedException {
+    windows.readSchemaChanges(position, lowPosition).forEach(this::applySchemaChange);
+    position = lowPosition;
+    TableCursor cursor = state.current();
+    TableName table = cursor != null ? cursor.table() : selectNextTable(connection);
+    long selectionPosition = windows.awaitUpperBound();
+    RowChunk chunk =
+        table == null
+            ? new RowChunk(position, position, List.of(), state, null)
+            : scanTable(connection, table);
+    if (chunk == null) {
+      return null;
+    }
+    // Any DDL invalidates the list of tables, and a chunk must not pass unapplied DDL.
+    long strictPosition = Math.max(chunk.position(), cursor == null ? selectionPosition : 0);
+    for (SchemaChange statement : windows.readSchemaChanges(position, windows.awaitUpperBound())) {
+      if (statement.position() <= strictPosition
+          || (table != null && statement.affectsTable(table))) {
+        return null;
+      }
+    }
+    return chunk;
+  }
+
+  private void applySchemaChange(SchemaChange statement) {
+    cachedTables = null;
+    cachedDescription = null;
+    if (statement.tables().size() > 1 && ROW_MOVE_KEYWORD.matcher(statement.sql()).find()) {
+      state = state.applyRowMove(statement.tables().stream().filter(tableFilter).toList());
+    }
+  }
+
+  private @Nullable TableName selectNextTable(Connection connection) throws SQLException {
+    NavigableSet<TableName> tables = cachedTables;
+    if (tables == null) {
+      tables = new TreeSet<>(TableReader.listTables(connection));
+      tables.removeIf(tableFilter.negate());
+      cachedTables = tables;
+    }
+    if (state.isInitial() && !isEstimated) {
+      state = state.withEstimate(estimateRowCount(connection, tables));
+      isEstimated = true;
+    }
+    return state.rescanTables().stream()
+        .filter(table -> table.compareTo(state.highestTable()) <= 0)
+        .findFirst()
+        .orElse(tables.higher(state.highestTable()));
+  }
+
+  private @Nullable RowChunk scanTable(Connection connection, TableName table)
+      throws SQLException, InterruptedException {
+    ScanState startState =
+        state.current() != null
+            ? state
+            : state.withCurrent(TableCursor.createAtStart(table, TableCursor.NO_PRIMARY_KEY));
+    if (cachedDescription == null || !cachedDescription.getSchema().getTable().equals(table)) {
+      cachedDescription = TableReader.describeTable(connection, table);
+    }
+    TableDescription description = cachedDescription;
+    if (description == null) {
+      return new RowChunk(position, position, List.of(), startState, startState.completeTable());
+    }
+    if (description.getSchema().hasPrimaryKey()) {
+      return keyedScanner.scanChunk(connection, description, startState, position);
+    }
+    checkNoRowDelivered(table);
+    var cursor = TableCursor.createAtStart(table, TableCursor.NO_PRIMARY_KEY);
+    return keylessScanner.startTable(connection, description, state.withCurrent(cursor));
+  }
+
+  /** Refuses a table without a primary key if the subscriber may already have some of its rows. */
+  private void checkNoRowDelivered(TableName table) {
+    if (state.rescanTables().contains(table)) {
+      throw KeylessTableScanner.createRefusal(table, "was renamed during the snapshot");
+    }
+    for (SchemaChange statement : windows.readSchemaChanges(lastDdlSearchPosition, position)) {
+      statement.tables().forEach(name -> lastDdlPositions.put(name, statement.position()));
+    }
+    lastDdlSearchPosition = position;
+    Long ddlPosition = lastDdlPositions.get(table);
+    if ((state.current() != null && !state.current().isAtStart())
+        || (ddlPosition != null
+            && windows.hasChange(
+                table, state.startPosition(), ddlPosition, change -> change.key() != null))) {
+      throw KeylessTableScanner.createRefusal(table, "had one earlier in the snapshot");
+    }
+  }
+
+  private static long estimateRowCount(Connection connection, NavigableSet<TableName> tables)
+      throws SQLException {
+    long rowCount = 0;
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT TABLE_ROWS FROM information_schema.TABLES"
+                + " WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?")) {
+      for (TableName table : tables) {
+        query.setString(1, table.database());
+        query.setString(2, table.table());
+        try (ResultSet result = query.executeQuery()) {
+          rowCount += result.next() ? result.getLong(1) : 0;
+        }
+      }
+    }
+    return rowCount;
+  }
+}

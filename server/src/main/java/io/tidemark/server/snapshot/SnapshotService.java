@@ -1,0 +1,226 @@
+package io.tidemark.server.snapshot;
+
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.query.TableReader;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.TransactionInfo;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.PositionExpiredException;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.snapshot.SnapshotReader.EncodedChunk;
+import io.tidemark.server.stream.BatchEncoder;
+import io.tidemark.server.stream.EventFilter;
+import io.tidemark.server.stream.EventFormat;
+import io.tidemark.server.stream.EventReader;
+import io.tidemark.server.stream.LogEventReader;
+import io.tidemark.server.stream.SnapshotSource;
+import io.tidemark.server.stream.SubscriptionRequest;
+import io.tidemark.server.watermark.Watermarks;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs this node's snapshots. They share a few threads and MySQL connections, one chunk at a time,
+ * so their number does not change the load on MySQL. Thread-safe.
+ */
+public final class SnapshotService implements SnapshotSource, AutoCloseable {
+  private static final long CONFLICT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+  /** The scanner of one snapshot, and how its rows are encoded. */
+  private record Scan(SnapshotScanner scanner, Token startToken, EventFormat format) {}
+
+  private final CommittedLog log;
+  private final Watermarks watermarks;
+  private final SnapshotSettings settings;
+  private final HikariDataSource connections;
+  // Its queue holds at most one task per snapshot.
+  private final ExecutorService executor;
+  private final List<Principal> activePrincipals = new ArrayList<>();
+  private final Counter scannedRows;
+
+  /** Creates the service. It connects to {@code mysql} only while a snapshot runs. */
+  public SnapshotService(
+      MysqlEndpoint mysql,
+      CommittedLog log,
+      Watermarks watermarks,
+      SnapshotSettings settings,
+      MeterRegistry registry) {
+    this.log = log;
+    this.watermarks = watermarks;
+    this.settings = settings;
+    this.connections = createConnectionPool(mysql, settings.scanThreads());
+    this.executor =
+        Executors.newFixedThreadPool(
+            settings.scanThreads(), new DefaultThreadFactory("tidemark-snapshot", true));
+    this.scannedRows =
+        Counter.builder("tidemark.snapshot.rows")
+            .description("Rows read for snapshots")
+            .register(registry);
+    Gauge.builder("tidemark.snapshot.active", this::getActiveCount)
+        .description("Snapshots in progress")
+        .register(registry);
+  }
+
+  @Override
+  public EventReader openSnapshot(
+      SubscriptionRequest request, LogEventReader logReader, Runnable onReadable) {
+    Token startToken = logReader.getResumeToken();
+    ScanState state =
+        request.from() instanceof StartPosition.AfterCursor resume
+            ? ScanState.fromCursor(resume.cursor())
+            : ScanState.createInitial(startToken.position());
+    EventFilter filter = logReader.getFilter();
+    var scanner =
+        new SnapshotScanner(
+            new LogWindows(log, watermarks),
+            table -> filter.accepts(table, false),
+            state,
+            startToken.position(),
+            settings.keylessRangeBytes());
+    var scan = new Scan(scanner, startToken, request.format());
+    addSnapshot(request.principal());
+    return new SnapshotReader(
+        logReader,
+        state,
+        watermarks.emittable(),
+        () -> {
+          var result = new CompletableFuture<EncodedChunk>();
+          result.whenComplete((chunk, failure) -> onReadable.run());
+          submitScan(scan, result, System.nanoTime());
+          return result;
+        },
+        () -> removeSnapshot(request.principal()));
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    connections.close();
+  }
+
+  private synchronized int getActiveCount() {
+    return activePrincipals.size();
+  }
+
+  private synchronized void addSnapshot(Principal principal) {
+    int principalCount = Collections.frequency(activePrincipals, principal);
+    if (activePrincipals.size() >= settings.maxSnapshots()
+        || principalCount >= settings.maxSnapshots() / 2) {
+      throw TidemarkException.of(
+          ErrorCode.OVERLOADED,
+          "this node already runs %d snapshots, %d of them for API key '%s'"
+              .formatted(activePrincipals.size(), principalCount, principal));
+    }
+    activePrincipals.add(principal);
+  }
+
+  private synchronized void removeSnapshot(Principal principal) {
+    activePrincipals.remove(principal);
+  }
+
+  private void submitScan(Scan scan, CompletableFuture<EncodedChunk> result, long startTimeNs) {
+    try {
+      executor.execute(() -> runScan(scan, result, startTimeNs));
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(createUnavailableError("the node is stopping"));
+    }
+  }
+
+  private void runScan(Scan scan, CompletableFuture<EncodedChunk> result, long startTimeNs) {
+    if (result.isCancelled()) {
+      return;
+    }
+    // The connection must exist before the visible position is read, so that a query cannot reach
+    // a restarted server that is behind that position.
+    try (Connection connection = connections.getConnection()) {
+      RowChunk chunk = scan.scanner().scanChunk(connection);
+      if (chunk != null) {
+        scannedRows.increment(chunk.rows().size());
+        result.complete(encodeChunk(chunk, scan));
+      } else if (System.nanoTime() - startTimeNs < CONFLICT_TIMEOUT_NS) {
+        submitScan(scan, result, startTimeNs);
+      } else {
+        result.completeExceptionally(
+            createUnavailableError("every attempt conflicted with a concurrent change"));
+      }
+    } catch (SQLException | UncheckedIOException e) {
+      result.completeExceptionally(createUnavailableError(e.toString()));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      result.completeExceptionally(createUnavailableError("the node is stopping"));
+    } catch (PositionExpiredException e) {
+      result.completeExceptionally(
+          TidemarkException.of(ErrorCode.POSITION_EXPIRED, String.valueOf(e.getMessage())));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      result.completeExceptionally(e);
+    }
+  }
+
+  private static TidemarkException createUnavailableError(String cause) {
+    return TidemarkException.of(ErrorCode.UNAVAILABLE, "cannot read the snapshot's rows: " + cause);
+  }
+
+  private static EncodedChunk encodeChunk(RowChunk chunk, Scan scan) {
+    Token token =
+        Token.endOf(scan.startToken().historyId(), scan.startToken().shard(), chunk.readPosition());
+    TransactionInfo transaction = TransactionInfo.forSnapshot(System.currentTimeMillis());
+    List<ChangeEvent> events = new ArrayList<>(chunk.rows().size());
+    for (Row row : chunk.rows()) {
+      TableSchema schema = row.getSchema();
+      events.add(
+          new ChangeEvent(
+              token,
+              Operation.READ,
+              schema.getTable(),
+              schema,
+              row.getKey(),
+              null,
+              row,
+              null,
+              transaction));
+    }
+    return new EncodedChunk(
+        chunk.position(),
+        BatchEncoder.encode(events, token, scan.format()),
+        chunk.startState(),
+        chunk.getEndState(),
+        chunk.nextState() == null);
+  }
+
+  private static HikariDataSource createConnectionPool(MysqlEndpoint mysql, int connectionCount) {
+    var config = new HikariConfig();
+    config.setPoolName("tidemark-snapshot");
+    config.setJdbcUrl(mysql.getJdbcUrl());
+    config.setDataSourceProperties(mysql.createProperties());
+    config.addDataSourceProperty("socketTimeout", "30000");
+    config.setConnectionInitSql(TableReader.SESSION_SQL + ", information_schema_stats_expiry = 0");
+    config.setMaximumPoolSize(connectionCount);
+    config.setMinimumIdle(0);
+    config.setIdleTimeout(TimeUnit.SECONDS.toMillis(30));
+    config.setConnectionTimeout(TimeUnit.SECONDS.toMillis(5));
+    config.setInitializationFailTimeout(-1);
+    return new HikariDataSource(config);
+  }
+}

@@ -1,0 +1,28 @@
+package io.tidemark.server.snapshot;
+
+/**
+ * The limits of snapshots on one node. Immutable and thread-safe.
+ *
+ * @param scanThreads threads, each with one MySQL connection, that all snapshots share
+ * @param maxSnapshots snapshots in progress, of which one API key can have half
+ * @param keylessRangeBytes memory for one pass over a table without a primary key
+ */
+public record SnapshotSettings(int scanThreads, int maxSnapshots, long keylessRangeBytes) {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** Two threads from four cores, one snapshot per 16 MiB of heap, and a sixteenth of the heap. */
+  public static final SnapshotSettings DEFAULTS =
+      new SnapshotSettings(
+          Runtime.getRuntime().availableProcessors() < 4 ? 1 : 2,
+          (int) Math.max(2, Math.min(128, HEAP_BYTES >> 24)),
+          Math.min(128 << 20, HEAP_BYTES / 16));
+
+  /** Rejects invalid values with {@link IllegalArgumentException}. */
+  public SnapshotSettings {
+    if (scanThreads < 1 || keylessRangeBytes < 1 || maxSnapshots < 2) {
+      throw new IllegalArgumentException(
+          "scanThreads=%d and keylessRangeBytes=%d must be positive, and maxSnapshots=%d at least 2"
+              .formatted(scanThreads, keylessRangeBytes, maxSnapshots));
+    }
+  }
+}

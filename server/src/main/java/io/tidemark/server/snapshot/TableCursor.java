@@ -1,0 +1,69 @@
+package io.tidemark.server.snapshot;
+
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.RowWriter;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.ValueReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress within one table: the start of a range of rows, and the delivered prefix of that
+ * range. Immutable and thread-safe.
+ *
+ * @param orderFingerprint identifies the order of the primary key, or is {@link #NO_PRIMARY_KEY}
+ * @param rangeStart the scan cursor before the range, or its lowest row hash if there is no primary
+ *     key; null at the start of the table
+ * @param deliveredCount the delivered rows of the range
+ * @param lastKey the key of the last of those rows
+ */
+record TableCursor(
+    TableName table,
+    long orderFingerprint,
+    @Nullable Key rangeStart,
+    long deliveredCount,
+    @Nullable Key lastKey) {
+  static final long NO_PRIMARY_KEY = 0;
+
+  static TableCursor createAtStart(TableName table, long orderFingerprint) {
+    return new TableCursor(table, orderFingerprint, null, 0, null);
+  }
+
+  boolean isAtStart() {
+    return rangeStart == null && deliveredCount == 0;
+  }
+
+  TableCursor moveToRange(@Nullable Key newRangeStart) {
+    return new TableCursor(table, orderFingerprint, newRangeStart, 0, null);
+  }
+
+  TableCursor moveByRows(int rowDelta, @Nullable Key newLastKey) {
+    return new TableCursor(
+        table, orderFingerprint, rangeStart, deliveredCount + rowDelta, newLastKey);
+  }
+
+  void writeTo(RowWriter writer) {
+    writer.writeLong(orderFingerprint);
+    writeKey(writer, rangeStart);
+    writer.writeLong(deliveredCount);
+    writeKey(writer, lastKey);
+  }
+
+  static TableCursor readFrom(ValueReader reader, TableName table) {
+    return new TableCursor(
+        table, readLong(reader), readKey(reader), readLong(reader), readKey(reader));
+  }
+
+  static long readLong(ValueReader reader) {
+    reader.next();
+    return reader.getLong();
+  }
+
+  private static void writeKey(RowWriter writer, @Nullable Key key) {
+    writer.writeBytes(key == null ? new byte[0] : key.toByteArray());
+  }
+
+  private static @Nullable Key readKey(ValueReader reader) {
+    byte[] bytes = reader.readBytes();
+    return bytes.length == 0 ? null : Key.wrap(bytes);
+  }
+}

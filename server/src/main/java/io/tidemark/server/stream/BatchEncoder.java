@@ -1,0 +1,150 @@
+package io.tidemark.server.stream;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.EventJson;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.EncodedValues;
+import io.tidemark.protocol.wire.EventCodec;
+import io.tidemark.server.stream.EncodedBatch.EventHeader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one {@link EncodedBatch}. Not thread-safe. */
+public final class BatchEncoder {
+  /**
+   * From this size, the buffer grows once and exactly, because growing in steps copies too much.
+   */
+  private static final int LARGE_EVENT_BYTES = 1 << 20;
+
+  /** An upper bound of what the binary encoding adds to the values of a row event. */
+  private static final int BINARY_ENVELOPE_BYTES = 160;
+
+  private final EventFormat format;
+  private final ByteBuf buffer;
+  private final List<EventHeader> headers = new ArrayList<>();
+  private @Nullable JsonGenerator generator;
+
+  BatchEncoder(EventFormat format, int capacityBytes) {
+    this.format = format;
+    this.buffer = Unpooled.buffer(capacityBytes);
+  }
+
+  /** Encodes {@code events} as a batch that ends at {@code endToken}. */
+  public static EncodedBatch encode(List<ChangeEvent> events, Token endToken, EventFormat format) {
+    long capacityBytes = 0;
+    for (ChangeEvent event : events) {
+      capacityBytes += BINARY_ENVELOPE_BYTES + countValueBytes(event);
+    }
+    var encoder = new BatchEncoder(format, (int) Math.min(capacityBytes, LARGE_EVENT_BYTES));
+    events.forEach(encoder::addEvent);
+    return encoder.build(endToken);
+  }
+
+  void addEvent(ChangeEvent event) {
+    if (format.isJson()) {
+      try {
+        addJson(event);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    } else {
+      addBinary(format == EventFormat.BINARY_KEYS_ONLY ? event.withoutRows() : event);
+    }
+    Token token = event.token();
+    boolean isKeylessRow =
+        event.schema() != null && event.key() == null && event.operation() != Operation.CASCADE;
+    headers.add(
+        new EventHeader(
+            token.position(),
+            token.index(),
+            buffer.writerIndex(),
+            event.table(),
+            event.schema(),
+            isKeylessRow));
+  }
+
+  int getByteCount() {
+    return buffer.writerIndex();
+  }
+
+  EncodedBatch build(Token endToken) {
+    if (generator != null) {
+      try {
+        generator.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    byte[] data = buffer.array();
+    if (buffer.writableBytes() > data.length / 3) {
+      data = Arrays.copyOf(data, buffer.writerIndex());
+    }
+    return new EncodedBatch(data, headers.toArray(EventHeader[]::new), endToken);
+  }
+
+  static int getLength(@Nullable EncodedValues values) {
+    return values == null ? 0 : values.getLength();
+  }
+
+  private void addBinary(ChangeEvent event) {
+    long valueBytes = countValueBytes(event);
+    if (valueBytes >= LARGE_EVENT_BYTES) {
+      reserveBytes(BINARY_ENVELOPE_BYTES + valueBytes);
+    }
+    EventCodec.writeEvent(buffer, event);
+  }
+
+  private void addJson(ChangeEvent event) throws IOException {
+    if (countValueBytes(event) >= LARGE_EVENT_BYTES) {
+      var counter = new CountingOutputStream();
+      try (JsonGenerator countingGenerator = Json.MAPPER.createGenerator(counter)) {
+        writeJsonLine(countingGenerator, event);
+      }
+      reserveBytes(counter.byteCount);
+    }
+    if (generator == null) {
+      generator = Json.MAPPER.createGenerator((OutputStream) new ByteBufOutputStream(buffer));
+      generator.setRootValueSeparator(null);
+    }
+    writeJsonLine(generator, event);
+  }
+
+  private void writeJsonLine(JsonGenerator output, ChangeEvent event) throws IOException {
+    EventJson.writeEvent(output, event, null, format == EventFormat.JSON_INT64_AS_STRING);
+    output.writeRaw('\n');
+    output.flush();
+  }
+
+  private void reserveBytes(long byteCount) {
+    buffer.capacity(Math.toIntExact(buffer.writerIndex() + byteCount));
+  }
+
+  private static long countValueBytes(ChangeEvent event) {
+    return (long) getLength(event.key()) + getLength(event.before()) + getLength(event.after());
+  }
+
+  private static final class CountingOutputStream extends OutputStream {
+    private long byteCount;
+
+    @Override
+    public void write(int value) {
+      byteCount++;
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) {
+      byteCount += length;
+    }
+  }
+}

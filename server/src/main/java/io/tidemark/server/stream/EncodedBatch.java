@@ -1,0 +1,118 @@
+package io.tidemark.server.stream;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.EventCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive encoded events in one array, with what a subscriber needs to filter them. Built by
+ * {@link BatchEncoder}. Immutable and thread-safe.
+ */
+public final class EncodedBatch {
+  private static final int BATCH_OVERHEAD_BYTES = 128;
+  private static final int EVENT_OVERHEAD_BYTES = 48;
+
+  /** The metadata of one event; {@code endOffset} is the exclusive end of its bytes. */
+  record EventHeader(
+      long position,
+      int index,
+      int endOffset,
+      TableName table,
+      @Nullable TableSchema schema,
+      boolean isKeylessRow) {}
+
+  private final byte[] data;
+  private final EventHeader[] headers;
+  private final Token endToken;
+
+  EncodedBatch(byte[] data, EventHeader[] headers, Token endToken) {
+    this.data = data;
+    this.headers = headers;
+    this.endToken = endToken;
+  }
+
+  public int getEventCount() {
+    return headers.length;
+  }
+
+  /** Returns the token after which the next batch starts. */
+  public Token getEndToken() {
+    return endToken;
+  }
+
+  /** Returns an estimate of the heap memory that this batch retains. */
+  public long getRetainedBytes() {
+    return BATCH_OVERHEAD_BYTES + (long) EVENT_OVERHEAD_BYTES * headers.length + data.length;
+  }
+
+  /** Returns the same events in {@code format}. This batch must be {@link EventFormat#BINARY}. */
+  public EncodedBatch transcode(EventFormat format) {
+    return BatchEncoder.encode(decodeEvents(0, headers.length), endToken, format);
+  }
+
+  /** Returns the index of the first event after {@code token}, or the event count. */
+  int findIndexAfter(Token token) {
+    int low = 0;
+    int high = headers.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      EventHeader header = headers[middle];
+      if (header.position() > token.position()
+          || (header.position() == token.position() && header.index() > token.index())) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  List<ChangeEvent> decodeEvents(int fromIndex, int toIndex) {
+    ByteBuf input = Unpooled.wrappedBuffer(data).readerIndex(getOffset(fromIndex));
+    List<ChangeEvent> events = new ArrayList<>(toIndex - fromIndex);
+    for (int index = fromIndex; index < toIndex; index++) {
+      TableSchema schema = getSchema(index);
+      events.add(
+          EventCodec.readEvent(
+              input,
+              endToken.historyId(),
+              endToken.shard(),
+              fingerprint -> Objects.requireNonNull(schema)));
+    }
+    return events;
+  }
+
+  byte[] getData() {
+    return data;
+  }
+
+  /** Returns the offset of event {@code index}; for the event count, the end of the last event. */
+  int getOffset(int index) {
+    return index == 0 ? 0 : headers[index - 1].endOffset();
+  }
+
+  Token getToken(int index) {
+    EventHeader header = headers[index];
+    return new Token(endToken.historyId(), endToken.shard(), header.position(), header.index());
+  }
+
+  boolean isKeylessRow(int index) {
+    return headers[index].isKeylessRow();
+  }
+
+  TableName getTable(int index) {
+    return headers[index].table();
+  }
+
+  @Nullable TableSchema getSchema(int index) {
+    return headers[index].schema();
+  }
+}

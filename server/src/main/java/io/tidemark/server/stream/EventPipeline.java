@@ -1,0 +1,165 @@
+package io.tidemark.server.stream;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.Genesis;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.watermark.ServingState;
+import io.tidemark.server.watermark.Watermarks;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns this node's committed log into events for subscribers and row images for the row cache.
+ * Thread-safe.
+ */
+public final class EventPipeline implements EventSource, DecodedTransactionSource {
+  private final int shard;
+  private final CommittedLog log;
+  private final Watermarks watermarks;
+  private final ServingState servingState;
+  private final SnapshotSource snapshots;
+  private final LongSupplier clockNs;
+  private final EventTail tail;
+  private final ReplayCache replayCache;
+  private final StreamMetrics metrics;
+
+  /** Creates a pipeline on the system clock. Its replay threads end when they are idle. */
+  public EventPipeline(
+      int shard,
+      CommittedLog log,
+      Watermarks watermarks,
+      ServingState servingState,
+      SnapshotSource snapshots,
+      StreamSettings settings,
+      MeterRegistry registry) {
+    this(
+        shard,
+        log,
+        watermarks,
+        servingState,
+        snapshots,
+        settings,
+        registry,
+        createReplayExecutor(settings.replayThreads()),
+        System::nanoTime);
+  }
+
+  /** Creates a pipeline that starts no thread. */
+  public EventPipeline(
+      int shard,
+      CommittedLog log,
+      Watermarks watermarks,
+      ServingState servingState,
+      SnapshotSource snapshots,
+      StreamSettings settings,
+      MeterRegistry registry,
+      Executor replayExecutor,
+      LongSupplier clockNs) {
+    this.shard = shard;
+    this.log = log;
+    this.watermarks = watermarks;
+    this.servingState = servingState;
+    this.snapshots = snapshots;
+    this.clockNs = clockNs;
+    this.tail = new EventTail(shard, log, settings.tailBytes());
+    this.replayCache = new ReplayCache(log, watermarks.emittable(), replayExecutor, settings);
+    this.metrics = StreamMetrics.register(registry, tail, replayCache);
+  }
+
+  @Override
+  public @Nullable DecodedTransaction getDecoded(long position) {
+    return tail.getDecoded(position);
+  }
+
+  @Override
+  public Subscription subscribe(SubscriptionRequest request, Runnable onReadable) {
+    checkAccess(request.principal());
+    StartPosition from = request.from();
+    Token startToken = resolveStart(from);
+    var logReader =
+        new LogEventReader(
+            tail, replayCache, watermarks.emittable(), request, startToken, onReadable);
+    EventReader reader =
+        SubscriptionRequest.isSnapshot(from)
+            ? snapshots.openSnapshot(request, logReader, onReadable)
+            : logReader;
+    return new HeartbeatSubscription(
+        reader, startToken, () -> checkAccess(request.principal()), clockNs, metrics);
+  }
+
+  @Override
+  public void addListener(Runnable listener) {
+    watermarks.emittable().addListener(listener);
+  }
+
+  @Override
+  public void removeListener(Runnable listener) {
+    watermarks.emittable().removeListener(listener);
+  }
+
+  private void checkAccess(Principal principal) {
+    if (principal.isRevoked()) {
+      throw TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key has been revoked");
+    }
+    if (!servingState.getRole().isServing()) {
+      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node is recovering");
+    }
+    if (!servingState.hasLeader()) {
+      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node has lost its shard's leader");
+    }
+  }
+
+  private Token resolveStart(StartPosition from) {
+    Genesis genesis = log.getGenesis();
+    if (genesis == null) {
+      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node has no committed log yet");
+    }
+    long firstPosition = log.getFirstPosition();
+    Token token = from.getLogToken();
+    if (token == null) {
+      long position = from == StartPosition.Named.EARLIEST ? 0 : getLatestPosition();
+      return Token.endOf(genesis.historyId(), shard, Math.max(position, firstPosition - 1));
+    }
+    if (token.shard() != shard || token.historyId() != genesis.historyId()) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_TOKEN, "the token is not from shard " + shard + " of this cluster");
+    }
+    if (LogEventReader.getNextPosition(token) < firstPosition) {
+      throw TidemarkException.of(
+          ErrorCode.POSITION_EXPIRED,
+          "the token's position %d precedes the first retained position %d"
+              .formatted(token.position(), firstPosition));
+    }
+    return token;
+  }
+
+  private long getLatestPosition() {
+    // The event gate is 0 until a restarted node has heard from a primary.
+    long emittable = watermarks.emittable().get();
+    return emittable > 0 ? emittable : watermarks.visible().get();
+  }
+
+  private static Executor createReplayExecutor(int threadCount) {
+    // ReplayCache bounds the queue.
+    var executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("tidemark-replay", true));
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+}

@@ -1,0 +1,19 @@
+package io.tidemark.server.stream;
+
+/** Opens subscriptions to one shard's events. Thread-safe and non-blocking. */
+public interface EventSource {
+  /**
+   * Opens a subscription.
+   *
+   * @param onReadable runs on any thread when a disk replay or a snapshot has loaded events for
+   *     this subscription; new events at the end of the log notify {@link #addListener} instead
+   * @throws io.tidemark.protocol.TidemarkException if the request is invalid or cannot be served
+   */
+  Subscription subscribe(SubscriptionRequest request, Runnable onReadable);
+
+  /** Runs {@code listener} whenever the event gate advances. It must not block. */
+  void addListener(Runnable listener);
+
+  /** Reverses {@link #addListener}. */
+  void removeListener(Runnable listener);
+}

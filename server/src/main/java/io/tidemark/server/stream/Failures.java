@@ -1,0 +1,38 @@
+package io.tidemark.server.stream;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Converts failures to the errors that clients receive. Stateless and thread-safe. */
+public final class Failures {
+  private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+
+  private Failures() {}
+
+  /** Returns the client's error for {@code failure}, and logs the failure if it is unexpected. */
+  public static TidemarkException translate(Throwable failure) {
+    if (failure instanceof TidemarkException error) {
+      return error;
+    }
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return translate(failure.getCause());
+    }
+    LOG.error("Request failed unexpectedly", failure);
+    ErrorCode code =
+        failure instanceof OutOfMemoryError ? ErrorCode.OVERLOADED : ErrorCode.INTERNAL;
+    return TidemarkException.of(code, failure.toString(), failure);
+  }
+
+  /** Returns the result of the completed {@code future}, or throws its translated failure. */
+  public static <T> T getResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw translate(e);
+    }
+  }
+}

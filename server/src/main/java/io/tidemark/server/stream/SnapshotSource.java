@@ -1,0 +1,14 @@
+package io.tidemark.server.stream;
+
+/** Serves subscriptions that start or resume a snapshot. Thread-safe and non-blocking. */
+@FunctionalInterface
+public interface SnapshotSource {
+  /**
+   * Returns a reader that merges the existing rows into the events of {@code logReader}.
+   *
+   * @param onReadable runs when rows have been loaded
+   * @throws io.tidemark.protocol.TidemarkException if the snapshot cannot start
+   */
+  EventReader openSnapshot(
+      SubscriptionRequest request, LogEventReader logReader, Runnable onReadable);
+}

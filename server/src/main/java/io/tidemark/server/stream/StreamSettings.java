@@ -1,0 +1,29 @@
+package io.tidemark.server.stream;
+
+/**
+ * The limits of event delivery on one node. Immutable and thread-safe.
+ *
+ * @param tailBytes memory for the most recent transactions, decoded and encoded
+ * @param replayCacheBytes memory for batches that subscribers behind the tail share
+ * @param replayThreads threads that decode the log for subscribers behind the tail
+ */
+public record StreamSettings(long tailBytes, long replayCacheBytes, int replayThreads) {
+  private static final long DEFAULT_CACHE_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 20);
+
+  /** 32 MiB or 5% of the heap per cache, and one replay thread per two cores, at most four. */
+  public static final StreamSettings DEFAULTS =
+      new StreamSettings(
+          DEFAULT_CACHE_BYTES,
+          DEFAULT_CACHE_BYTES,
+          Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)));
+
+  /** Rejects values that are not positive with {@link IllegalArgumentException}. */
+  public StreamSettings {
+    if (tailBytes < 1 || replayCacheBytes < 1 || replayThreads < 1) {
+      throw new IllegalArgumentException(
+          "tailBytes=%d, replayCacheBytes=%d and replayThreads=%d must be positive"
+              .formatted(tailBytes, replayCacheBytes, replayThreads));
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package io.tidemark.server.stream;
+
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.security.Principal;
+import java.util.Set;
+
+/**
+ * The parameters of a subscription to one shard. Immutable and thread-safe.
+ *
+ * @param tables the tables to deliver; empty for all that {@code principal} may read
+ */
+public record SubscriptionRequest(
+    StartPosition from, Set<TableName> tables, Principal principal, EventFormat format) {
+  /** Returns whether {@code start} starts or resumes a snapshot. */
+  public static boolean isSnapshot(StartPosition start) {
+    return start == StartPosition.Named.SNAPSHOT || start instanceof StartPosition.AfterCursor;
+  }
+}

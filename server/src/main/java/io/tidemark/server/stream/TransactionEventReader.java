@@ -1,0 +1,132 @@
+package io.tidemark.server.stream;
+
+import io.tidemark.mysql.decode.Change;
+import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.TransactionDecoder;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.TransactionInfo;
+import io.tidemark.server.log.LoggedTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the events of one committed transaction in bounded memory. Every event carries the
+ * transaction's event count, so a small transaction is buffered and a large one is read twice. Not
+ * thread-safe.
+ */
+final class TransactionEventReader implements AutoCloseable {
+  /** The largest logged size of a buffered transaction. */
+  static final long MAX_BUFFERED_LOG_BYTES = 1 << 20;
+
+  /** Compression and narrow rows make the decoded size exceed the logged size. */
+  private static final long MAX_BUFFERED_HEAP_BYTES = 4 << 20;
+
+  /** The heap memory of a change beyond its values. */
+  static final int CHANGE_OVERHEAD_BYTES = 200;
+
+  private final Token endToken;
+  private final TransactionInfo transactionInfo;
+  private final List<Change> bufferedChanges;
+  private final @Nullable ChangeReader streamedChanges;
+  private int nextIndex;
+
+  private TransactionEventReader(
+      LoggedTransaction transaction,
+      Token endToken,
+      int eventCount,
+      List<Change> bufferedChanges,
+      @Nullable ChangeReader streamedChanges) {
+    this.endToken = endToken;
+    this.transactionInfo =
+        new TransactionInfo(
+            transaction.getGtid().toString(), transaction.getCommitTimeMicros() / 1000, eventCount);
+    this.bufferedChanges = bufferedChanges;
+    this.streamedChanges = streamedChanges;
+  }
+
+  /** Opens a reader of a transaction of any size. {@code endToken} is the end of its position. */
+  static TransactionEventReader open(
+      LoggedTransaction transaction, Token endToken, TransactionDecoder decoder) {
+    List<Change> changes = bufferChanges(transaction, decoder);
+    if (changes != null) {
+      return wrap(transaction, endToken, changes);
+    }
+    int eventCount = Math.toIntExact(CommittedChanges.count(transaction, decoder));
+    return new TransactionEventReader(
+        transaction, endToken, eventCount, List.of(), CommittedChanges.open(transaction, decoder));
+  }
+
+  /** Returns a reader of the result of {@link #bufferChanges}, which holds no resource. */
+  static TransactionEventReader wrap(
+      LoggedTransaction transaction, Token endToken, List<Change> changes) {
+    return new TransactionEventReader(transaction, endToken, changes.size(), changes, null);
+  }
+
+  /** Returns all changes of {@code transaction}, or null if they are too large to buffer. */
+  static @Nullable List<Change> bufferChanges(
+      LoggedTransaction transaction, TransactionDecoder decoder) {
+    if (CommittedChanges.getSizeBytes(transaction) > MAX_BUFFERED_LOG_BYTES) {
+      return null;
+    }
+    List<Change> changes = new ArrayList<>();
+    long heapBytes = 0;
+    try (ChangeReader reader = CommittedChanges.open(transaction, decoder)) {
+      for (Change change = reader.next(); change != null; change = reader.next()) {
+        heapBytes += CHANGE_OVERHEAD_BYTES;
+        heapBytes += BatchEncoder.getLength(change.before());
+        heapBytes += BatchEncoder.getLength(change.after());
+        if (heapBytes > MAX_BUFFERED_HEAP_BYTES) {
+          return null;
+        }
+        changes.add(change);
+      }
+    }
+    return changes;
+  }
+
+  boolean hasNext() {
+    return nextIndex < transactionInfo.eventCount();
+  }
+
+  ChangeEvent next() {
+    Change change =
+        streamedChanges == null ? bufferedChanges.get(nextIndex) : streamedChanges.next();
+    if (change == null) {
+      throw new IllegalStateException(
+          "transaction ended after %d of %d events"
+              .formatted(nextIndex, transactionInfo.eventCount()));
+    }
+    boolean hasRow = change.before() != null || change.after() != null;
+    return new ChangeEvent(
+        new Token(endToken.historyId(), endToken.shard(), endToken.position(), nextIndex++),
+        change.operation(),
+        change.table(),
+        hasRow ? change.schema() : null,
+        change.key(),
+        change.before(),
+        change.after(),
+        change.ddl(),
+        transactionInfo);
+  }
+
+  /** Skips the first {@code eventCount} events, or all if there are fewer. */
+  void skipFirstEvents(int eventCount) {
+    nextIndex = Math.min(eventCount, transactionInfo.eventCount());
+    if (streamedChanges != null && hasNext()) {
+      streamedChanges.skipChanges(nextIndex);
+    }
+  }
+
+  Token getEndToken() {
+    return endToken;
+  }
+
+  @Override
+  public void close() {
+    if (streamedChanges != null) {
+      streamedChanges.close();
+    }
+  }
+}
