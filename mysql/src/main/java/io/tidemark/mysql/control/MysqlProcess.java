@@ -10,11 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -25,15 +21,6 @@ import java.util.stream.Collectors;
 public final class MysqlProcess {
   private static final Duration CONNECT_RETRY_INTERVAL = Duration.ofMillis(25);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
-
-  /** The parent-death signal fires when the forking thread ends, so this thread never does. */
-  private static final ExecutorService LAUNCHER =
-      Executors.newSingleThreadExecutor(
-          task -> {
-            Thread thread = new Thread(task, "mysql-launcher");
-            thread.setDaemon(true);
-            return thread;
-          });
 
   private final Process process;
   private final Path logFile;
@@ -89,28 +76,11 @@ public final class MysqlProcess {
     Path logFile = appendSuffix(dataDirectory, ".log");
     long logOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
     String program = installation.serverProgram().toString();
-    // A session of its own keeps signals to the node's process group from shutting the server down,
-    // which would confirm commits that wait for their acknowledgment.
     ProcessBuilder builder =
-        new ProcessBuilder(
-                List.of(
-                    "setsid",
-                    "setpriv",
-                    "--pdeathsig",
-                    "KILL",
-                    program,
-                    "--defaults-file=" + optionFile))
+        new ProcessBuilder(program, "--defaults-file=" + optionFile)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
-    var launch = LAUNCHER.submit(builder::start);
-    try {
-      return new MysqlProcess(launch.get(), logFile, logOffset);
-    } catch (InterruptedException e) {
-      LAUNCHER.submit(() -> launch.get().destroyForcibly());
-      throw e;
-    } catch (ExecutionException e) {
-      throw new IOException("cannot run " + builder.command() + "; is util-linux installed?", e);
-    }
+    return new MysqlProcess(ChildProcesses.start(builder), logFile, logOffset);
   }
 
   /**

@@ -15,8 +15,10 @@ record AwaitingOperation(String name, CompletableFuture<Void> operation, Supplie
     try {
       operation.join();
     } catch (CompletionException e) {
-      throw new DatabaseException(
-          DatabaseException.Kind.FAILED, name + " failed: " + e.getMessage(), e);
+      throw e.getCause() instanceof DatabaseException cause
+          ? cause
+          : new DatabaseException(
+              DatabaseException.Kind.FAILED, name + " failed: " + e.getMessage(), e);
     }
     return next.get();
   }

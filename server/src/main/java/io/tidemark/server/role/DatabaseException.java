@@ -12,6 +12,8 @@ public final class DatabaseException extends Exception {
     UNRESPONSIVE,
     /** A committed transaction could not be applied. If that persists, the data has diverged. */
     APPLIER_ERROR,
+    /** The log cannot bring the data up to date. */
+    DIVERGED,
     /** Anything else. The server must restart. */
     FAILED
   }

@@ -106,7 +106,10 @@ public final class RoleMachine {
         || failure.getKind() == DatabaseException.Kind.APPLIER_ERROR) {
       dataFailureCount++;
     }
-    if (dataFailureCount >= MAX_DATA_FAILURE_COUNT && canClone()) {
+    boolean isDataUnusable =
+        failure.getKind() == DatabaseException.Kind.DIVERGED
+            || dataFailureCount >= MAX_DATA_FAILURE_COUNT;
+    if (isDataUnusable && canClone()) {
       dataFailureCount = 0;
       return Cloning.start(context, reason);
     }

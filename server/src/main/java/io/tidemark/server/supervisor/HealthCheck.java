@@ -1,0 +1,101 @@
+package io.tidemark.server.supervisor;
+
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.ApplierMonitor;
+import io.tidemark.mysql.control.SafetySettingsCheck;
+import io.tidemark.server.role.DatabaseException;
+import io.tidemark.server.watermark.Watermarks;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+
+/** The periodic checks of one MySQL process and its disk. Not thread-safe. */
+final class HealthCheck {
+  /** On a full disk MySQL waits without an error, so the node stops it just before that. */
+  private static final long MIN_FREE_BYTES = 8 << 20;
+
+  private static final Duration COSTLY_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MAX_APPLIER_STALL = Duration.ofSeconds(1);
+
+  private final AdminSession session;
+  private final ApplierMonitor applier;
+  private final MysqlDataDirectory directory;
+  private final Watermarks watermarks;
+  private final Duration timeout;
+  private long lastCostlyCheckNs = System.nanoTime();
+  private long lastProgressNs = System.nanoTime();
+  private long lastVisiblePosition;
+
+  HealthCheck(
+      AdminSession session, MysqlDataDirectory directory, Watermarks watermarks, Duration timeout) {
+    this.session = session;
+    this.directory = directory;
+    this.watermarks = watermarks;
+    this.timeout = timeout;
+    applier = new ApplierMonitor(session, timeout);
+  }
+
+  void checkPrimary() throws SQLException, DatabaseException {
+    checkSettings(SafetySettingsCheck.PRIMARY);
+    if (startCostlyCheck()) {
+      checkFreeSpace();
+      int acknowledgerCount = SafetySettingsCheck.countAcknowledgers(session, timeout);
+      if (acknowledgerCount > 1) {
+        throw new DatabaseException(acknowledgerCount + " semi-sync acknowledgers are connected");
+      }
+    }
+  }
+
+  void checkReplica(boolean isApplying) throws SQLException, DatabaseException {
+    if (startCostlyCheck()) {
+      checkSettings(SafetySettingsCheck.REPLICA);
+      checkFreeSpace();
+      if (isApplying) {
+        checkApplier();
+      }
+    }
+  }
+
+  void checkFreeSpace() throws DatabaseException {
+    if (directory.getFreeBytes() < MIN_FREE_BYTES) {
+      throw new DatabaseException(
+          directory.getPath() + " is missing or has less than " + MIN_FREE_BYTES + " bytes free");
+    }
+  }
+
+  void checkSettings(SafetySettingsCheck check) throws SQLException, DatabaseException {
+    Optional<String> violation = check.findViolation(session, timeout);
+    if (violation.isPresent()) {
+      throw new DatabaseException(violation.get());
+    }
+  }
+
+  private boolean startCostlyCheck() {
+    long nowNs = System.nanoTime();
+    if (nowNs - lastCostlyCheckNs < Math.min(COSTLY_CHECK_INTERVAL.toNanos(), timeout.toNanos())) {
+      return false;
+    }
+    lastCostlyCheckNs = nowNs;
+    return true;
+  }
+
+  private void checkApplier() throws SQLException, DatabaseException {
+    ApplierMonitor.StopReason reason = applier.findStopReason().orElse(null);
+    if (reason != null) {
+      throw new DatabaseException(
+          reason.isApplierError()
+              ? DatabaseException.Kind.APPLIER_ERROR
+              : DatabaseException.Kind.FAILED,
+          reason.message(),
+          null);
+    }
+    long visiblePosition = watermarks.visible().get();
+    if (visiblePosition != lastVisiblePosition || visiblePosition >= watermarks.fed().get()) {
+      lastVisiblePosition = visiblePosition;
+      lastProgressNs = System.nanoTime();
+    } else if (System.nanoTime() - lastProgressNs > MAX_APPLIER_STALL.toNanos()) {
+      applier.killBlockers(MAX_APPLIER_STALL);
+      lastProgressNs = System.nanoTime();
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.tidemark.server.supervisor;
+
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.server.role.DatabaseState;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's MySQL data directory and the {@link DatabaseState} in it. New content is prepared in a
+ * staging directory and renamed into place, so a crash leaves complete data or none. Immutable.
+ */
+public final class MysqlDataDirectory {
+  /** Data without this file counts as {@link DatabaseState.Origin#ADOPTED}. */
+  public static final String STATE_FILE_NAME = "tidemark.properties";
+
+  private static final Logger LOG = LoggerFactory.getLogger(MysqlDataDirectory.class);
+  private static final String STATE_VERSION = "1";
+
+  /** Schema names that MySQL uses as directory names without encoding. */
+  private static final Pattern PLAIN_NAME = Pattern.compile("[0-9A-Za-z_]+");
+
+  private final Path path;
+  private final Path stagingDirectory;
+
+  public MysqlDataDirectory(Path nodeDataDirectory) {
+    path = nodeDataDirectory.resolve("mysql");
+    stagingDirectory = nodeDataDirectory.resolve("mysql-staging");
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  @Nullable DatabaseState readState() throws IOException {
+    if (!Files.exists(path) || isEmpty(path)) {
+      return null;
+    }
+    Path file = path.resolve(STATE_FILE_NAME);
+    if (!Files.exists(file)) {
+      return new DatabaseState(DatabaseState.Origin.ADOPTED, 0, 0);
+    }
+    Properties values = new Properties();
+    try (Reader reader = Files.newBufferedReader(file)) {
+      values.load(reader);
+      if (!STATE_VERSION.equals(values.getProperty("version"))) {
+        throw new IOException(file + " has unknown version " + values.getProperty("version"));
+      }
+      return new DatabaseState(
+          DatabaseState.Origin.valueOf(values.getProperty("origin", "")),
+          Long.parseLong(values.getProperty("history_id")),
+          Long.parseLong(values.getProperty("primary_term")));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + " is malformed: " + e.getMessage(), e);
+    }
+  }
+
+  void writeState(DatabaseState state) throws IOException {
+    writeState(path, state);
+  }
+
+  private static void writeState(Path directory, DatabaseState state) throws IOException {
+    String text =
+        "version=%s\norigin=%s\nhistory_id=%s\nprimary_term=%s\n"
+            .formatted(STATE_VERSION, state.origin(), state.historyId(), state.primaryTerm());
+    DurableFiles.writeAtomically(
+        directory.resolve(STATE_FILE_NAME), text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns an empty directory on the same file system. */
+  Path createStagingDirectory() throws IOException {
+    deleteStagingDirectory();
+    return Files.createDirectories(stagingDirectory);
+  }
+
+  void deleteStagingDirectory() throws IOException {
+    DurableFiles.deleteRecursively(stagingDirectory);
+  }
+
+  /** Replaces the data with {@code stagedData}, a directory within the staging directory. */
+  void replaceWith(Path stagedData, DatabaseState state) throws IOException {
+    writeState(stagedData, state);
+    delete();
+    DurableFiles.rename(stagedData, path);
+    deleteStagingDirectory();
+  }
+
+  /** Deletes the data if the disk cannot hold a second copy of the same size. */
+  void deleteUnlessCopyFits() throws IOException {
+    if (!Files.exists(path)) {
+      return;
+    }
+    long sizeBytes;
+    try (Stream<Path> files = Files.walk(path)) {
+      sizeBytes = files.mapToLong(file -> file.toFile().length()).sum();
+    }
+    if (getFreeBytes() < sizeBytes) {
+      delete();
+    }
+  }
+
+  private void delete() throws IOException {
+    if (Files.exists(path)) {
+      Path discarded = stagingDirectory.resolve("discarded");
+      DurableFiles.rename(path, discarded);
+      DurableFiles.deleteRecursively(discarded);
+    }
+  }
+
+  long getFreeBytes() {
+    return path.toFile().getUsableSpace();
+  }
+
+  /**
+   * Removes what a rolled-back {@code CREATE DATABASE} leaves behind, which would stop the applier
+   * if the statement is applied again. An orphan with an encoded name leads to a clone instead.
+   */
+  void removeOrphanSchemaDirectories(Set<String> schemaNames) throws IOException {
+    try (Stream<Path> entries = Files.list(path)) {
+      for (Path directory : entries.filter(Files::isDirectory).toList()) {
+        String name = path.relativize(directory).toString();
+        if (PLAIN_NAME.matcher(name).matches()
+            && !schemaNames.contains(name)
+            && isEmpty(directory)) {
+          LOG.info("Removing orphan schema directory {}", directory);
+          Files.delete(directory);
+        }
+      }
+    }
+  }
+
+  private static boolean isEmpty(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.findAny().isEmpty();
+    }
+  }
+}

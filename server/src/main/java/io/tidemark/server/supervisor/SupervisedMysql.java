@@ -1,0 +1,366 @@
+package io.tidemark.server.supervisor;
+
+import static io.tidemark.server.supervisor.DatabaseFailures.call;
+import static io.tidemark.server.supervisor.DatabaseFailures.run;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.CatalogReader;
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlAdmin;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.MysqlInstallation;
+import io.tidemark.mysql.control.MysqlProcess;
+import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.SafetySettingsCheck;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.config.Credentials;
+import io.tidemark.server.config.HostPort;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogWriter;
+import io.tidemark.server.replication.BinlogCapture;
+import io.tidemark.server.replication.BinlogRewinder;
+import io.tidemark.server.replication.ReplicaFeed;
+import io.tidemark.server.replication.ReplicationTask;
+import io.tidemark.server.replication.VisibilityTracker;
+import io.tidemark.server.role.Database;
+import io.tidemark.server.role.DatabaseException;
+import io.tidemark.server.role.DatabaseState;
+import io.tidemark.server.role.RoleSettings;
+import io.tidemark.server.security.CertificateFiles;
+import io.tidemark.server.watermark.Watermarks;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A MySQL server that runs as a child process of the node. {@link #getPid} is thread-safe; all else
+ * is for the role thread.
+ */
+public final class SupervisedMysql implements Database {
+  private static final Logger LOG = LoggerFactory.getLogger(SupervisedMysql.class);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration KILL_RETRY_INTERVAL = Duration.ofMillis(20);
+
+  private final NodeConfig node;
+  private final MysqlServerConfig config;
+  private final CommittedLog log;
+  private final Watermarks watermarks;
+  private final MeterRegistry registry;
+  private final Duration timeout;
+  private final MysqlDataDirectory directory;
+  private final AdminSession session;
+  private final MysqlAdmin admin;
+  private final HealthCheck healthCheck;
+  private Runnable changeListener = () -> {};
+  private CompletableFuture<Void> operation = CompletableFuture.completedFuture(null);
+  private volatile @Nullable MysqlProcess process;
+  private @Nullable VisibilityTracker tracker;
+  private @Nullable ReplicaFeed feed;
+  private @Nullable BinlogCapture capture;
+
+  public SupervisedMysql(
+      NodeConfig node,
+      RoleSettings settings,
+      CommittedLog log,
+      Watermarks watermarks,
+      MeterRegistry registry)
+      throws IOException {
+    this.node = node;
+    this.log = log;
+    this.watermarks = watermarks;
+    this.registry = registry;
+    config = createServerConfig(node);
+    timeout = settings.mysqlTimeout();
+    directory = new MysqlDataDirectory(node.self().dataDirectory());
+    session = new AdminSession(config.getNodeEndpoint());
+    admin = new MysqlAdmin(session);
+    healthCheck = new HealthCheck(session, directory, watermarks, timeout);
+  }
+
+  /** Derives the MySQL configuration of {@code node}, and installs MySQL if that is needed. */
+  public static MysqlServerConfig createServerConfig(NodeConfig node) throws IOException {
+    Credentials credentials = node.credentials();
+    CertificateFiles files = CertificateFiles.of(node);
+    return new MysqlServerConfig(
+        MysqlInstallation.locate(),
+        node.self().bindHost(),
+        node.self().ports().mysql(),
+        node.self().shard() * 10L + node.getShardSpec().nodes().indexOf(node.self()) + 1,
+        new MysqlAccounts(
+            credentials.nodePassword(),
+            credentials.applicationUser(),
+            credentials.applicationPassword()),
+        new MysqlServerConfig.TlsFiles(
+            files.authorityFile(), files.identityFile(), files.identityFile()),
+        node.getMysqlOptions());
+  }
+
+  /** Sets the callback for the end of an operation and the failure of a replication task. */
+  public void setChangeListener(Runnable listener) {
+    changeListener = listener;
+  }
+
+  public MysqlEndpoint getEndpoint() {
+    return config.getNodeEndpoint();
+  }
+
+  /** Returns the id of the running server process, or null. */
+  public @Nullable Long getPid() {
+    MysqlProcess current = process;
+    return current != null && current.isAlive() ? current.getPid() : null;
+  }
+
+  @Override
+  public @Nullable DatabaseState readState() throws DatabaseException {
+    return call("reading the data's state", () -> Optional.ofNullable(directory.readState()))
+        .orElse(null);
+  }
+
+  @Override
+  public void writeState(DatabaseState state) throws DatabaseException {
+    run("writing the data's state", () -> directory.writeState(state));
+  }
+
+  @Override
+  public CompletableFuture<Void> initialize() {
+    return runAsync(
+        "initialization",
+        () -> {
+          Path staged = directory.createStagingDirectory().resolve("empty");
+          MysqlProcess.initialize(config, staged);
+          directory.replaceWith(staged, new DatabaseState(DatabaseState.Origin.EMPTY, 0, 0));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> rewind() {
+    return runAsync(
+        "rewind",
+        () -> LOG.info("Rewind removed {} bytes", BinlogRewinder.rewind(directory.getPath(), log)));
+  }
+
+  @Override
+  public CompletableFuture<Void> start() {
+    return runAsync(
+        "MySQL start",
+        () -> {
+          directory.deleteStagingDirectory();
+          healthCheck.checkFreeSpace();
+          startProcess(directory.getPath());
+        });
+  }
+
+  /** A new, empty server receives the clone, because the old data may be unable to start. */
+  @Override
+  public CompletableFuture<Void> cloneFrom(String donorId, DatabaseState newState) {
+    HostPort donor = node.cluster().getNode(donorId).getMysqlAddress();
+    return runAsync(
+        "clone of " + donorId,
+        () -> {
+          Path staging = directory.createStagingDirectory();
+          MysqlProcess.initialize(config, staging.resolve("recipient"));
+          MysqlProcess recipient = startProcess(staging.resolve("recipient"));
+          directory.deleteUnlessCopyFits();
+          try (AdminSession cloneSession = new AdminSession(getEndpoint())) {
+            new MysqlAdmin(cloneSession)
+                .cloneInstance(
+                    donor.host(),
+                    donor.port(),
+                    config.accounts().nodePassword(),
+                    CertificateFiles.of(node).authorityFile(),
+                    staging.resolve("clone"));
+          }
+          recipient.kill();
+          directory.replaceWith(staging.resolve("clone"), newState);
+        });
+  }
+
+  private MysqlProcess startProcess(Path dataDirectory) throws IOException, InterruptedException {
+    MysqlProcess started = MysqlProcess.start(config, dataDirectory);
+    process = started;
+    started.awaitReady(getEndpoint());
+    return started;
+  }
+
+  private CompletableFuture<Void> runAsync(String name, DatabaseFailures.Action action) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    Runnable task =
+        () -> {
+          try {
+            run(name, action);
+            result.complete(null);
+          } catch (DatabaseException e) {
+            result.completeExceptionally(e);
+          }
+          changeListener.run();
+        };
+    operation = result;
+    new Thread(task, "mysql-operation").start();
+    return result;
+  }
+
+  @Override
+  public void kill() {
+    // An operation ends when its process does. An interrupt would close the log's file channels.
+    while (!operation.isDone()) {
+      killProcess();
+      LockSupport.parkNanos(KILL_RETRY_INTERVAL.toNanos());
+    }
+    // The server ends before the acknowledger, whose loss would let a shutdown confirm commits.
+    killProcess();
+    listTasks().forEach(ReplicationTask::close);
+    tracker = null;
+    feed = null;
+    capture = null;
+    session.close();
+  }
+
+  private void killProcess() {
+    MysqlProcess current = process;
+    if (current != null) {
+      current.kill();
+    }
+  }
+
+  @Override
+  public void shutDown() {
+    MysqlProcess current = process;
+    try {
+      if (current != null && current.isAlive() && operation.isDone() && capture == null) {
+        admin.setOffline(true, timeout);
+        closeTask(tracker);
+        current.shutDown(SHUTDOWN_TIMEOUT);
+      }
+    } catch (SQLException e) {
+      LOG.warn("Killing MySQL, which does not respond: {}", e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      kill();
+    }
+  }
+
+  @Override
+  public GtidSet readExecutedGtids() throws DatabaseException {
+    return call("reading gtid_executed", admin::readExecutedGtids);
+  }
+
+  @Override
+  public Catalog readCatalog() throws DatabaseException {
+    try (Connection connection = getEndpoint().openConnection()) {
+      return CatalogReader.read(connection);
+    } catch (SQLException e) {
+      throw DatabaseFailures.translate("reading the catalog", e);
+    }
+  }
+
+  @Override
+  public void startTracking() throws DatabaseException {
+    tracker =
+        call(
+            "starting the visibility tracker",
+            () -> VisibilityTracker.start(getEndpoint(), log, watermarks, changeListener));
+  }
+
+  @Override
+  public void startApplier() throws DatabaseException {
+    MysqlEndpoint source =
+        new MysqlEndpoint(
+            MysqlAccounts.LOOPBACK_HOST,
+            node.self().ports().feed(),
+            "tidemark_feed",
+            node.credentials().feedPassword());
+    run(
+        "starting the applier",
+        () -> {
+          feed = ReplicaFeed.start(source, log, watermarks, changeListener);
+          admin.startReplica(source);
+        });
+  }
+
+  @Override
+  public void stopApplier() throws DatabaseException {
+    run("stopping the applier", admin::stopReplica);
+    closeTask(feed);
+    feed = null;
+  }
+
+  @Override
+  public void setOffline(boolean isOffline) throws DatabaseException {
+    run("setting offline_mode", () -> admin.setOffline(isOffline, timeout));
+  }
+
+  @Override
+  public void attachAcknowledger(LogWriter writer) throws DatabaseException {
+    run(
+        "attaching the acknowledger",
+        () -> {
+          healthCheck.checkSettings(SafetySettingsCheck.REPLICA);
+          admin.enableSemiSync();
+          capture =
+              BinlogCapture.start(getEndpoint(), writer, log, watermarks, registry, changeListener);
+        });
+  }
+
+  @Override
+  public void detachAcknowledger() throws DatabaseException {
+    closeTask(capture);
+    run("disabling semi-sync", admin::disableSemiSync);
+    capture = null;
+  }
+
+  @Override
+  public void allowWrites() throws DatabaseException {
+    run("allowing writes", admin::allowWrites);
+  }
+
+  @Override
+  public void refuseWrites() throws DatabaseException {
+    run("setting super_read_only", () -> admin.refuseWrites(timeout.dividedBy(2)));
+  }
+
+  @Override
+  public void checkHealth() throws DatabaseException {
+    if (getPid() == null) {
+      throw new DatabaseException("the MySQL process ended");
+    }
+    for (ReplicationTask task : listTasks()) {
+      Throwable failure = task.getFailure();
+      if (failure != null) {
+        DatabaseException translated =
+            DatabaseFailures.translate(task.getClass().getSimpleName(), failure);
+        // A task does not resume after a timeout.
+        throw translated.getKind() == DatabaseException.Kind.UNRESPONSIVE
+            ? new DatabaseException(String.valueOf(translated.getMessage()))
+            : translated;
+      }
+    }
+    run(
+        "health check",
+        capture != null ? healthCheck::checkPrimary : () -> healthCheck.checkReplica(feed != null));
+  }
+
+  private List<ReplicationTask> listTasks() {
+    return Stream.of(tracker, feed, capture).filter(Objects::nonNull).toList();
+  }
+
+  private static void closeTask(@Nullable ReplicationTask task) {
+    if (task != null) {
+      task.close();
+    }
+  }
+}
