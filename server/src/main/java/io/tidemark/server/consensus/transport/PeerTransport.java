@@ -119,8 +119,13 @@ public final class PeerTransport implements AutoCloseable {
 
   @Override
   public void close() {
+    connector.shutdown();
+    try {
+      connector.awaitTermination(1, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
-    connector.shutdownNow();
   }
 
   private void maintainLinks() {
@@ -128,7 +133,11 @@ public final class PeerTransport implements AutoCloseable {
         (peerId, link) -> {
           link.expireRequests(System.nanoTime());
           if (link.beginConnecting()) {
-            connector.execute(() -> connectLink(peerId, link));
+            try {
+              connector.execute(() -> connectLink(peerId, link));
+            } catch (RejectedExecutionException e) {
+              // The transport is closing.
+            }
           }
         });
   }
