@@ -202,7 +202,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
     byte type = Frames.getType(frame, 0);
     if (type != FrameType.EVENTS
         && type != FrameType.READ_RESULT
-        && type != FrameType.WAIT_RESULT) {
+        && type != FrameType.WAIT_RESULT
+        && type != FrameType.GROUP_RESULT) {
       handleMessage(MessageCodec.readMessage(frame));
       return;
     }

@@ -7,6 +7,8 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.tidemark.client.Connector.Endpoint;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
@@ -118,6 +120,18 @@ final class NetworkClient extends TidemarkClient {
   }
 
   @Override
+  public CompletableFuture<List<GroupStatus>> sendGroupRequest(
+      GroupRequest request, Duration timeout) {
+    try {
+      ClientConfig.checkShard(request.shard(), shardCount);
+      checkTextLength("the group request", request.toString().length());
+      return shardRouters.get(request.shard()).submitRequest(new Request.Group(request), timeout);
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
   public void close() {
     if (closed.getAndSet(true) || eventLoop.isShuttingDown()) {
       return;
@@ -141,7 +155,7 @@ final class NetworkClient extends TidemarkClient {
   }
 
   private <T> CompletableFuture<T> submitRequest(int shard, Request<T> request, Duration timeout) {
-    return getRouter(shard).submitRequest(request, Math.max(0, NANOSECONDS.convert(timeout)));
+    return getRouter(shard).submitRequest(request, timeout);
   }
 
   private Router getRouter(int shard) {

@@ -1,6 +1,8 @@
 package io.tidemark.client;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
@@ -10,14 +12,43 @@ import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** An idempotent request with one result, which any copy of a shard can answer. Immutable. */
+/** An idempotent request with one result. Immutable. */
 interface Request<T> {
   void writeTo(Connection connection, int id, int timeoutMs);
 
   T readResult(Connection connection, ByteBuf frame);
 
-  Token getToken(T result);
+  /** Returns the position that the answering node has shown to be visible, if any. */
+  @Nullable Token getToken(T result);
+
+  default boolean requiresPrimary() {
+    return false;
+  }
+
+  /** Reads or changes a consumer group. */
+  record Group(GroupRequest request) implements Request<List<GroupStatus>> {
+    @Override
+    public void writeTo(Connection connection, int id, int timeoutMs) {
+      connection.sendMessage(new Message.Group(id, request));
+    }
+
+    @Override
+    public List<GroupStatus> readResult(Connection connection, ByteBuf frame) {
+      return ((Message.GroupResult) MessageCodec.readMessage(frame)).groups();
+    }
+
+    @Override
+    public @Nullable Token getToken(List<GroupStatus> result) {
+      return null;
+    }
+
+    @Override
+    public boolean requiresPrimary() {
+      return true;
+    }
+  }
 
   /** Reads rows by key. */
   record Read(Token token, TableName table, List<Key> keys) implements Request<ReadResult> {

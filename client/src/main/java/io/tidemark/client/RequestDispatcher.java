@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +106,10 @@ final class RequestDispatcher {
       if (isHedge && hedgeBudget < HEDGE_COST) {
         return;
       }
-      int node = retryState.selectNode(nodes.getSelector(), inFlightMask);
+      int node =
+          request.requiresPrimary()
+              ? retryState.selectPrimary(nodes.getSelector(), inFlightMask)
+              : retryState.selectNode(nodes.getSelector(), inFlightMask);
       if (node == NodeSelector.NO_NODE) {
         if (!isHedge && retryState.hasFailures()) {
           nextActionNs = nowNs + retryState.endRound();
@@ -129,9 +133,12 @@ final class RequestDispatcher {
         return;
       }
       T result = request.readResult(connection, frame);
-      servingNode = connection.getNode();
-      nodes.recordToken(request.getToken(result));
-      nodes.markLagging(retryState.getFailedMask(), servingNode);
+      Token token = request.getToken(result);
+      if (token != null) {
+        servingNode = connection.getNode();
+        nodes.recordToken(token);
+        nodes.markLagging(retryState.getFailedMask(), servingNode);
+      }
       if (inFlightMask != 0) {
         nextActionNs = System.nanoTime() + LAG_THRESHOLD_NS;
       }

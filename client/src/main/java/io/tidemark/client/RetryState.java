@@ -33,6 +33,14 @@ final class RetryState {
     return selector.selectNode(failedMask, overloadedMask | inFlightMask);
   }
 
+  int selectPrimary(NodeSelector selector, int inFlightMask) {
+    int node = selector.getPrimaryNode();
+    int excludedMask = failedMask | overloadedMask | inFlightMask;
+    return node == NodeSelector.NO_NODE || (excludedMask & (1 << node)) != 0
+        ? NodeSelector.NO_NODE
+        : node;
+  }
+
   /** Makes every node eligible again and returns the delay before the next round. */
   long endRound() {
     failedMask = 0;

@@ -5,6 +5,7 @@ import io.tidemark.client.Connector.Endpoint;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,8 @@ final class Router {
     dispatcher = new RequestDispatcher(nodes, hedgeDelayNs, pendingRequestCount::decrementAndGet);
   }
 
-  <T> CompletableFuture<T> submitRequest(Request<T> request, long timeoutNs) {
+  <T> CompletableFuture<T> submitRequest(Request<T> request, Duration timeout) {
+    long timeoutNs = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
     CompletableFuture<T> future = new CompletableFuture<>();
     if (pendingRequestCount.incrementAndGet() > maxPendingRequests) {
       rejectRequest(

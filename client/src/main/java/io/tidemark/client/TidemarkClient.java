@@ -2,6 +2,8 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.TidemarkException;
@@ -41,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread-safe. One instance serves a whole process.
  */
-public abstract sealed class TidemarkClient implements AutoCloseable permits NetworkClient {
+public abstract sealed class TidemarkClient implements AutoCloseable
+    permits NetworkClient, InMemoryClient {
   private final Duration requestTimeout;
 
   TidemarkClient(Duration requestTimeout) {
@@ -132,6 +135,24 @@ public abstract sealed class TidemarkClient implements AutoCloseable permits Net
   public VisiblePosition waitForGtid(int shard, String gtid) throws InterruptedException {
     return awaitResult(waitForGtidAsync(shard, gtid, requestTimeout));
   }
+
+  /**
+   * Joins a consumer group and passes the events of this member's shards to {@code handler}.
+   *
+   * @param request the tables, and the start for shards without a stored offset; it must cover all
+   *     shards
+   */
+  public GroupConsumer joinGroup(
+      GroupOptions options, SubscriptionRequest request, EventHandler handler) {
+    return new GroupConsumer(this, options, request, handler);
+  }
+
+  /**
+   * Sends one request to a shard's leader, to list, reset or delete groups. Consumers use {@link
+   * #joinGroup} instead.
+   */
+  public abstract CompletableFuture<List<GroupStatus>> sendGroupRequest(
+      GroupRequest request, Duration timeout);
 
   /** Closes all connections. Open subscriptions and pending requests fail. */
   @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
 
 /** The JSON mapping of records in files and HTTP bodies. Thread-safe. */
 public final class Json {
@@ -21,4 +22,26 @@ public final class Json {
           .build();
 
   private Json() {}
+
+  /** Returns {@code value} as UTF-8 JSON. */
+  public static byte[] toBytes(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("cannot write " + value.getClass() + " as JSON", e);
+    }
+  }
+
+  /** Parses a non-null value of {@code type}, or throws {@link IllegalArgumentException}. */
+  public static <T> T fromBytes(byte[] json, Class<T> type) {
+    try {
+      T value = MAPPER.readValue(json, type);
+      if (value == null) {
+        throw new IllegalArgumentException("expected " + type.getSimpleName() + ", found null");
+      }
+      return value;
+    } catch (IOException e) {
+      throw new IllegalArgumentException("invalid JSON for " + type.getSimpleName(), e);
+    }
+  }
 }

@@ -11,6 +11,7 @@ public final class FrameType {
   public static final byte READ = 0x07;
   public static final byte WAIT_FOR_TOKEN = 0x08;
   public static final byte WAIT_FOR_GTID = 0x09;
+  public static final byte GROUP = 0x0a;
 
   public static final byte WELCOME = 0x41;
   public static final byte PONG = 0x42;
@@ -19,6 +20,7 @@ public final class FrameType {
   public static final byte EVENTS = 0x45;
   public static final byte READ_RESULT = 0x46;
   public static final byte WAIT_RESULT = 0x47;
+  public static final byte GROUP_RESULT = 0x48;
 
   private FrameType() {}
 }

@@ -1,6 +1,8 @@
 package io.tidemark.protocol.wire;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
@@ -81,6 +83,12 @@ public sealed interface Message {
 
   /** The MySQL server at {@code mysqlAddress} shows the position of {@code token}. */
   record WaitResult(int id, Token token, String mysqlAddress) implements Message {}
+
+  /** Requests a {@link GroupResult} from the shard's primary. */
+  record Group(int id, GroupRequest request) implements Message {}
+
+  /** The group's state after the request, or every group's for a list. */
+  record GroupResult(int id, List<GroupStatus> groups) implements Message {}
 
   /** Precedes the connection's first frame that refers to this schema's fingerprint. */
   record Schema(TableSchema schema) implements Message {}

@@ -7,12 +7,16 @@ import static io.tidemark.protocol.wire.Fields.writeToken;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Encodes and decodes control frames. Stateless and thread-safe. */
@@ -66,6 +70,11 @@ public final class MessageCodec {
       case FrameType.SCHEMA ->
           new Message.Schema(TableSchema.fromByteArray(Fields.readBytes(input)));
       case FrameType.WAIT_RESULT -> new Message.WaitResult(id, readToken(input), readString(input));
+      case FrameType.GROUP ->
+          new Message.Group(id, Json.fromBytes(Fields.readBytes(input), GroupRequest.class));
+      case FrameType.GROUP_RESULT ->
+          new Message.GroupResult(
+              id, Arrays.asList(Json.fromBytes(Fields.readBytes(input), GroupStatus[].class)));
       default -> throw Fields.createMalformedError("unexpected type " + type);
     };
   }
@@ -115,6 +124,9 @@ public final class MessageCodec {
       writeString(output, wait.gtid());
       output.writeInt(wait.timeoutMs());
       return FrameType.WAIT_FOR_GTID;
+    } else if (message instanceof Message.Group group) {
+      Fields.writeBytes(output, Json.toBytes(group.request()));
+      return FrameType.GROUP;
     }
     return writeServerPayload(output, message);
   }
@@ -139,6 +151,9 @@ public final class MessageCodec {
       writeToken(output, result.token());
       writeString(output, result.mysqlAddress());
       return FrameType.WAIT_RESULT;
+    } else if (message instanceof Message.GroupResult result) {
+      Fields.writeBytes(output, Json.toBytes(result.groups()));
+      return FrameType.GROUP_RESULT;
     }
     throw new IllegalArgumentException("no encoding for " + message);
   }

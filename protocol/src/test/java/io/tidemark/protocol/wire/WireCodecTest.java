@@ -9,6 +9,8 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.ReadResult;
@@ -115,6 +117,10 @@ class WireCodecTest {
     values.add(new Message.WaitForToken(id, TOKEN, 5));
     values.add(new Message.WaitForGtid(id, 2, text, 5));
     values.add(new Message.WaitResult(id, TOKEN, text));
+    values.add(
+        new Message.Group(id, GroupRequest.commit(1, text, "m", id, StartPosition.after(TOKEN))));
+    var status = new GroupStatus(text, 1, null, id, "snapshot", true, 2, 3L, null);
+    values.add(new Message.GroupResult(id, List.of(status)));
     values.add(new Message.Schema(SCHEMA));
     values.add(new Message.Failure(id, ErrorCode.OVERLOADED, text));
     values.add(new EventBatch(events, TOKEN, null));

@@ -1,0 +1,147 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.protocol.StartPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of a consumer group, created by {@link TidemarkClient#joinGroup}. The members share
+ * the shards, and the cluster stores each shard's offset. Events of one key are handled in commit
+ * order, at least once. An offset never passes an event whose handler has not returned normally.
+ * Thread-safe.
+ */
+public final class GroupConsumer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupConsumer.class);
+  private static final long TICK_MS = 25;
+
+  /** The time after the drain timeout for the last commit, after which the consumer just stops. */
+  private static final long LEAVE_TIMEOUT_MS = 10_000;
+
+  private final String memberId = UUID.randomUUID().toString();
+  private final GroupOptions options;
+  private final ScheduledThreadPoolExecutor coordinator;
+  private final ScheduledThreadPoolExecutor workers;
+  private final List<ShardMembership> memberships = new ArrayList<>();
+  private final CompletableFuture<Void> terminated = new CompletableFuture<>();
+  private @Nullable Throwable failure;
+
+  GroupConsumer(
+      TidemarkClient client,
+      GroupOptions options,
+      SubscriptionRequest request,
+      EventHandler handler) {
+    Map<Integer, StartPosition> starts = request.resolveStartPositions(client.getShardCount());
+    if (starts.size() != client.getShardCount()) {
+      throw new IllegalArgumentException(
+          "a group consumes all shards, but the request names only " + starts.keySet());
+    }
+    this.options = options;
+    coordinator = createExecutor("tidemark-group", 1);
+    workers = createExecutor("tidemark-handler", options.parallelism());
+    var context =
+        new GroupContext(
+            client,
+            options,
+            memberId,
+            request,
+            handler,
+            this::runOnCoordinator,
+            workers,
+            this::requestStop);
+    starts.forEach((shard, start) -> memberships.add(new ShardMembership(context, shard, start)));
+    coordinator.scheduleWithFixedDelay(() -> runGuarded(this::onTick), 0, TICK_MS, MILLISECONDS);
+  }
+
+  /** Returns the random id under which this member appears as a shard's owner. */
+  public String getMemberId() {
+    return memberId;
+  }
+
+  /** Returns the shards that this member consumed when it last heard from their leaders. */
+  public List<Integer> getOwnedShards() {
+    return memberships.stream()
+        .filter(ShardMembership::isConsuming)
+        .map(ShardMembership::getShard)
+        .toList();
+  }
+
+  /**
+   * Waits until the consumer is closed or fails.
+   *
+   * @throws ExecutionException with the non-retryable error or the handler's last exception
+   */
+  public void awaitTermination() throws InterruptedException, ExecutionException {
+    terminated.get();
+  }
+
+  /**
+   * Finishes the accepted events, commits the offsets and leaves the group. Handlers that still run
+   * after the drain timeout are interrupted. Call it before closing the client, and not from a
+   * handler.
+   */
+  @Override
+  public void close() {
+    requestStop(null);
+    terminated.exceptionally(error -> null).join();
+  }
+
+  private void requestStop(@Nullable Throwable error) {
+    coordinator.execute(
+        () -> {
+          if (error != null && failure == null) {
+            LOGGER.error("Consumer of group {} stops", options.group(), error);
+            failure = error;
+          }
+          memberships.forEach(membership -> membership.leaveGroup(failure == null));
+          long drainTimeoutMs = options.drainTimeout().toMillis();
+          coordinator.schedule(workers::shutdownNow, drainTimeoutMs, MILLISECONDS);
+          coordinator.schedule(this::stopThreads, drainTimeoutMs + LEAVE_TIMEOUT_MS, MILLISECONDS);
+        });
+  }
+
+  private void onTick() {
+    memberships.forEach(ShardMembership::onTick);
+    if (memberships.stream().allMatch(ShardMembership::hasLeft)) {
+      stopThreads();
+    }
+  }
+
+  private void stopThreads() {
+    workers.shutdownNow();
+    coordinator.shutdownNow();
+    if (failure == null) {
+      terminated.complete(null);
+    } else {
+      terminated.completeExceptionally(failure);
+    }
+  }
+
+  private void runOnCoordinator(Runnable task) {
+    coordinator.execute(() -> runGuarded(task));
+  }
+
+  private void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      requestStop(e);
+    }
+  }
+
+  private static ScheduledThreadPoolExecutor createExecutor(String name, int threadCount) {
+    return new ScheduledThreadPoolExecutor(
+        threadCount, new DefaultThreadFactory(name, true), new ThreadPoolExecutor.DiscardPolicy());
+  }
+}

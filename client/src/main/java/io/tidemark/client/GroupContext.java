@@ -1,0 +1,22 @@
+package io.tidemark.client;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+
+/**
+ * What the shards of one {@link GroupConsumer} share. Immutable.
+ *
+ * @param coordinator the single thread that owns the consumer's state
+ * @param workers the threads that call the handler
+ * @param onFailure stops the consumer with an error; thread-safe
+ */
+record GroupContext(
+    TidemarkClient client,
+    GroupOptions options,
+    String memberId,
+    SubscriptionRequest request,
+    EventHandler handler,
+    Executor coordinator,
+    ScheduledExecutorService workers,
+    Consumer<Throwable> onFailure) {}

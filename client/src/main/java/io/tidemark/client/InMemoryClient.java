@@ -1,0 +1,173 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link TidemarkClient} without a cluster, for unit tests of consumers. The test writes rows,
+ * and the code under test receives their events and reads them back. Each write is one transaction
+ * and is visible at once. Tables need a primary key, and keys compare by their bytes. Thread-safe.
+ */
+public final class InMemoryClient extends TidemarkClient {
+  private static final String NODE_ID = "in-memory";
+
+  private final List<InMemoryShard> shards;
+  private final List<InMemoryGroups> groups;
+  private final Map<TableName, TableSchema> schemas = new HashMap<>();
+  private @Nullable ErrorCode readError;
+  private boolean closed;
+
+  /** Creates {@code shardCount} empty shards, each with all {@code tables}. */
+  public InMemoryClient(int shardCount, TableSchema... tables) {
+    super(Duration.ZERO);
+    shards = IntStream.range(0, shardCount).mapToObj(InMemoryShard::new).toList();
+    groups = shards.stream().map(InMemoryGroups::new).toList();
+    for (TableSchema schema : tables) {
+      schema.checkPrimaryKey();
+      schemas.put(schema.getTable(), schema);
+    }
+  }
+
+  /** Inserts or updates the row of {@code values} in {@code database.table}; returns its event. */
+  public synchronized ChangeEvent putRow(int shard, String table, @Nullable Object... values) {
+    Row row = Row.of(getSchema(TableName.parse(table)), values);
+    return getShard(shard).writeRow(row.getSchema(), Objects.requireNonNull(row.getKey()), row);
+  }
+
+  /** Deletes an existing row of {@code database.table} and returns its event. */
+  public synchronized ChangeEvent deleteRow(int shard, String table, Key key) {
+    TableSchema schema = getSchema(TableName.parse(table));
+    return getShard(shard).writeRow(schema, schema.normalizeKey(key), null);
+  }
+
+  /** Makes every read and wait fail with {@code code}, until it is set to null. */
+  public synchronized void setReadError(@Nullable ErrorCode code) {
+    readError = code;
+  }
+
+  @Override
+  public int getShardCount() {
+    return shards.size();
+  }
+
+  @Override
+  public synchronized Subscription subscribe(SubscriptionRequest request) {
+    Map<Integer, StartPosition> starts = request.resolveStartPositions(shards.size());
+    Subscription subscription = new Subscription(starts);
+    if (closed) {
+      subscription.fail(createClosedError());
+    }
+    starts.forEach((shard, start) -> getShard(shard).addSubscriber(start, request, subscription));
+    return subscription;
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> readAsync(
+      Token token, TableName table, List<Key> keys, Duration timeout) {
+    return runRequest(
+        () -> {
+          InMemoryShard shard = getShardShowing(token);
+          TableSchema schema = getSchema(table);
+          List<@Nullable Row> rows =
+              keys.stream().map(key -> shard.findRow(table, schema.normalizeKey(key))).toList();
+          return new ReadResult(rows, schema, shard.getEndToken(), NODE_ID, true);
+        });
+  }
+
+  @Override
+  public CompletableFuture<VisiblePosition> waitForTokenAsync(Token token, Duration timeout) {
+    return runRequest(() -> new VisiblePosition(getShardShowing(token).getEndToken(), NODE_ID));
+  }
+
+  @Override
+  public CompletableFuture<VisiblePosition> waitForGtidAsync(
+      int shard, String gtid, Duration timeout) {
+    return runRequest(
+        () -> {
+          checkVisible(getShard(shard).containsGtid(gtid), "GTID " + gtid);
+          return new VisiblePosition(getShard(shard).getEndToken(), NODE_ID);
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<GroupStatus>> sendGroupRequest(
+      GroupRequest request, Duration timeout) {
+    return runRequest(
+        () -> {
+          ClientConfig.checkShard(request.shard(), shards.size());
+          return groups.get(request.shard()).handleRequest(request);
+        });
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    shards.forEach(InMemoryShard::failSubscriptions);
+  }
+
+  @Override
+  boolean isIoThread() {
+    return false;
+  }
+
+  private synchronized <T> CompletableFuture<T> runRequest(Supplier<T> request) {
+    try {
+      if (closed) {
+        throw createClosedError();
+      }
+      return CompletableFuture.completedFuture(request.get());
+    } catch (IllegalArgumentException e) {
+      return CompletableFuture.failedFuture(
+          TidemarkException.of(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e));
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private InMemoryShard getShard(int shard) {
+    ClientConfig.checkShard(shard, shards.size());
+    return shards.get(shard);
+  }
+
+  private InMemoryShard getShardShowing(Token token) {
+    InMemoryShard shard = getShard(token.shard());
+    checkVisible(!token.isAfter(shard.getEndToken()), "position " + token.position());
+    return shard;
+  }
+
+  private void checkVisible(boolean isWritten, String transaction) {
+    if (readError != null) {
+      throw TidemarkException.of(readError, "failure set by setReadError");
+    }
+    if (!isWritten) {
+      throw TidemarkException.of(ErrorCode.NOT_VISIBLE_YET, transaction + " is not written");
+    }
+  }
+
+  private TableSchema getSchema(TableName table) {
+    TableSchema schema = schemas.get(table);
+    if (schema == null) {
+      throw TidemarkException.of(ErrorCode.UNKNOWN_TABLE, "table " + table + " does not exist");
+    }
+    return schema;
+  }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consumer groups of one {@link InMemoryShard}. The first member owns the shard until it
+ * leaves. Not thread-safe.
+ */
+final class InMemoryGroups {
+  private static final class Group {
+    @Nullable String owner;
+    @Nullable String offset;
+    long epoch;
+  }
+
+  private final InMemoryShard shard;
+  private final Map<String, Group> groups = new TreeMap<>();
+
+  InMemoryGroups(InMemoryShard shard) {
+    this.shard = shard;
+  }
+
+  List<GroupStatus> handleRequest(GroupRequest request) {
+    if (request.action() != GroupRequest.Action.LIST) {
+      applyRequest(GroupRequest.checkName("group", request.group()), request);
+    }
+    return groups.entrySet().stream()
+        .filter(entry -> request.group() == null || entry.getKey().equals(request.group()))
+        .map(entry -> describeGroup(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  private void applyRequest(String name, GroupRequest request) {
+    Group group = groups.computeIfAbsent(name, unused -> new Group());
+    boolean isOwner = Objects.equals(group.owner, request.member());
+    switch (request.action()) {
+      case HEARTBEAT -> {
+        if (group.owner == null) {
+          group.owner = request.member();
+          group.epoch++;
+        }
+      }
+      case COMMIT, RELEASE -> {
+        if (!isOwner || group.epoch != request.epoch()) {
+          throw TidemarkException.of(ErrorCode.OWNERSHIP_LOST, "the shard has another owner");
+        }
+        group.offset = request.offset() == null ? group.offset : request.offset();
+        group.owner = request.action() == GroupRequest.Action.RELEASE ? null : group.owner;
+      }
+      case LEAVE -> group.owner = isOwner ? null : group.owner;
+      case RESET -> {
+        group.owner = null;
+        group.offset = resolveResetOffset(request);
+      }
+      case DELETE -> groups.remove(name);
+      case LIST -> {}
+    }
+  }
+
+  private @Nullable String resolveResetOffset(GroupRequest request) {
+    if (request.timeMs() != null) {
+      return shard.findTokenBeforeTime(request.timeMs()).toString();
+    }
+    boolean isLatest = StartPosition.latest().toString().equals(request.offset());
+    return isLatest ? shard.getEndToken().toString() : request.offset();
+  }
+
+  private GroupStatus describeGroup(String name, Group group) {
+    Token end = shard.getEndToken();
+    Token token = group.offset == null ? null : StartPosition.parse(group.offset).getLogToken();
+    Long lag = token == null ? null : end.position() - token.position();
+    int memberCount = group.owner == null ? 0 : 1;
+    return new GroupStatus(
+        name, end.shard(), group.owner, group.epoch, group.offset, false, memberCount, lag, null);
+  }
+}

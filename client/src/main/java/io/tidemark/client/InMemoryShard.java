@@ -1,0 +1,124 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.TransactionInfo;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The rows, log and subscribers of one shard of an {@link InMemoryClient}. Not thread-safe. */
+final class InMemoryShard {
+  private static final long HISTORY_ID = 1;
+
+  private record RowId(TableName table, Key key) {}
+
+  private record Subscriber(SubscriptionRequest request, Subscription subscription) {
+    void deliverEvents(List<ChangeEvent> events, Token resumeToken) {
+      List<TableName> tables = request.getTables();
+      List<ChangeEvent> selected =
+          events.stream()
+              .filter(event -> tables.isEmpty() || tables.contains(event.table()))
+              .map(event -> request.isKeysOnly() ? event.withoutRows() : event)
+              .toList();
+      subscription.addBatch(new EventBatch(selected, resumeToken, null), () -> {});
+    }
+  }
+
+  private final int shard;
+  private final Map<RowId, Row> rows = new LinkedHashMap<>();
+  private final List<ChangeEvent> log = new ArrayList<>();
+  private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
+
+  InMemoryShard(int shard) {
+    this.shard = shard;
+  }
+
+  Token getEndToken() {
+    return Token.endOf(HISTORY_ID, shard, log.size());
+  }
+
+  /** Returns the token that precedes the first transaction at or after {@code timeMs}. */
+  Token findTokenBeforeTime(long timeMs) {
+    long position =
+        log.stream().filter(event -> event.transaction().commitTimeMs() < timeMs).count();
+    return Token.endOf(HISTORY_ID, shard, position);
+  }
+
+  boolean containsGtid(String gtid) {
+    return log.stream().anyMatch(event -> event.transaction().gtid().equals(gtid));
+  }
+
+  @Nullable Row findRow(TableName table, Key key) {
+    return rows.get(new RowId(table, key));
+  }
+
+  /** Commits one change; {@code after} is null for a delete. */
+  ChangeEvent writeRow(TableSchema schema, Key key, @Nullable Row after) {
+    RowId rowId = new RowId(schema.getTable(), key);
+    Row before = after == null ? rows.remove(rowId) : rows.put(rowId, after);
+    if (before == null && after == null) {
+      throw new IllegalArgumentException(schema.getTable() + " has no row with key " + key);
+    }
+    Operation operation =
+        after == null ? Operation.DELETE : before == null ? Operation.CREATE : Operation.UPDATE;
+    Token token = new Token(HISTORY_ID, shard, log.size() + 1L, 0);
+    String gtid = new UUID(0, shard) + ":" + token.position();
+    var transaction = new TransactionInfo(gtid, System.currentTimeMillis(), 1);
+    var event =
+        new ChangeEvent(
+            token, operation, rowId.table(), schema, key, before, after, null, transaction);
+    log.add(event);
+    subscribers.forEach(subscriber -> subscriber.deliverEvents(List.of(event), getEndToken()));
+    return event;
+  }
+
+  void addSubscriber(StartPosition start, SubscriptionRequest request, Subscription subscription) {
+    Subscriber subscriber = new Subscriber(request, subscription);
+    subscriber.deliverEvents(listInitialEvents(start), getEndToken());
+    subscribers.add(subscriber);
+    subscription.whenTerminated().thenRun(() -> subscribers.remove(subscriber));
+  }
+
+  void failSubscriptions() {
+    subscribers.forEach(each -> each.subscription().fail(TidemarkClient.createClosedError()));
+  }
+
+  private List<ChangeEvent> listInitialEvents(StartPosition start) {
+    Token token = start.getLogToken();
+    if (token != null) {
+      return log.stream().filter(event -> event.token().isAfter(token)).toList();
+    }
+    return switch ((StartPosition.Named) start) {
+      case EARLIEST -> log;
+      case LATEST -> List.of();
+      case SNAPSHOT -> rows.values().stream().map(this::createSnapshotEvent).toList();
+    };
+  }
+
+  private ChangeEvent createSnapshotEvent(Row row) {
+    TableSchema schema = row.getSchema();
+    var scan = TransactionInfo.forSnapshot(System.currentTimeMillis());
+    return new ChangeEvent(
+        getEndToken(),
+        Operation.READ,
+        schema.getTable(),
+        schema,
+        row.getKey(),
+        null,
+        row,
+        null,
+        scan);
+  }
+}

@@ -1,0 +1,163 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A group member's session with one shard's leader: heartbeats, offset commits, and the start and
+ * end of ownership. At most one request is in flight. Confined to the coordinator thread, except
+ * {@link #isConsuming}.
+ */
+final class ShardMembership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardMembership.class);
+  private static final long HEARTBEAT_INTERVAL_NS =
+      MILLISECONDS.toNanos(GroupRequest.SESSION_TIMEOUT_MS / 4);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+  private final GroupContext context;
+  private final String group;
+  private final int shard;
+  private final StartPosition initialStart;
+  private @Nullable ShardProcessor processor;
+  private volatile boolean consuming;
+  private boolean isOwner;
+  private boolean isRequestInFlight;
+  private boolean leaving;
+  private boolean hasLeft;
+  private long nextHeartbeatNs = System.nanoTime();
+
+  ShardMembership(GroupContext context, int shard, StartPosition initialStart) {
+    this.context = context;
+    this.shard = shard;
+    this.initialStart = initialStart;
+    group = context.options().group();
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  boolean isConsuming() {
+    return consuming;
+  }
+
+  boolean hasLeft() {
+    return hasLeft;
+  }
+
+  /** Starts to leave the group; {@code drain} lets accepted events finish first. */
+  void leaveGroup(boolean drain) {
+    leaving = true;
+    if (processor != null) {
+      processor.startDrain();
+      if (!drain) {
+        processor.cancelEvents();
+      }
+    }
+  }
+
+  void onTick() {
+    if (isRequestInFlight || hasLeft) {
+      return;
+    }
+    String member = context.memberId();
+    ShardProcessor current = processor;
+    if (current != null && current.checkDrained()) {
+      processor = null;
+      if (isOwner) {
+        endOwnership();
+        sendRequest(
+            GroupRequest.release(shard, group, member, current.getEpoch(), current.getOffset()));
+      }
+    } else if (current == null && leaving) {
+      sendRequest(GroupRequest.leave(shard, group, member));
+    } else if (System.nanoTime() - nextHeartbeatNs >= 0) {
+      StartPosition offset = current == null || !isOwner ? null : current.getOffset();
+      sendRequest(
+          current == null || offset == null
+              ? GroupRequest.heartbeat(shard, group, member)
+              : GroupRequest.commit(shard, group, member, current.getEpoch(), offset));
+    }
+  }
+
+  private void sendRequest(GroupRequest request) {
+    long sendTimeNs = System.nanoTime();
+    nextHeartbeatNs = sendTimeNs + HEARTBEAT_INTERVAL_NS;
+    isRequestInFlight = true;
+    context
+        .client()
+        .sendGroupRequest(request, REQUEST_TIMEOUT)
+        .whenComplete(
+            (statuses, error) ->
+                context
+                    .coordinator()
+                    .execute(
+                        () -> {
+                          isRequestInFlight = false;
+                          hasLeft = request.action() == GroupRequest.Action.LEAVE;
+                          if (error != null) {
+                            handleError(error);
+                          } else if (!statuses.isEmpty()) {
+                            handleStatus(statuses.get(0), sendTimeNs);
+                          }
+                        }));
+  }
+
+  private void handleStatus(GroupStatus status, long sendTimeNs) {
+    if (!context.memberId().equals(status.owner())
+        || (processor != null && processor.getEpoch() != status.epoch())) {
+      endOwnership();
+      return;
+    }
+    if (processor == null && !leaving) {
+      StartPosition start =
+          status.offset() == null ? initialStart : StartPosition.parse(status.offset());
+      LOGGER.info(
+          "Group {}: consuming shard {} at epoch {} from {}", group, shard, status.epoch(), start);
+      processor = new ShardProcessor(context, shard, status.epoch(), start);
+      isOwner = true;
+    }
+    if (processor != null && isOwner) {
+      processor.renewLease(sendTimeNs, status.offset() != null);
+      consuming = processor.isStartDurable();
+      if (!consuming) {
+        nextHeartbeatNs = sendTimeNs;
+      }
+      if (status.releaseRequested()) {
+        processor.startDrain();
+      }
+    }
+  }
+
+  private void handleError(Throwable error) {
+    if (error instanceof RetryableException) {
+      LOGGER.debug("Group {}: request to shard {} failed: {}", group, shard, error.getMessage());
+    } else if (error instanceof TidemarkException failure
+        && failure.getCode() == ErrorCode.OWNERSHIP_LOST) {
+      endOwnership();
+    } else {
+      context.onFailure().accept(error);
+    }
+  }
+
+  private void endOwnership() {
+    if (isOwner) {
+      LOGGER.info("Group {}: no longer consuming shard {}", group, shard);
+    }
+    isOwner = false;
+    consuming = false;
+    if (processor != null) {
+      processor.cancelEvents();
+    }
+  }
+}

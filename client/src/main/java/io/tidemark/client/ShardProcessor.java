@@ -1,0 +1,156 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes one shard's events to the handler during one ownership epoch. Confined to the coordinator
+ * thread, except {@link #callHandler}.
+ */
+final class ShardProcessor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardProcessor.class);
+  private static final long MAX_RETRY_DELAY_MS = 10_000;
+  private static final long LEASE_POLL_INTERVAL_MS = 100;
+
+  private final GroupContext context;
+  private final long epoch;
+  private final Subscription subscription;
+  private final EventScheduler scheduler;
+  private final AtomicInteger runningHandlerCount = new AtomicInteger();
+  private volatile long leaseExpiryNs = System.nanoTime();
+  private volatile boolean cancelled;
+  private boolean isStartDurable;
+  private boolean draining;
+  private long drainDeadlineNs;
+
+  ShardProcessor(GroupContext context, int shard, long epoch, StartPosition start) {
+    this.context = context;
+    this.epoch = epoch;
+    isStartDurable = !start.equals(StartPosition.latest());
+    scheduler =
+        new EventScheduler(
+            (event, onHandled) ->
+                context.workers().execute(() -> callHandler(event, 0, onHandled)));
+    subscription = context.client().subscribe(context.request().restrictToShard(shard, start));
+    subscription.setReadableListener(() -> context.coordinator().execute(this::acceptBatches));
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  @Nullable StartPosition getOffset() {
+    return scheduler.getOffset();
+  }
+
+  /** Returns whether the next owner would start no later than this one, which latest does not. */
+  boolean isStartDurable() {
+    return isStartDurable;
+  }
+
+  /** Records that the leader confirmed this epoch for a request sent at {@code sendTimeNs}. */
+  void renewLease(long sendTimeNs, boolean hasStoredOffset) {
+    leaseExpiryNs = sendTimeNs + MILLISECONDS.toNanos(GroupRequest.SESSION_TIMEOUT_MS);
+    isStartDurable |= hasStoredOffset;
+    acceptBatches();
+  }
+
+  /** Stops accepting events. Those already accepted run until the drain timeout. */
+  void startDrain() {
+    if (!draining) {
+      draining = true;
+      drainDeadlineNs = System.nanoTime() + NANOSECONDS.convert(context.options().drainTimeout());
+      subscription.close();
+    }
+  }
+
+  /** Prevents any further call of the handler. */
+  void cancelEvents() {
+    startDrain();
+    cancelled = true;
+  }
+
+  /** Applies the drain timeout; returns whether the handler neither runs nor will run again. */
+  boolean checkDrained() {
+    if (draining && (scheduler.isIdle() || System.nanoTime() - drainDeadlineNs >= 0)) {
+      cancelled = true;
+    }
+    return cancelled && runningHandlerCount.get() == 0;
+  }
+
+  private void acceptBatches() {
+    try {
+      while (!draining && scheduler.hasCapacity() && (isStartDurable || getOffset() == null)) {
+        EventBatch batch = subscription.pollBatch();
+        if (batch == null) {
+          return;
+        }
+        scheduler.addBatch(batch);
+      }
+    } catch (TidemarkException e) {
+      context.onFailure().accept(e);
+    }
+  }
+
+  private void callHandler(ChangeEvent event, int failureCount, Runnable onHandled) {
+    // Incremented before cancelled is read, so that checkDrained cannot miss this call.
+    runningHandlerCount.incrementAndGet();
+    try {
+      if (cancelled) {
+        return;
+      }
+      if (System.nanoTime() - leaseExpiryNs >= 0) {
+        long delayNs = MILLISECONDS.toNanos(LEASE_POLL_INTERVAL_MS);
+        scheduleHandler(event, failureCount, onHandled, delayNs);
+        return;
+      }
+      context.handler().handleEvent(event);
+      context.coordinator().execute(() -> finishEvent(onHandled));
+    } catch (Exception e) {
+      retryEvent(event, failureCount + 1, onHandled, e);
+    } catch (Error e) {
+      context.onFailure().accept(e);
+    } finally {
+      runningHandlerCount.decrementAndGet();
+    }
+  }
+
+  private void finishEvent(Runnable onHandled) {
+    onHandled.run();
+    acceptBatches();
+  }
+
+  private void retryEvent(
+      ChangeEvent event, int failureCount, Runnable onHandled, Exception error) {
+    LOGGER.warn(
+        "Handler of group {} failed attempt {} at event {} of {}",
+        context.options().group(),
+        failureCount,
+        event.token(),
+        event.table(),
+        error);
+    if (failureCount >= context.options().maxAttempts()) {
+      context.onFailure().accept(error);
+    } else {
+      long delayNs = Backoff.computeDelayNs(failureCount, MAX_RETRY_DELAY_MS);
+      scheduleHandler(event, failureCount, onHandled, delayNs);
+    }
+  }
+
+  private void scheduleHandler(
+      ChangeEvent event, int failureCount, Runnable onHandled, long delayNs) {
+    context
+        .workers()
+        .schedule(() -> callHandler(event, failureCount, onHandled), delayNs, NANOSECONDS);
+  }
+}

@@ -1,0 +1,104 @@
+package io.tidemark.client;
+
+import static io.tidemark.client.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.StartPosition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class GroupConsumerTest {
+  private static final GroupOptions OPTIONS = GroupOptions.of("dispatch");
+
+  private final InMemoryClient client = new InMemoryClient(1, Orders.SCHEMA);
+  private final List<ChangeEvent> handled = new CopyOnWriteArrayList<>();
+
+  @Test
+  void failingEventIsRetriedAndHoldsBackOnlyItsKey() throws Exception {
+    AtomicBoolean isFailing = new AtomicBoolean(true);
+    EventHandler handler =
+        event -> {
+          if (event.token().position() == 1 && isFailing.get()) {
+            throw new IOException("injected");
+          }
+          handled.add(event);
+        };
+    try (GroupConsumer consumer = joinGroup(OPTIONS.withParallelism(4), handler)) {
+      List<ChangeEvent> events = List.of(putOrder(1), putOrder(1), putOrder(2));
+      waitUntil("the other key is handled", () -> handled.contains(events.get(2)));
+      isFailing.set(false);
+      waitUntil("all events are handled", () -> handled.size() == 3);
+      assertThat(handled).containsExactly(events.get(2), events.get(0), events.get(1));
+    }
+  }
+
+  @Test
+  void nextMemberStartsAtTheEventThatStoppedTheConsumer() throws Exception {
+    EventHandler handler =
+        event -> {
+          if (event.token().position() == 2) {
+            throw new IOException("injected");
+          }
+        };
+    GroupConsumer failed = joinGroup(OPTIONS.withMaxAttempts(2), handler);
+    putOrder(1);
+    ChangeEvent expected = putOrder(1);
+    assertThatThrownBy(failed::awaitTermination).hasCauseInstanceOf(IOException.class);
+    assertNextMemberHandles(expected);
+  }
+
+  @Test
+  void closeInterruptsABlockedHandlerWithoutCommittingItsEvent() throws Exception {
+    CountDownLatch started = new CountDownLatch(1);
+    EventHandler handler =
+        event -> {
+          started.countDown();
+          Thread.sleep(Long.MAX_VALUE);
+        };
+    GroupConsumer blocked = joinGroup(OPTIONS.withDrainTimeout(Duration.ofMillis(50)), handler);
+    ChangeEvent expected = putOrder(1);
+    started.await();
+    blocked.close();
+    assertNextMemberHandles(expected);
+  }
+
+  @Test
+  void resetRedeliversToARunningMember() throws Exception {
+    try (GroupConsumer consumer = joinGroup(OPTIONS, handled::add)) {
+      ChangeEvent event = putOrder(1);
+      waitUntil("the first delivery", () -> handled.size() == 1);
+      GroupRequest reset = GroupRequest.reset(0, OPTIONS.group(), StartPosition.earliest());
+      client.sendGroupRequest(reset, Duration.ZERO).get();
+      waitUntil("the second delivery", () -> handled.size() == 2);
+      assertThat(handled).containsExactly(event, event);
+    }
+  }
+
+  private void assertNextMemberHandles(ChangeEvent expected) throws Exception {
+    try (GroupConsumer consumer = joinGroup(OPTIONS, handled::add)) {
+      waitUntil("the event is redelivered", () -> handled.contains(expected));
+    }
+    assertThat(handled).containsExactly(expected);
+  }
+
+  private GroupConsumer joinGroup(GroupOptions options, EventHandler handler) throws Exception {
+    GroupConsumer consumer =
+        client.joinGroup(options, SubscriptionRequest.builder().build(), handler);
+    waitUntil("the member owns the shard", () -> !consumer.getOwnedShards().isEmpty());
+    return consumer;
+  }
+
+  private ChangeEvent putOrder(long id) {
+    return client.putRow(0, "shop.orders", id, "NEW");
+  }
+}

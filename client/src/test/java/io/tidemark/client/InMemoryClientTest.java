@@ -1,0 +1,47 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.row.Key;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class InMemoryClientTest {
+  private final InMemoryClient client = new InMemoryClient(2, Orders.SCHEMA);
+  private final ChangeEvent insert = client.putRow(1, "shop.orders", 7, "NEW");
+
+  @Test
+  void snapshotContinuesIntoTheStreamAndResumes() throws Exception {
+    Subscription subscription =
+        client.subscribe(SubscriptionRequest.builder().from(StartPosition.snapshot()).build());
+    client.putRow(1, "shop.orders", 7, "PAID");
+    assertThat(subscription.poll(Duration.ZERO))
+        .extracting(ChangeEvent::operation)
+        .containsExactly(Operation.READ, Operation.UPDATE);
+    assertThat(client.readRow(insert).getString("status")).isEqualTo("PAID");
+
+    ChangeEvent delete = client.deleteRow(1, "shop.orders", Key.of(7));
+    var request = SubscriptionRequest.builder().from(subscription.getResumePositions()).build();
+    assertThat(client.subscribe(request).poll(Duration.ZERO)).containsExactly(delete);
+    assertThat(client.readRow(delete)).isNull();
+  }
+
+  @Test
+  void resumingRequiresAPositionForEveryShard() {
+    var request = SubscriptionRequest.builder().from(insert.token()).build();
+    assertThatThrownBy(() -> client.subscribe(request))
+        .hasMessageContaining("shard 0 has no start position");
+  }
+
+  @Test
+  void injectsReadErrors() {
+    client.setReadError(ErrorCode.UNAVAILABLE);
+    assertThatThrownBy(() -> client.readRow(insert)).isInstanceOf(RetryableException.class);
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.protocol;
+
+import java.time.Instant;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer group request to one shard's leader, which validates it. Use the factory methods.
+ * Immutable and thread-safe.
+ *
+ * @param epoch the ownership epoch of a commit or release
+ * @param offset the text of a {@link StartPosition}
+ * @param timeMs for a reset without {@code offset}, the commit time in Unix milliseconds
+ */
+public record GroupRequest(
+    Action action,
+    int shard,
+    @Nullable String group,
+    @Nullable String member,
+    long epoch,
+    @Nullable String offset,
+    @Nullable Long timeMs) {
+
+  /** A member that sends no request for this long loses its shards. */
+  public static final long SESSION_TIMEOUT_MS = 3000;
+
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,128}");
+
+  /** What the request does. */
+  public enum Action {
+    HEARTBEAT,
+    COMMIT,
+    RELEASE,
+    LEAVE,
+    LIST,
+    RESET,
+    DELETE
+  }
+
+  /** Joins the group or renews the member's session. */
+  public static GroupRequest heartbeat(int shard, String group, String member) {
+    return new GroupRequest(Action.HEARTBEAT, shard, group, member, 0, null, null);
+  }
+
+  /** Stores {@code offset} if the member owns the shard at {@code epoch}; renews its session. */
+  public static GroupRequest commit(
+      int shard, String group, String member, long epoch, StartPosition offset) {
+    return new GroupRequest(Action.COMMIT, shard, group, member, epoch, offset.toString(), null);
+  }
+
+  /** Commits {@code offset} unless it is null, and gives up the shard. */
+  public static GroupRequest release(
+      int shard, String group, String member, long epoch, @Nullable StartPosition offset) {
+    String offsetText = offset == null ? null : offset.toString();
+    return new GroupRequest(Action.RELEASE, shard, group, member, epoch, offsetText, null);
+  }
+
+  /** Ends the member's session, so that its shard moves without a session timeout. */
+  public static GroupRequest leave(int shard, String group, String member) {
+    return new GroupRequest(Action.LEAVE, shard, group, member, 0, null, null);
+  }
+
+  /** Lists the shard's groups with their lag. */
+  public static GroupRequest list(int shard) {
+    return new GroupRequest(Action.LIST, shard, null, null, 0, null, null);
+  }
+
+  /** Sets the group's offset and fences its current owner. */
+  public static GroupRequest reset(int shard, String group, StartPosition offset) {
+    return new GroupRequest(Action.RESET, shard, group, null, 0, offset.toString(), null);
+  }
+
+  /** Resets the group to the first transaction committed at or after {@code time}. */
+  public static GroupRequest reset(int shard, String group, Instant time) {
+    return new GroupRequest(Action.RESET, shard, group, null, 0, null, time.toEpochMilli());
+  }
+
+  /** Removes the offset of a group that has no members. */
+  public static GroupRequest delete(int shard, String group) {
+    return new GroupRequest(Action.DELETE, shard, group, null, 0, null, null);
+  }
+
+  /** Returns a valid group or member {@code name}, or throws {@link ErrorCode#INVALID_REQUEST}. */
+  public static String checkName(String field, @Nullable String name) {
+    if (name == null || !NAME_PATTERN.matcher(name).matches()) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST, "'" + field + "' must match " + NAME_PATTERN);
+    }
+    return name;
+  }
+}

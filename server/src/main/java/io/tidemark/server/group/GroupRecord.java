@@ -1,0 +1,28 @@
+package io.tidemark.server.group;
+
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one group on one shard. Immutable.
+ *
+ * @param keyName the API key that uses the group
+ * @param epoch unique among all ownerships on this shard, also of deleted groups
+ * @param offset the text of a {@link StartPosition}
+ */
+record GroupRecord(
+    String group,
+    @Nullable String keyName,
+    @Nullable String owner,
+    long epoch,
+    @Nullable String offset) {
+
+  boolean isOwnedBy(@Nullable String member, long memberEpoch) {
+    return owner != null && owner.equals(member) && epoch == memberEpoch;
+  }
+
+  static @Nullable Token parseToken(@Nullable String offset) {
+    return offset == null ? null : StartPosition.parse(offset).getLogToken();
+  }
+}

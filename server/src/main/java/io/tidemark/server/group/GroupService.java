@@ -1,0 +1,229 @@
+package io.tidemark.server.group;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.security.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one shard's consumer group requests while this node is its leader. A group belongs to the
+ * API key that created it, until that key is revoked. Thread-safe; no method blocks.
+ */
+public final class GroupService implements AutoCloseable {
+  private static final int MAX_GROUP_COUNT = 2048;
+  private static final int MAX_GROUPS_PER_KEY = 512;
+  private static final int MAX_QUEUED_DISK_TASKS = 16;
+
+  private final int shard;
+  private final int shardCount;
+  private final GroupStore store;
+  private final Consensus consensus;
+  private final Predicate<String> isActiveKeyName;
+  private final OffsetResolver offsets;
+  private final MultiGauge lagGauge;
+  private final CommandBatcher batcher;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("group-timer", true));
+  private final ExecutorService diskExecutor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          SECONDS,
+          new ArrayBlockingQueue<>(MAX_QUEUED_DISK_TASKS),
+          new DefaultThreadFactory("group-disk", true));
+  private @Nullable GroupCoordinator currentCoordinator;
+  private long coordinatorTerm;
+
+  /**
+   * Starts the service.
+   *
+   * @param store registered with the log as {@link GroupStore#STATE_NAME}
+   * @param isActiveKeyName whether an API key with a given name exists
+   */
+  public GroupService(
+      int shard,
+      int shardCount,
+      GroupStore store,
+      Consensus consensus,
+      Predicate<String> isActiveKeyName,
+      MeterRegistry registry) {
+    this.shard = shard;
+    this.shardCount = shardCount;
+    this.store = store;
+    this.consensus = consensus;
+    this.isActiveKeyName = isActiveKeyName;
+    offsets = new OffsetResolver(shard, consensus.getLog());
+    batcher =
+        new CommandBatcher(batch -> consensus.submitCommand(GroupStore.STATE_NAME, batch), timer);
+    lagGauge =
+        MultiGauge.builder("tidemark.group.lag.transactions")
+            .description("Committed transactions after a consumer group's offset; leader only")
+            .register(registry);
+    timer.scheduleWithFixedDelay(this::runMaintenance, 1, 1, SECONDS);
+  }
+
+  /** Yields the group's state after the request, or a {@link TidemarkException}. */
+  public CompletableFuture<List<GroupStatus>> handleRequest(
+      Principal principal, GroupRequest request) {
+    try {
+      if (request.action() == null || request.shard() != shard) {
+        throw TidemarkException.of(
+            ErrorCode.INVALID_REQUEST,
+            "a group request to this node needs an action and shard " + shard);
+      }
+      GroupCoordinator coordinator = findCoordinator();
+      if (coordinator == null) {
+        throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node does not lead shard " + shard);
+      }
+      if (request.action() == GroupRequest.Action.LIST) {
+        return CompletableFuture.supplyAsync(
+            () -> listGroups(coordinator, principal), diskExecutor);
+      }
+      String group = GroupRequest.checkName("group", request.group());
+      checkAccess(principal, store.getGroup(group));
+      return changeGroup(coordinator, principal, group, request)
+          .thenApply(unused -> List.of(describeGroup(coordinator, store.getGroup(group), null)));
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(
+          TidemarkException.of(ErrorCode.OVERLOADED, "too many concurrent group requests"));
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.shutdown();
+    // No interrupt: it would close the log's file channel.
+    diskExecutor.shutdown();
+  }
+
+  private CompletableFuture<?> changeGroup(
+      GroupCoordinator coordinator, Principal principal, String group, GroupRequest request) {
+    String keyName = principal.isAdmin() ? null : principal.getName();
+    return switch (request.action()) {
+      case HEARTBEAT -> coordinator.handleHeartbeat(group, getMember(request), keyName);
+      case COMMIT, RELEASE -> {
+        if (request.offset() != null || request.action() == GroupRequest.Action.COMMIT) {
+          offsets.checkOffset(request.offset());
+        }
+        yield coordinator.commitOffset(group, getMember(request), request);
+      }
+      case LEAVE -> coordinator.removeMember(group, getMember(request));
+      case RESET ->
+          CompletableFuture.supplyAsync(() -> offsets.resolveResetOffset(request), diskExecutor)
+              .thenCompose(offset -> coordinator.resetOffset(group, offset, keyName));
+      case DELETE -> coordinator.deleteGroup(group);
+      case LIST -> throw new IllegalArgumentException("LIST changes no group");
+    };
+  }
+
+  private static String getMember(GroupRequest request) {
+    return GroupRequest.checkName("member", request.member());
+  }
+
+  private boolean canAccess(Principal principal, GroupRecord group) {
+    return principal.isAdmin()
+        || group.keyName() == null
+        || group.keyName().equals(principal.getName())
+        || !isActiveKeyName.test(group.keyName());
+  }
+
+  private void checkAccess(Principal principal, GroupRecord group) {
+    if (!canAccess(principal, group)) {
+      throw TidemarkException.of(
+          ErrorCode.PERMISSION_DENIED, "group '" + group.group() + "' belongs to another API key");
+    }
+    if (group.epoch() != 0) {
+      return;
+    }
+    List<GroupRecord> groups = store.listGroups();
+    long keyGroupCount =
+        groups.stream().filter(other -> principal.getName().equals(other.keyName())).count();
+    if (groups.size() >= MAX_GROUP_COUNT || keyGroupCount >= MAX_GROUPS_PER_KEY) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST,
+          "the limit is %d groups per API key and %d in all; delete unused groups"
+              .formatted(MAX_GROUPS_PER_KEY, MAX_GROUP_COUNT));
+    }
+  }
+
+  private List<GroupStatus> listGroups(GroupCoordinator coordinator, Principal principal) {
+    return store.listGroups().stream()
+        .filter(group -> principal.canReadAllTables() || canAccess(principal, group))
+        .map(group -> describeGroup(coordinator, group, offsets.computeLagMs(group)))
+        .toList();
+  }
+
+  private GroupStatus describeGroup(
+      GroupCoordinator coordinator, GroupRecord group, @Nullable Long lagMs) {
+    return new GroupStatus(
+        group.group(),
+        shard,
+        group.owner(),
+        group.epoch(),
+        group.offset(),
+        coordinator.shouldRelease(group),
+        coordinator.countMembers(group.group()),
+        offsets.computeLagTransactions(group),
+        lagMs);
+  }
+
+  /** Returns the coordinator of the term that this node leads, or null on a follower. */
+  private synchronized @Nullable GroupCoordinator findCoordinator() {
+    ConsensusState state = consensus.getState();
+    if (!state.isLeader()) {
+      currentCoordinator = null;
+    } else if (currentCoordinator == null || coordinatorTerm != state.term()) {
+      coordinatorTerm = state.term();
+      currentCoordinator =
+          new GroupCoordinator(
+              shard,
+              shardCount,
+              store,
+              batcher::submitCommand,
+              () -> NANOSECONDS.toMillis(System.nanoTime()));
+    }
+    return currentCoordinator;
+  }
+
+  private void runMaintenance() {
+    GroupCoordinator coordinator = findCoordinator();
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    if (coordinator != null) {
+      coordinator.expireSessions();
+      for (GroupRecord group : store.listGroups()) {
+        String name = group.group();
+        rows.add(MultiGauge.Row.of(Tags.of("group", name), () -> measureLag(name)));
+      }
+    }
+    lagGauge.register(rows);
+  }
+
+  private double measureLag(String group) {
+    Long lag = offsets.computeLagTransactions(store.getGroup(group));
+    return lag == null ? Double.NaN : lag.doubleValue();
+  }
+}

@@ -1,0 +1,136 @@
+package io.tidemark.server.group;
+
+import static io.tidemark.protocol.GroupRequest.SESSION_TIMEOUT_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class GroupCoordinatorTest {
+  private static final String GROUP = "dispatch";
+  private static final String PREFERRED = ShardAssignment.selectOwner(List.of("a", "b"), 0, 1);
+  private static final String OTHER = PREFERRED.equals("a") ? "b" : "a";
+
+  private final GroupStore store = new GroupStore();
+  private long nowMs;
+  private GroupCoordinator leader = createLeader(store);
+
+  @Example
+  void expiredOwnerIsReplacedAndCannotCommit() {
+    long epoch = sendHeartbeat(PREFERRED).epoch();
+    commitOffset(PREFERRED, epoch, 5);
+    nowMs += SESSION_TIMEOUT_MS - 1;
+    assertThat(sendHeartbeat(OTHER).owner()).isEqualTo(PREFERRED);
+    nowMs++;
+    assertThat(sendHeartbeat(OTHER).owner()).isEqualTo(OTHER);
+    assertThatThrownBy(() -> commitOffset(PREFERRED, epoch, 9))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OWNERSHIP_LOST);
+    assertOffset(5);
+  }
+
+  @Example
+  void logFencesACommitThatAStaleLeaderAccepts() {
+    long epoch = sendHeartbeat(PREFERRED).epoch();
+    GroupStore staleStore = new GroupStore();
+    staleStore.restoreSnapshot(store.saveSnapshot());
+    assertThat(staleStore.listGroups()).isEqualTo(store.listGroups());
+    leader.resetOffset(GROUP, createOffset(2).toString(), null);
+    leader = createLeader(staleStore);
+    assertThatThrownBy(() -> commitOffset(PREFERRED, epoch, 9))
+        .hasMessageContaining("does not own");
+    assertOffset(2);
+  }
+
+  @Example
+  void newLeaderHonorsTheOwnersSession() {
+    sendHeartbeat(OTHER);
+    nowMs += 1000;
+    leader = createLeader(store);
+    assertThat(sendHeartbeat(PREFERRED).owner()).isEqualTo(OTHER);
+    nowMs += SESSION_TIMEOUT_MS;
+    assertThat(sendHeartbeat(PREFERRED).owner()).isEqualTo(PREFERRED);
+  }
+
+  @Example
+  void liveOwnerIsAskedToReleaseAndReplacedIfItDoesNot() {
+    sendHeartbeat(OTHER);
+    for (; nowMs < GroupSessions.RELEASE_TIMEOUT_MS; nowMs += 500) {
+      assertThat(sendHeartbeat(PREFERRED).owner()).isEqualTo(OTHER);
+      assertThat(leader.shouldRelease(sendHeartbeat(OTHER)))
+          .isEqualTo(nowMs >= GroupSessions.REBALANCE_DELAY_MS);
+    }
+    assertThat(sendHeartbeat(PREFERRED).owner()).isEqualTo(PREFERRED);
+  }
+
+  @Example
+  void delayedCommitDoesNotMoveTheOffsetBackwards() {
+    long epoch = sendHeartbeat(OTHER).epoch();
+    commitOffset(OTHER, epoch, 7);
+    commitOffset(OTHER, epoch, 6);
+    assertOffset(7);
+  }
+
+  @Example
+  void recreatedGroupDoesNotReuseAnEpoch() {
+    long epoch = sendHeartbeat(OTHER).epoch();
+    assertThatThrownBy(() -> leader.deleteGroup(GROUP)).hasMessageContaining("has members");
+    leader.removeMember(GROUP, OTHER);
+    leader.deleteGroup(GROUP).join();
+    assertThat(store.listGroups()).isEmpty();
+    assertThat(sendHeartbeat(OTHER).epoch()).isGreaterThan(epoch);
+  }
+
+  @Property(seed = "1", tries = 200)
+  void shardCountsOfMembersDifferByAtMostOne(@ForAll Random random) {
+    int shardCount = random.nextInt(1, 65);
+    List<String> members =
+        random.longs(random.nextInt(1, 20)).mapToObj(Long::toHexString).sorted().toList();
+    List<String> owners =
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> ShardAssignment.selectOwner(members, shard, shardCount))
+            .toList();
+    int baseLoad = shardCount / members.size();
+    for (String member : members) {
+      assertThat(Collections.frequency(owners, member)).isBetween(baseLoad, baseLoad + 1);
+    }
+  }
+
+  private GroupCoordinator createLeader(GroupStore localStore) {
+    return new GroupCoordinator(0, 1, localStore, this::applyCommand, () -> nowMs);
+  }
+
+  private CompletableFuture<Boolean> applyCommand(GroupCommand command) {
+    byte[] results = store.applyCommand(Json.toBytes(List.of(command)));
+    return CompletableFuture.completedFuture(results[0] == 1);
+  }
+
+  private GroupRecord sendHeartbeat(String member) {
+    leader.handleHeartbeat(GROUP, member, "key").join();
+    return store.getGroup(GROUP);
+  }
+
+  private void commitOffset(String member, long epoch, long position) {
+    GroupRequest request = GroupRequest.commit(0, GROUP, member, epoch, createOffset(position));
+    leader.commitOffset(GROUP, member, request).join();
+  }
+
+  private void assertOffset(long position) {
+    assertThat(store.getGroup(GROUP).offset()).isEqualTo(createOffset(position).toString());
+  }
+
+  private static StartPosition createOffset(long position) {
+    return StartPosition.after(Token.endOf(1, 0, position));
+  }
+}
