@@ -1,5 +1,9 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.bench.BenchCommand;
+import io.tidemark.cli.bench.BenchWorkerCommand;
+import io.tidemark.cli.bench.DemoCommand;
+import io.tidemark.cli.bench.VerifyCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.consumer.ReadCommand;
 import io.tidemark.cli.consumer.SqlCommand;
@@ -36,6 +40,10 @@ import picocli.CommandLine.TypeConversionException;
       SqlCommand.class,
       SwitchoverCommand.class,
       ForceRecoverCommand.class,
+      DemoCommand.class,
+      BenchCommand.class,
+      BenchWorkerCommand.class,
+      VerifyCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

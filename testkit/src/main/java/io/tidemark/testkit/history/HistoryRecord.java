@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = HistoryRecord.Copy.class, name = "copy")
 })
 public sealed interface HistoryRecord {
+  /** Starts the name of a consumer that uses the Java client, and so moves between nodes. */
+  String JAVA_CONSUMER_PREFIX = "consumer-";
+
   /**
    * The first record.
    *

@@ -8,6 +8,7 @@ import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Token;
+import io.tidemark.testkit.history.HistoryRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class ConsumerPool implements AutoCloseable {
           TidemarkClient.connect(
               config,
               ClientOptions.DEFAULTS
-                  .withClientName(LoadRun.CONSUMER_NAME_PREFIX + consumerIndex)
+                  .withClientName(HistoryRecord.JAVA_CONSUMER_PREFIX + consumerIndex)
                   .withEventLoops(eventLoops.get(threadIndex)));
       clients.add(client);
       List<ShardConsumer> handlers =

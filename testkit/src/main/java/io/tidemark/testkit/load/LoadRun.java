@@ -24,8 +24,6 @@ import org.slf4j.LoggerFactory;
  * results against each other and against the copies. Closing it drops the tables. Not thread-safe.
  */
 public final class LoadRun implements AutoCloseable {
-  /** Consumer n is named with this prefix and n, in histories and in the servers' logs. */
-  public static final String CONSUMER_NAME_PREFIX = "consumer-";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadRun.class);
 

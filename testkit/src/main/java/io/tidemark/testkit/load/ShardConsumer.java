@@ -68,7 +68,7 @@ final class ShardConsumer {
     this.recorder = recorder;
     this.consumerIndex = consumerIndex;
     this.shard = shard;
-    name = LoadRun.CONSUMER_NAME_PREFIX + consumerIndex;
+    name = HistoryRecord.JAVA_CONSUMER_PREFIX + consumerIndex;
     checker = new ReadBackChecker<>(shard, context.violations());
     auditor =
         shard % context.settings().consumerCount() == consumerIndex

@@ -1,0 +1,162 @@
+package io.tidemark.cli.bench;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.server.config.HostPort;
+import io.tidemark.testkit.fleet.ClockReport;
+import io.tidemark.testkit.fleet.WorkerAgent;
+import io.tidemark.testkit.fleet.WorkerListener;
+import io.tidemark.testkit.history.HistoryWriter;
+import io.tidemark.testkit.load.BenchReport;
+import io.tidemark.testkit.load.LoadRun;
+import io.tidemark.testkit.load.LoadSettings;
+import io.tidemark.testkit.load.LocalWorker;
+import io.tidemark.testkit.load.RunClock;
+import io.tidemark.testkit.load.WorkerRole;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the benchmark, alone or as the coordinator of remote workers. Not thread-safe. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description =
+        "Measure the time from a scheduled commit to its verified read-back. Fails if any answer is wrong or any event is not delivered.")
+public final class BenchCommand extends BaseCommand {
+  @Mixin private LoadOptions load;
+
+  @Option(names = "--json", description = "Print the full report as JSON.")
+  private boolean isJson;
+
+  @Option(
+      names = "--client-config",
+      paramLabel = "FILE",
+      description =
+          "Use this cluster, in a new database that is dropped afterwards. Default: a temporary local cluster.")
+  private @Nullable Path clientConfigFile;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description =
+          "Record the writes, and the events and reads of the first 4 consumers, for 'verify'.")
+  private @Nullable Path historyFile;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "Generate no load here; coordinate 'bench-worker' processes that connect to this address.")
+  private @Nullable String listenAddress;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "With --listen: the number of workers to wait for.")
+  private int workerCount;
+
+  @Mixin private ConsumerThreadsOption consumerThreads;
+
+  private final RunClock clock = new RunClock();
+
+  @Override
+  protected void run() throws IOException, InterruptedException {
+    checkUsage(
+        listenAddress == null
+            ? workerCount == 0
+            : workerCount >= 1 && workerCount <= WorkerListener.MAX_WORKER_COUNT,
+        "--listen and --workers (1 to "
+            + WorkerListener.MAX_WORKER_COUNT
+            + ") must be given together");
+    checkUsage(
+        listenAddress == null || (clientConfigFile != null && historyFile == null),
+        "--listen requires --client-config and excludes --history");
+    int threadCount = parseArgument(consumerThreads::getThreadCount);
+    if (clientConfigFile == null) {
+      LoadSettings settings =
+          parseArgument(() -> load.createSettings(1, LocalCluster.MAX_SHARD_COUNT));
+      printProgress("Starting a temporary cluster");
+      try (LocalCluster cluster = LocalCluster.startTemporary(settings.countShards())) {
+        runLocally(ClientConfig.load(cluster.getClientConfigFile()), settings, threadCount);
+      }
+      return;
+    }
+    ClientConfig config = ClientConfig.load(clientConfigFile);
+    LoadSettings settings =
+        parseArgument(() -> load.createSettings(config.shards().size(), config.shards().size()));
+    String address = listenAddress;
+    if (address == null) {
+      runLocally(config, settings, threadCount);
+    } else {
+      coordinateWorkers(config, settings, parseArgument(() -> HostPort.parse(address)));
+    }
+  }
+
+  private void runLocally(ClientConfig config, LoadSettings settings, int threadCount)
+      throws IOException, InterruptedException {
+    try (HistoryWriter history = historyFile == null ? null : new HistoryWriter(historyFile);
+        LocalWorker worker = new LocalWorker(config, WorkerRole.BOTH, threadCount, clock, history);
+        LoadRun run = new LoadRun(config, settings, List.of(worker), clock, history)) {
+      run.prepareRun();
+      printReport(run.executeRun(), null);
+    }
+  }
+
+  private void coordinateWorkers(ClientConfig config, LoadSettings settings, HostPort address)
+      throws IOException, InterruptedException {
+    printProgress("Waiting for " + workerCount + " workers on " + address);
+    try (WorkerListener listener = new WorkerListener(address.resolve(), config, clock);
+        LoadRun run =
+            new LoadRun(
+                config,
+                settings,
+                listener.awaitWorkers(workerCount, WorkerAgent.START_TIMEOUT),
+                clock,
+                null)) {
+      run.prepareRun();
+      BenchReport report = run.executeRun();
+      printReport(report, listener.getClockReport());
+    }
+  }
+
+  private void printReport(BenchReport report, @Nullable ClockReport clockReport) {
+    if (isJson) {
+      ObjectNode json = Json.MAPPER.valueToTree(report);
+      printResult(json.set("clock", Json.MAPPER.valueToTree(clockReport)).toString());
+    } else {
+      printResult(report.formatText().stripTrailing());
+      if (clockReport != null) {
+        printResult(
+            "clock error   at most "
+                + clockReport.maxErrorMs()
+                + " ms per worker; round trip "
+                + clockReport.roundTripMs()
+                + " ms");
+      }
+    }
+    checkPassed(report);
+  }
+
+  static void checkPassed(BenchReport report) {
+    if (!report.hasPassed()) {
+      throw new CommandException(
+          report.wrongCount()
+              + " wrong answers and "
+              + report.counts().incompleteStreams()
+              + " incomplete streams"
+              + report.violations().stream()
+                  .findFirst()
+                  .map(violation -> "; the first: " + violation)
+                  .orElse(""));
+    }
+  }
+}
