@@ -1,0 +1,85 @@
+package io.tidemark.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.FrameType;
+import io.tidemark.protocol.wire.Frames;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.server.security.Principal;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Routes the frames of an authenticated connection. Confined to its event loop. */
+final class ClientSession {
+  final Principal principal;
+  final ConnectionSubscriptions subscriptions;
+  private final ConnectionReads reads;
+  private final ClientConnection connection;
+  private final ConnectionGroup group;
+
+  ClientSession(ClientConnection connection, ConnectionGroup group, Principal principal) {
+    this.connection = connection;
+    this.group = group;
+    this.principal = principal;
+    subscriptions = new ConnectionSubscriptions(connection, group, principal);
+    reads = new ConnectionReads(connection, group, principal);
+  }
+
+  /** Handles one frame. Throws only for a protocol violation, which ends the connection. */
+  void handleFrame(ByteBuf input, int frameIndex, int frameBytes) {
+    if (Frames.getType(input, frameIndex) == FrameType.READ) {
+      reads.handleRead(input, frameIndex, frameBytes);
+    } else {
+      handleMessage(MessageCodec.readMessage(input.slice(frameIndex, frameBytes)));
+    }
+  }
+
+  private void handleMessage(Message message) {
+    if (message instanceof Message.Credit credit) {
+      subscriptions.addCredit(credit.id(), credit.creditBytes());
+    } else if (message instanceof Message.Ping) {
+      connection.announceRole();
+    } else if (message instanceof Message.DefineTable definition) {
+      reads.defineTable(definition);
+    } else if (message instanceof Message.Subscribe request) {
+      runRequest(request, () -> subscriptions.openSubscription(request));
+    } else if (message instanceof Message.Cancel) {
+      subscriptions.cancelSubscription(message.id());
+    } else if (message instanceof Message.WaitForToken wait) {
+      answerLater(
+          wait, () -> group.getShard(wait.token().shard()).waits().awaitToken(principal, wait));
+    } else if (message instanceof Message.WaitForGtid wait) {
+      answerLater(wait, () -> group.getShard(wait.shard()).waits().awaitGtid(principal, wait));
+    } else {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST, "unexpected frame " + message.getClass().getSimpleName());
+    }
+  }
+
+  private void answerLater(Message request, Supplier<CompletableFuture<? extends Message>> action) {
+    runRequest(
+        request,
+        () ->
+            action
+                .get()
+                .whenCompleteAsync(
+                    (response, failure) -> {
+                      if (failure == null) {
+                        connection.sendMessage(response);
+                      } else {
+                        connection.sendFailure(request.id(), failure);
+                      }
+                    },
+                    group::executeTask));
+  }
+
+  private void runRequest(Message request, Runnable action) {
+    try {
+      action.run();
+    } catch (TidemarkException e) {
+      connection.sendFailure(request.id(), e);
+    }
+  }
+}

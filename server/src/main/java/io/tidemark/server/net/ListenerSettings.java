@@ -1,0 +1,49 @@
+package io.tidemark.server.net;
+
+import static io.tidemark.server.read.ReadSettings.checkPositive;
+
+import io.tidemark.server.stream.Subscription;
+import java.time.Duration;
+
+/**
+ * The settings of the binary protocol listener. Immutable.
+ *
+ * @param threadCount the number of I/O threads
+ * @param maxConnections the most connections; one API key gets at most half
+ * @param maxSubscriptions the most subscriptions; one API key gets at most half
+ * @param maxBufferedBytes the memory for partly received requests and unsent responses
+ * @param eventSendCores the CPU cores to spend on sending live events. A higher value sends smaller
+ *     batches more often, which lowers latency; see journal/flush-pacing.md
+ * @param maxFlushInterval the longest time for which pacing delays an event
+ */
+public record ListenerSettings(
+    int threadCount,
+    int maxConnections,
+    int maxSubscriptions,
+    long maxBufferedBytes,
+    double eventSendCores,
+    Duration maxFlushInterval) {
+  /** The defaults, which depend on the number of cores and the maximum heap. */
+  public static final ListenerSettings DEFAULTS =
+      new ListenerSettings(
+          Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)),
+          8_192,
+          16_384,
+          Runtime.getRuntime().maxMemory() / 4,
+          0.4,
+          Duration.ofMillis(10));
+
+  /** Rejects a value out of range with {@link IllegalArgumentException}. */
+  public ListenerSettings {
+    checkPositive("thread_count", threadCount);
+    checkPositive("max_connections", maxConnections);
+    checkPositive("max_subscriptions", maxSubscriptions);
+    checkPositive("max_buffered_bytes", maxBufferedBytes);
+    checkPositive("event_send_cores", eventSendCores);
+    if (maxFlushInterval.isNegative()
+        || maxFlushInterval.toMillis() > Subscription.MAX_POLL_INTERVAL_MS) {
+      throw new IllegalArgumentException(
+          "max_flush_interval must be from 0 to " + Subscription.MAX_POLL_INTERVAL_MS + " ms");
+    }
+  }
+}

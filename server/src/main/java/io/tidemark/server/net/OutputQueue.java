@@ -1,0 +1,141 @@
+package io.tidemark.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes that one connection has yet to send. Frames accumulate in one direct buffer, so a flush
+ * is one system call. Large shared arrays are referenced and copied piecewise as the socket drains,
+ * so a 32 MB row sent to 300 consumers exists once. Confined to the channel's event loop.
+ */
+final class OutputQueue {
+  /** Arrays of at least this size are referenced instead of copied. */
+  static final int CHUNK_BYTES = 64 << 10;
+
+  /** A connection with this much unsent output gets no more events, and its reads wait. */
+  private static final int CONGESTION_BYTES = 128 << 10;
+
+  private static final int INITIAL_BUFFER_BYTES = 8 << 10;
+
+  private final Channel channel;
+  private final ListenerResources resources;
+  private final Queue<Segment> backlog = new ArrayDeque<>();
+  private @Nullable ByteBuf openBuffer;
+  private long backlogBytes;
+  private long copiedBacklogBytes;
+  private long accountedBytes;
+  private long writtenBytes;
+
+  /** Unsent bytes; {@code sharedArray} is the array that {@code buffer} wraps, if any. */
+  private record Segment(ByteBuf buffer, byte @Nullable [] sharedArray) {}
+
+  OutputQueue(Channel channel, ListenerResources resources) {
+    this.channel = channel;
+    this.resources = resources;
+  }
+
+  /** Returns the buffer to append to. It is valid until the next call of another method. */
+  ByteBuf getBuffer() {
+    if (openBuffer == null) {
+      openBuffer = channel.alloc().directBuffer(INITIAL_BUFFER_BYTES);
+    }
+    return openBuffer;
+  }
+
+  /** Appends a range of an array that nothing modifies. */
+  void appendShared(byte[] array, int offset, int length) {
+    if (length < CHUNK_BYTES) {
+      ByteBuf buffer = getBuffer().writeBytes(array, offset, length);
+      if (buffer.readableBytes() >= CHUNK_BYTES) {
+        sealBuffer();
+        setAccountedBytes(copiedBacklogBytes);
+      }
+      return;
+    }
+    sealBuffer();
+    resources.buffers.retainArray(array);
+    backlog.add(new Segment(Unpooled.wrappedBuffer(array, offset, length), array));
+    backlogBytes += length;
+  }
+
+  /** Writes as much as the socket accepts. Call it again when the channel becomes writable. */
+  void flush() {
+    sealBuffer();
+    while (!backlog.isEmpty() && channel.isWritable()) {
+      while (!backlog.isEmpty() && channel.isWritable()) {
+        ByteBuf chunk = takeChunk();
+        backlogBytes -= chunk.readableBytes();
+        writtenBytes += chunk.readableBytes();
+        channel.write(chunk, channel.voidPromise());
+      }
+      channel.flush();
+      resources.flushes.increment();
+    }
+    setAccountedBytes(copiedBacklogBytes + channel.bytesBeforeWritable());
+  }
+
+  /** Returns the bytes that have not been passed to the channel. */
+  long getPendingBytes() {
+    return backlogBytes + (openBuffer == null ? 0 : openBuffer.readableBytes());
+  }
+
+  /** Returns the bytes passed to the channel so far, which stops growing if the peer stalls. */
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  boolean isCongested() {
+    return getPendingBytes() >= CONGESTION_BYTES || !channel.isWritable();
+  }
+
+  /** Discards all unsent output. */
+  void discard() {
+    sealBuffer();
+    for (Segment segment : backlog) {
+      segment.buffer().release();
+      if (segment.sharedArray() != null) {
+        resources.buffers.releaseArray(segment.sharedArray());
+      }
+    }
+    backlog.clear();
+    backlogBytes = 0;
+    copiedBacklogBytes = 0;
+    setAccountedBytes(0);
+  }
+
+  private ByteBuf takeChunk() {
+    Segment segment = backlog.element();
+    ByteBuf buffer = segment.buffer();
+    if (segment.sharedArray() == null) {
+      copiedBacklogBytes -= buffer.readableBytes();
+      return backlog.remove().buffer();
+    }
+    int length = Math.min(CHUNK_BYTES, buffer.readableBytes());
+    ByteBuf chunk = channel.alloc().directBuffer(length).writeBytes(buffer, length);
+    if (!buffer.isReadable()) {
+      backlog.remove();
+      resources.buffers.releaseArray(segment.sharedArray());
+    }
+    return chunk;
+  }
+
+  private void sealBuffer() {
+    if (openBuffer != null) {
+      backlogBytes += openBuffer.readableBytes();
+      copiedBacklogBytes += openBuffer.readableBytes();
+      backlog.add(new Segment(openBuffer, null));
+      openBuffer = null;
+    }
+  }
+
+  private void setAccountedBytes(long byteCount) {
+    if (byteCount != accountedBytes) {
+      resources.buffers.addBytes(byteCount - accountedBytes);
+      accountedBytes = byteCount;
+    }
+  }
+}

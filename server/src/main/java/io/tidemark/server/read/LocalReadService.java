@@ -1,0 +1,250 @@
+package io.tidemark.server.read;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.Genesis;
+import io.tidemark.server.log.LogPrefix;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.DecodedTransactionSource;
+import io.tidemark.server.watermark.ServingState;
+import io.tidemark.server.watermark.Watermarks;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node's read path: it owns the {@link ShardReader} over the local MySQL, and answers the {@link
+ * ReadService} calls that cannot be answered at once on one thread of its own. Thread-safe.
+ */
+public final class LocalReadService implements ReadService, AutoCloseable {
+  /** The node whose copy is read. */
+  public record LocalCopy(
+      String nodeId, int shard, CommittedLog log, Watermarks watermarks, ServingState servingState)
+      implements ShardCopy {
+    @Override
+    public NodeRole getRole() {
+      return servingState.getRole();
+    }
+
+    @Override
+    public long getHistoryId() {
+      Genesis genesis = log.getGenesis();
+      if (genesis == null) {
+        throw TidemarkException.of(ErrorCode.UNAVAILABLE, "shard " + shard + " has no genesis yet");
+      }
+      return genesis.historyId();
+    }
+  }
+
+  private final LocalCopy copy;
+  private final SqlRowLoader loader;
+  private final ShardReader reader;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tidemark-read", true));
+  private final ReadDispatcher dispatcher;
+
+  /** Creates the read path. MySQL need not be running. */
+  public LocalReadService(
+      LocalCopy copy,
+      MysqlEndpoint endpoint,
+      DecodedTransactionSource transactions,
+      ReadSettings settings,
+      MeterRegistry registry) {
+    this.copy = copy;
+    loader = new SqlRowLoader(endpoint, copy.watermarks().fed(), transactions, settings);
+    reader = new ShardReader(copy, transactions, loader, settings, System::nanoTime, registry);
+    dispatcher = new ReadDispatcher(reader, executor, new FairLimit(settings.maxWaitingBytes()));
+  }
+
+  /** Returns the shared part of the read path, for listeners that run their own dispatchers. */
+  public ShardReader getReader() {
+    return reader;
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> read(
+      Principal principal, Token token, TableName table, List<Key> keys, long timeoutMs) {
+    CompletableFuture<ReadResult> result = new CompletableFuture<>();
+    GatedRequest.Read request =
+        new GatedRequest.Read(principal, token.position(), timeoutMs, table, List.copyOf(keys)) {
+          @Override
+          protected void onRows(RowSet rows) {
+            result.complete(createResult(token, rows));
+          }
+
+          @Override
+          protected void onFailure(TidemarkException error) {
+            failFuture(result, error);
+          }
+        };
+    runOrFail(
+        result,
+        () -> {
+          ShardReader.checkPermission(principal, table);
+          reader.checkToken(token.historyId(), token.shard());
+          reader.admitRead(keys.size());
+          RowSet rows = reader.tryRead(token.position(), table, keys);
+          if (rows != null) {
+            request.onRows(rows);
+          } else {
+            submitRequest(request);
+          }
+        });
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Token> awaitToken(Principal principal, Token token, long timeoutMs) {
+    CompletableFuture<Token> result = new CompletableFuture<>();
+    runOrFail(
+        result,
+        () -> {
+          reader.checkToken(token.historyId(), token.shard());
+          awaitPosition(principal, token.position(), timeoutMs, result);
+        });
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Token> awaitGtids(Principal principal, GtidSet gtids, long timeoutMs) {
+    CompletableFuture<Token> result = new CompletableFuture<>();
+    long waitMs = Math.max(0, Math.min(timeoutMs, reader.settings.maxWait().toMillis()));
+    long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    runOrFail(
+        result,
+        () -> {
+          reader.checkServing();
+          submitRequest(new GtidWait(principal, 0, gtids, deadlineNs, result));
+        });
+    return result;
+  }
+
+  @Override
+  public void close() {
+    executor.execute(dispatcher::close);
+    executor.shutdown();
+    loader.close();
+  }
+
+  /** Waits for one position after another until the committed log contains the GTIDs. */
+  private final class GtidWait extends GatedRequest.Wait {
+    private final GtidSet gtids;
+    private final int gtidBytes;
+    private final long finalDeadlineNs;
+    private final CompletableFuture<Token> result;
+
+    GtidWait(
+        Principal principal,
+        long position,
+        GtidSet gtids,
+        long finalDeadlineNs,
+        CompletableFuture<Token> result) {
+      super(principal, position, computeRemainingMs(finalDeadlineNs));
+      this.gtids = gtids;
+      this.gtidBytes = gtids.encode().length;
+      this.finalDeadlineNs = finalDeadlineNs;
+      this.result = result;
+    }
+
+    @Override
+    protected void onVisible(long visiblePosition) {
+      LogPrefix end = copy.log().getEnd();
+      if (end.gtidSet().containsAll(gtids)) {
+        awaitPosition(principal, findPosition(end), computeRemainingMs(finalDeadlineNs), result);
+      } else {
+        submitRequest(new GtidWait(principal, end.position() + 1, gtids, finalDeadlineNs, result));
+      }
+    }
+
+    /** Returns the position of a single GTID, and otherwise the end of the log as a bound. */
+    private long findPosition(LogPrefix end) {
+      long position =
+          gtids.count() == 1
+              ? copy.log().findPosition(Gtid.parse(gtids.toString()))
+              : CommittedLog.NO_POSITION;
+      return position == CommittedLog.NO_POSITION ? end.position() : position;
+    }
+
+    @Override
+    protected void onFailure(TidemarkException error) {
+      failFuture(
+          result,
+          error.getCode() == ErrorCode.NOT_VISIBLE_YET
+              ? TidemarkException.of(
+                  error.getCode(),
+                  "the GTID did not appear in shard " + copy.shard() + " within the timeout")
+              : error);
+    }
+
+    @Override
+    long estimateBytes() {
+      return super.estimateBytes() + 2L * gtidBytes;
+    }
+  }
+
+  private static long computeRemainingMs(long deadlineNs) {
+    return TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime());
+  }
+
+  private void awaitPosition(
+      Principal principal, long position, long timeoutMs, CompletableFuture<Token> result) {
+    submitRequest(
+        new GatedRequest.Wait(principal, position, timeoutMs) {
+          @Override
+          protected void onVisible(long visiblePosition) {
+            runOrFail(result, () -> result.complete(reader.createToken(visiblePosition)));
+          }
+
+          @Override
+          protected void onFailure(TidemarkException error) {
+            failFuture(result, error);
+          }
+        });
+  }
+
+  private void submitRequest(GatedRequest request) {
+    try {
+      executor.execute(() -> dispatcher.submitRequest(request));
+    } catch (RejectedExecutionException e) {
+      request.onFailure(ReadDispatcher.createShutdownError());
+    }
+  }
+
+  private ReadResult createResult(Token requestToken, RowSet rows) {
+    return new ReadResult(
+        Collections.unmodifiableList(Arrays.asList(rows.rows())),
+        rows.schema(),
+        Token.endOf(requestToken.historyId(), requestToken.shard(), rows.position()),
+        copy.nodeId(),
+        rows.isCacheable());
+  }
+
+  private void runOrFail(CompletableFuture<?> result, Runnable action) {
+    try {
+      action.run();
+    } catch (TidemarkException e) {
+      failFuture(result, e);
+    }
+  }
+
+  private void failFuture(CompletableFuture<?> result, TidemarkException error) {
+    reader.recordFailure(error);
+    result.completeExceptionally(error);
+  }
+}

@@ -1,0 +1,67 @@
+package io.tidemark.server.read;
+
+import java.time.Duration;
+
+/**
+ * The limits of the read path. Immutable.
+ *
+ * @param cacheBytes the heap that the row cache may use
+ * @param maxKeysPerRead the most keys in one read
+ * @param maxResultBytes the largest result of more than one row
+ * @param maxWaitingBytes the heap that one listener's unanswered reads and waits may use
+ * @param maxWait the longest wait for visibility; longer timeouts are reduced to it
+ * @param queryConcurrency the most concurrent queries on a replica's MySQL
+ * @param maxQueuedKeys the most keys that wait for a query
+ * @param queryTimeout how long a cache miss may wait for its query
+ * @param primaryQueryConcurrency the most concurrent queries on a primary's MySQL
+ * @param primaryKeysPerSecond the most keys that a primary reads per second, cached or not
+ */
+public record ReadSettings(
+    long cacheBytes,
+    int maxKeysPerRead,
+    long maxResultBytes,
+    long maxWaitingBytes,
+    Duration maxWait,
+    int queryConcurrency,
+    int maxQueuedKeys,
+    Duration queryTimeout,
+    int primaryQueryConcurrency,
+    int primaryKeysPerSecond) {
+  /** The defaults. The memory limits are fractions of the maximum heap. */
+  public static final ReadSettings DEFAULTS =
+      new ReadSettings(
+          Runtime.getRuntime().maxMemory() / 8,
+          10_000,
+          16 << 20,
+          Runtime.getRuntime().maxMemory() / 8,
+          Duration.ofSeconds(60),
+          4,
+          131_072,
+          Duration.ofSeconds(3),
+          1,
+          200_000);
+
+  /** Rejects a value that is not positive with {@link IllegalArgumentException}. */
+  public ReadSettings {
+    checkPositive("cache_bytes", cacheBytes);
+    checkPositive("max_keys_per_read", maxKeysPerRead);
+    checkPositive("max_result_bytes", maxResultBytes);
+    checkPositive("max_waiting_bytes", maxWaitingBytes);
+    checkPositive("max_wait", maxWait.toMillis());
+    checkPositive("query_concurrency", queryConcurrency);
+    checkPositive("max_queued_keys", maxQueuedKeys);
+    checkPositive("query_timeout", queryTimeout.toMillis());
+    checkPositive("primary_query_concurrency", primaryQueryConcurrency);
+    checkPositive("primary_keys_per_second", primaryKeysPerSecond);
+    if (maxQueuedKeys < maxKeysPerRead) {
+      throw new IllegalArgumentException("max_queued_keys must be at least max_keys_per_read");
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the setting {@code name} is positive. */
+  public static void checkPositive(String name, Number value) {
+    if (!(value.doubleValue() > 0)) {
+      throw new IllegalArgumentException(name + " must be positive, but is " + value);
+    }
+  }
+}

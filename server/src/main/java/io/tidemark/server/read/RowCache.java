@@ -1,0 +1,154 @@
+package io.tidemark.server.read;
+
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.stream.DecodedTransaction;
+import io.tidemark.server.stream.DecodedTransactionSource;
+import io.tidemark.server.watermark.VisibilityObserver;
+import io.tidemark.server.watermark.Watermark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bounded subset of the rows of the committed state at one log position, which follows the {@code
+ * visible} watermark. Thread-safe; it starts no thread.
+ *
+ * <p>Writers exclude each other with the monitor. Only a change of position also takes {@code
+ * positionLock}, against which readers validate: admitting a row adds to the same state, so readers
+ * need not wait for it.
+ */
+public final class RowCache implements VisibilityObserver {
+  /** Bounds the query results that wait for a lagging applier before admission. */
+  private static final int MAX_FILL_COUNT = 64;
+
+  private final long capacityBytes;
+  private final DecodedTransactionSource transactions;
+  private final StampedLock positionLock = new StampedLock();
+  private final List<CacheFill> fills = new ArrayList<>();
+  private volatile RowStore store;
+  private volatile long position = Watermark.VOID;
+  private long schemaEpoch;
+  private long serverEpoch;
+
+  /** Creates an empty cache that must be registered with {@code Watermarks.addObserver}. */
+  public RowCache(long capacityBytes, DecodedTransactionSource transactions) {
+    this.capacityBytes = capacityBytes;
+    this.transactions = transactions;
+    this.store = new RowStore(capacityBytes);
+  }
+
+  /** Returns the rows in one state at or after {@code minPosition}, or null on any miss. */
+  public @Nullable RowSet findRows(TableName table, List<Key> keys, long minPosition) {
+    long stamp = positionLock.tryOptimisticRead();
+    RowSet result = findRowsUnlocked(table, keys, minPosition);
+    if (positionLock.validate(stamp)) {
+      return result;
+    }
+    stamp = positionLock.readLock();
+    try {
+      return findRowsUnlocked(table, keys, minPosition);
+    } finally {
+      positionLock.unlockRead(stamp);
+    }
+  }
+
+  private @Nullable RowSet findRowsUnlocked(TableName table, List<Key> keys, long minPosition) {
+    long currentPosition = position;
+    return currentPosition < minPosition ? null : store.findRows(table, keys, currentPosition);
+  }
+
+  @Override
+  public void prepareVisible(long visiblePosition) {
+    while (position < visiblePosition) {
+      DecodedTransaction transaction =
+          position == Watermark.VOID ? null : transactions.getDecoded(position + 1);
+      if (transaction == null) {
+        clearAt(visiblePosition);
+      } else {
+        applyTransaction(transaction);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void handleVoid() {
+    serverEpoch++;
+    clearAt(Watermark.VOID);
+  }
+
+  /** Registers a query, which must start after this call. */
+  synchronized CacheFill beginFill(TableName table, List<Key> keys) {
+    CacheFill fill = new CacheFill(table, keys, position, schemaEpoch, serverEpoch);
+    if (fills.size() < MAX_FILL_COUNT) {
+      fills.add(fill);
+    }
+    return fill;
+  }
+
+  /**
+   * Offers a query's result for admission. Returns false if {@code visible} was void during the
+   * query, which may then have run on a restarted server with an older state.
+   */
+  synchronized boolean completeFill(CacheFill fill, RowSet result) {
+    if (fills.contains(fill)) {
+      fill.setResult(result);
+      if (fill.tryAdmit(store, position) || !isWorthRetaining(result)) {
+        fills.remove(fill);
+      }
+    }
+    return fill.serverEpoch == serverEpoch;
+  }
+
+  /** Ends a failed query. Returns false in the same case as {@link #completeFill}. */
+  synchronized boolean abandonFill(CacheFill fill) {
+    fills.remove(fill);
+    return fill.serverEpoch == serverEpoch;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  long getSizeBytes() {
+    return store.getSizeBytes();
+  }
+
+  synchronized long getClearCount() {
+    return schemaEpoch;
+  }
+
+  /** Limits the results that wait for admission to a quarter of the capacity in all. */
+  private boolean isWorthRetaining(RowSet result) {
+    return result.countBytes() <= capacityBytes / (4 * MAX_FILL_COUNT);
+  }
+
+  private synchronized void applyTransaction(DecodedTransaction transaction) {
+    if (transaction.position() != position + 1) {
+      throw new IllegalStateException(
+          "transaction " + transaction.position() + " does not follow cache position " + position);
+    }
+    long stamp = positionLock.writeLock();
+    try {
+      transaction.images().forEach(store::putImage);
+      position = transaction.position();
+    } finally {
+      positionLock.unlockWrite(stamp);
+    }
+    for (CacheFill fill : fills) {
+      transaction.images().forEach(fill::recordChange);
+    }
+    fills.removeIf(fill -> fill.tryAdmit(store, position));
+  }
+
+  private synchronized void clearAt(long newPosition) {
+    RowStore emptyStore = new RowStore(capacityBytes);
+    long stamp = positionLock.writeLock();
+    store = emptyStore;
+    position = newPosition;
+    positionLock.unlockWrite(stamp);
+    fills.clear();
+    schemaEpoch++;
+  }
+}

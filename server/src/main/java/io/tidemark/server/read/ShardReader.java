@@ -1,0 +1,144 @@
+package io.tidemark.server.read;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.DecodedTransactionSource;
+import io.tidemark.server.watermark.Watermark;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of one shard's read path that all threads share: validation, the row cache and the query
+ * scheduler. Each thread submits requests through its own {@link ReadDispatcher}. Thread-safe; it
+ * starts no thread.
+ */
+public final class ShardReader {
+  final ReadSettings settings;
+  final LongSupplier clockNs;
+  final Watermark visible;
+  final RowCache cache;
+  final QueryScheduler scheduler;
+  final ReadMetrics metrics;
+  private final ShardCopy copy;
+  private final RateLimiter primaryLimiter;
+
+  /** Creates the read path and attaches its cache, before {@code visible} is first published. */
+  public ShardReader(
+      ShardCopy copy,
+      DecodedTransactionSource transactions,
+      RowLoader loader,
+      ReadSettings settings,
+      LongSupplier clockNs,
+      MeterRegistry registry) {
+    this.copy = copy;
+    this.settings = settings;
+    this.clockNs = clockNs;
+    visible = copy.watermarks().visible();
+    cache = new RowCache(settings.cacheBytes(), transactions);
+    IntSupplier concurrency =
+        () ->
+            copy.getRole() == NodeRole.PRIMARY
+                ? settings.primaryQueryConcurrency()
+                : settings.queryConcurrency();
+    scheduler = new QueryScheduler(cache, loader, concurrency, settings.maxQueuedKeys());
+    primaryLimiter = new RateLimiter(settings.primaryKeysPerSecond(), clockNs);
+    metrics = new ReadMetrics(registry, cache, scheduler);
+    copy.watermarks().addObserver(cache);
+  }
+
+  /** Throws {@code UNAVAILABLE} unless the copy serves reads. */
+  public void checkServing() {
+    NodeRole role = copy.getRole();
+    if (!role.isServing()) {
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE, "this copy of shard " + copy.shard() + " is " + role);
+    }
+  }
+
+  /** Throws unless the copy serves reads and the token's components name its history. */
+  public void checkToken(long historyId, int shard) {
+    checkServing();
+    if (shard != copy.shard()) {
+      throw TidemarkException.of(
+          ErrorCode.UNKNOWN_SHARD, "this node holds shard " + copy.shard() + ", not " + shard);
+    }
+    if (historyId != copy.getHistoryId()) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_TOKEN, "the token belongs to another cluster's shard " + shard);
+    }
+  }
+
+  /** Throws unless {@code principal} may read {@code table}. */
+  public static void checkPermission(Principal principal, TableName table) {
+    if (!principal.canRead(table)) {
+      throw TidemarkException.of(
+          ErrorCode.PERMISSION_DENIED, "API key '" + principal + "' does not allow table " + table);
+    }
+  }
+
+  /** Applies the limits on a read of {@code keyCount} keys. Call it once per read. */
+  public void admitRead(int keyCount) {
+    if (keyCount > settings.maxKeysPerRead()) {
+      throw TidemarkException.of(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "read of " + keyCount + " keys exceeds max_keys_per_read=" + settings.maxKeysPerRead());
+    }
+    if (copy.getRole() == NodeRole.PRIMARY && !primaryLimiter.tryAcquire(Math.max(1, keyCount))) {
+      throw TidemarkException.of(
+          ErrorCode.OVERLOADED,
+          "reads on the primary exceed primary_keys_per_second=" + settings.primaryKeysPerSecond());
+    }
+  }
+
+  /**
+   * Answers an admitted read from the cache. Returns null if the read needs a {@link
+   * ReadDispatcher}, because {@code position} is not visible or a key is not cached.
+   */
+  public @Nullable RowSet tryRead(long position, TableName table, List<Key> keys) {
+    if (position > visible.get()) {
+      return null;
+    }
+    boolean isSampled = ReadMetrics.drawSample();
+    long startTimeNs = isSampled ? clockNs.getAsLong() : 0;
+    RowSet rows = findCachedRows(position, table, keys);
+    if (isSampled && rows != null) {
+      metrics.recordLatency(clockNs.getAsLong() - startTimeNs);
+    }
+    return rows;
+  }
+
+  @Nullable RowSet findCachedRows(long position, TableName table, List<Key> keys) {
+    RowSet rows = cache.findRows(table, keys, position);
+    if (rows != null) {
+      rows.checkSize(settings.maxResultBytes());
+      metrics.recordHit();
+    }
+    return rows;
+  }
+
+  public int getShard() {
+    return copy.shard();
+  }
+
+  public ReadSettings getSettings() {
+    return settings;
+  }
+
+  /** Returns the token that follows every event of {@code position}. */
+  public Token createToken(long position) {
+    return Token.endOf(copy.getHistoryId(), copy.shard(), position);
+  }
+
+  /** Counts a failed read or wait in the metrics. */
+  public void recordFailure(TidemarkException error) {
+    metrics.recordFailure(error.getCode());
+  }
+}

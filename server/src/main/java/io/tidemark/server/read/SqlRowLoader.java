@@ -1,0 +1,144 @@
+package io.tidemark.server.read;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.query.SchemaChangedException;
+import io.tidemark.mysql.query.TableDescription;
+import io.tidemark.mysql.query.TableReader;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.server.stream.DecodedTransactionSource;
+import io.tidemark.server.watermark.Watermark;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows from the local MySQL, with one pooled connection per worker thread. Thread-safe. */
+final class SqlRowLoader implements RowLoader, AutoCloseable {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final int MAX_DESCRIPTION_COUNT = 2_000;
+
+  /** With a longer applier backlog, describing the table again is cheaper than looking for DDL. */
+  private static final int MAX_INSPECTED_TRANSACTIONS = 4_096;
+
+  private record DescriptionId(TableName table, long schemaEpoch) {}
+
+  private final Cache<DescriptionId, TableDescription> descriptions =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_DESCRIPTION_COUNT).build();
+  private final Watermark fed;
+  private final DecodedTransactionSource transactions;
+  private final long maxResultBytes;
+  private final HikariDataSource pool;
+  private final ExecutorService workers;
+
+  SqlRowLoader(
+      MysqlEndpoint endpoint,
+      Watermark fed,
+      DecodedTransactionSource transactions,
+      ReadSettings settings) {
+    this.fed = fed;
+    this.transactions = transactions;
+    maxResultBytes = settings.maxResultBytes();
+    int threadCount = Math.max(settings.queryConcurrency(), settings.primaryQueryConcurrency());
+    pool = createPool(endpoint, threadCount, settings.queryTimeout());
+    workers =
+        Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("tidemark-query", true));
+  }
+
+  private static HikariDataSource createPool(MysqlEndpoint endpoint, int size, Duration timeout) {
+    long timeoutMs = Math.max(1_000, timeout.toMillis());
+    HikariConfig config = new HikariConfig();
+    config.setPoolName("tidemark-query");
+    config.setJdbcUrl(endpoint.getJdbcUrl());
+    config.setDataSourceProperties(endpoint.createProperties());
+    config.addDataSourceProperty("socketTimeout", Long.toString(2 * timeoutMs));
+    // MySQL keeps a statement waiting for a metadata lock even after its client has disconnected.
+    config.setConnectionInitSql(
+        TableReader.SESSION_SQL + ", lock_wait_timeout = " + timeoutMs / 1_000);
+    config.setMaximumPoolSize(size);
+    config.setMinimumIdle(0);
+    config.setConnectionTimeout(timeoutMs);
+    config.setValidationTimeout(timeoutMs / 2);
+    config.setInitializationFailTimeout(-1); // MySQL starts after the node.
+    return new HikariDataSource(config);
+  }
+
+  @Override
+  public CompletableFuture<RowSet> loadRows(
+      TableName table, List<Key> keys, long minPosition, long schemaEpoch) {
+    DescriptionId id = new DescriptionId(table, schemaEpoch);
+    return CompletableFuture.supplyAsync(() -> queryWithRetries(id, keys, minPosition), workers);
+  }
+
+  @Override
+  public void close() {
+    workers.shutdownNow();
+    pool.close();
+  }
+
+  private RowSet queryWithRetries(DescriptionId id, List<Key> keys, long minPosition) {
+    for (int attempt = 1; ; attempt++) {
+      try (Connection connection = pool.getConnection()) {
+        return queryRows(connection, id, keys, minPosition);
+      } catch (SQLException e) {
+        descriptions.invalidate(id);
+        if (!(e instanceof SchemaChangedException) || attempt == MAX_ATTEMPT_COUNT) {
+          throw TidemarkException.of(
+              ErrorCode.UNAVAILABLE,
+              "the query on " + id.table() + " failed: " + e.getMessage(),
+              e);
+        }
+      }
+    }
+  }
+
+  private RowSet queryRows(
+      Connection connection, DescriptionId id, List<Key> keys, long minPosition)
+      throws SQLException {
+    TableDescription description = descriptions.getIfPresent(id);
+    if (description == null) {
+      description = describeTable(connection, id.table());
+      descriptions.put(id, description);
+    }
+    TableSchema schema = description.getSchema();
+    List<@Nullable Row> rows =
+        TableReader.readRows(
+            connection, description, KeyLists.normalizeKeys(schema, keys), maxResultBytes);
+    long upperBound = fed.get();
+    // Result metadata does not reveal every DDL, such as one that adds an invisible column.
+    if (mayContainDdl(minPosition, upperBound)
+        && !describeTable(connection, id.table()).getSchema().equals(schema)) {
+      throw new SchemaChangedException(id.table(), null);
+    }
+    return new RowSet(schema, description.getCachePolicy(), rows.toArray(new Row[0]), upperBound);
+  }
+
+  private boolean mayContainDdl(long afterPosition, long lastPosition) {
+    return lastPosition - afterPosition > MAX_INSPECTED_TRANSACTIONS
+        || LongStream.rangeClosed(afterPosition + 1, lastPosition)
+            .anyMatch(position -> transactions.getDecoded(position) == null);
+  }
+
+  private static TableDescription describeTable(Connection connection, TableName table)
+      throws SQLException {
+    TableDescription description = TableReader.describeTable(connection, table);
+    if (description == null) {
+      throw TidemarkException.of(ErrorCode.UNKNOWN_TABLE, "table " + table + " does not exist");
+    }
+    return description;
+  }
+}
