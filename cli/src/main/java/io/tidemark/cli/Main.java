@@ -9,6 +9,7 @@ import io.tidemark.cli.consumer.ReadCommand;
 import io.tidemark.cli.consumer.SqlCommand;
 import io.tidemark.cli.consumer.TailCommand;
 import io.tidemark.cli.operator.ForceRecoverCommand;
+import io.tidemark.cli.operator.NodeCommand;
 import io.tidemark.cli.operator.StatusCommand;
 import io.tidemark.cli.operator.SwitchoverCommand;
 import io.tidemark.protocol.StartPosition;
@@ -34,6 +35,7 @@ import picocli.CommandLine.TypeConversionException;
     footer = "%nExit status: 0 success, 1 failure, 2 usage error.",
     subcommands = {
       ClusterCommand.class,
+      NodeCommand.class,
       StatusCommand.class,
       TailCommand.class,
       ReadCommand.class,

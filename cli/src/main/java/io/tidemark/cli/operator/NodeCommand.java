@@ -1,0 +1,27 @@
+package io.tidemark.cli.operator;
+
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.node.Node;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code node} command. */
+@Command(
+    name = "node",
+    description = "Run one node and its MySQL server in the foreground, until SIGTERM.")
+public final class NodeCommand extends BaseCommand {
+  @Option(names = "--config", required = true, paramLabel = "FILE", description = "cluster.yaml.")
+  private Path configFile;
+
+  @Option(names = "--node-id", required = true, paramLabel = "NODE", description = "The node's id.")
+  private String nodeId;
+
+  @Override
+  protected void run() throws Exception {
+    Node node = Node.start(NodeConfig.load(configFile, nodeId));
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
+    Thread.currentThread().join();
+  }
+}

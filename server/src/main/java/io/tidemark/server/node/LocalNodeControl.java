@@ -1,0 +1,54 @@
+package io.tidemark.server.node;
+
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.role.NodeControl;
+import io.tidemark.server.role.RoleThread;
+import io.tidemark.server.supervisor.SupervisedMysql;
+import io.tidemark.server.watermark.ServingState;
+import io.tidemark.server.watermark.Watermark;
+import io.tidemark.server.watermark.Watermarks;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers operator requests from the components of this node. Thread-safe. */
+record LocalNodeControl(
+    NodeSpec self,
+    Consensus consensus,
+    SupervisedMysql mysql,
+    RoleThread roles,
+    Watermarks watermarks,
+    ServingState servingState)
+    implements NodeControl {
+  @Override
+  public NodeStatus getStatus() {
+    // Read in this order, so that no watermark is reported above durable.
+    long visiblePosition = watermarks.visible().get();
+    long primaryVisiblePosition = watermarks.emittable().get();
+    return new NodeStatus(
+        self.id(),
+        self.shard(),
+        servingState.getRole(),
+        ProcessHandle.current().pid(),
+        mysql.getPid(),
+        self.dataDirectory().toString(),
+        self.getMysqlAddress().toString(),
+        self.getHttpUrl(),
+        watermarks.durable().get(),
+        primaryVisiblePosition,
+        visiblePosition == Watermark.VOID ? null : visiblePosition,
+        consensus.getState().term(),
+        roles.describe());
+  }
+
+  @Override
+  public CompletableFuture<String> switchOver(@Nullable String targetNodeId) {
+    return roles.switchOver(targetNodeId);
+  }
+
+  @Override
+  public void forceRecover() {
+    consensus.forceRecover();
+  }
+}

@@ -1,0 +1,163 @@
+package io.tidemark.server.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.ConsensusConfig;
+import io.tidemark.server.consensus.raft.RaftConsensus;
+import io.tidemark.server.http.HttpBackend;
+import io.tidemark.server.http.HttpServer;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.net.BinaryServer;
+import io.tidemark.server.net.ListenerContext;
+import io.tidemark.server.net.ServedShard;
+import io.tidemark.server.read.LocalReadService;
+import io.tidemark.server.role.NodeControl;
+import io.tidemark.server.role.RoleContext;
+import io.tidemark.server.role.RoleThread;
+import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.CertificateFiles;
+import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.snapshot.SnapshotService;
+import io.tidemark.server.stream.EventPipeline;
+import io.tidemark.server.supervisor.SupervisedMysql;
+import io.tidemark.server.watermark.ServingState;
+import io.tidemark.server.watermark.Watermarks;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles the components of one node, and stops them in reverse order. Thread-safe. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeConfig config;
+  private final NodeSettings settings;
+  private final NodeTls tls;
+  private final Watermarks watermarks = new Watermarks();
+  private final ServingState servingState = new ServingState();
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+  private Node(NodeConfig config) throws IOException {
+    this.config = config;
+    settings = config.bindSettings(NodeSettings.DEFAULTS);
+    tls = NodeTls.load(CertificateFiles.of(config));
+    tls.setPeers(config.getPeers());
+  }
+
+  /** Returns once the listeners are bound. The node then finds its role in the background. */
+  public static Node start(NodeConfig config) throws IOException {
+    Node node = new Node(config);
+    try {
+      node.startComponents();
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    return node;
+  }
+
+  private void startComponents() throws IOException {
+    lockDataDirectory();
+    ConsensusConfig consensusConfig = ConsensusConfig.of(config, settings.consensus());
+    Consensus consensus =
+        addComponent(RaftConsensus.start(consensusConfig, tls, watermarks, Map.of(), registry));
+    SupervisedMysql mysql =
+        new SupervisedMysql(config, settings.role(), consensus.getLog(), watermarks, registry);
+    components.push(mysql::shutDown);
+    RoleContext roleContext =
+        new RoleContext(
+            config.self().id(),
+            config.getShardSpec().seedNodeId(),
+            settings.role(),
+            consensus,
+            mysql,
+            watermarks,
+            System::nanoTime,
+            () -> new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    RoleThread roles = new RoleThread(roleContext, servingState);
+    mysql.setChangeListener(roles::wakeUp);
+    LocalNodeControl control =
+        new LocalNodeControl(config.self(), consensus, mysql, roles, watermarks, servingState);
+    NodeMetrics.register(registry, control);
+    startListeners(consensus.getLog(), mysql.getEndpoint(), control);
+    addComponent(roles).start();
+  }
+
+  private void startListeners(CommittedLog log, MysqlEndpoint mysql, NodeControl control)
+      throws IOException {
+    NodeSpec self = config.self();
+    ApiKeys apiKeys = new ApiKeys(config.credentials());
+    SnapshotService snapshots =
+        addComponent(new SnapshotService(mysql, log, watermarks, settings.snapshot(), registry));
+    EventPipeline events =
+        new EventPipeline(
+            self.shard(), log, watermarks, servingState, snapshots, settings.stream(), registry);
+    var copy =
+        new LocalReadService.LocalCopy(self.id(), self.shard(), log, watermarks, servingState);
+    LocalReadService reads =
+        addComponent(new LocalReadService(copy, mysql, events, settings.read(), registry));
+
+    ListenerContext listenerContext =
+        new ListenerContext(
+            self.id(),
+            servingState,
+            List.of(ServedShard.ofNode(reads, events, self.getMysqlAddress().toString())),
+            apiKeys::authenticate,
+            self.usesClientTls() ? tls::newListenerHandler : null);
+    InetSocketAddress address = new InetSocketAddress(self.bindHost(), self.ports().binary());
+    addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
+
+    HttpBackend backend =
+        new HttpBackend(
+            apiKeys, servingState, events, reads, control, config.createClientConfig(), registry);
+    addComponent(new HttpServer(self, tls, backend, settings.http())).start();
+  }
+
+  private void lockDataDirectory() throws IOException {
+    Path directory =
+        Files.createDirectories(
+            config.self().dataDirectory(),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    FileChannel lockFile = addComponent(FileChannel.open(directory.resolve("lock"), CREATE, WRITE));
+    if (lockFile.tryLock() == null) {
+      throw new IOException("data directory " + directory + " is in use by another node process");
+    }
+  }
+
+  private <T extends AutoCloseable> T addComponent(T component) {
+    components.push(component);
+    return component;
+  }
+
+  /** Hands over the primary role, if this node has it, and stops the node and its MySQL server. */
+  @Override
+  public synchronized void close() {
+    while (!components.isEmpty()) {
+      AutoCloseable component = components.pop();
+      try {
+        component.close();
+      } catch (Exception e) {
+        LOG.warn("Stopping {} failed", component.getClass().getSimpleName(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.server.node;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.watermark.Watermark;
+import io.tidemark.server.watermark.Watermarks;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Registers the metrics that describe a node as a whole. Stateless. */
+final class NodeMetrics {
+  private NodeMetrics() {}
+
+  /** The registry holds {@code node} weakly, so the caller must keep it reachable. */
+  static void register(MeterRegistry registry, LocalNodeControl node) {
+    Watermarks watermarks = node.watermarks();
+    Map.of(
+            "durable", watermarks.durable(),
+            "primary_visible", watermarks.primaryVisible(),
+            "visible", watermarks.visible())
+        .forEach(
+            (name, watermark) ->
+                Gauge.builder("tidemark.watermark.position", watermark, Watermark::get)
+                    .description("The position of a watermark; -1 while it is void")
+                    .tag("watermark", name)
+                    .register(registry));
+    for (NodeRole role : List.of(NodeRole.PRIMARY, NodeRole.REPLICA, NodeRole.RECOVERING)) {
+      Gauge.builder("tidemark.node.role", () -> node.servingState().getRole() == role ? 1 : 0)
+          .description("1 for the node's current role")
+          .tag("role", role.toString())
+          .register(registry);
+    }
+    FunctionCounter.builder(
+            "tidemark.node.cpu", node, unused -> readCpuSeconds(ProcessHandle.current().pid()))
+        .baseUnit("seconds")
+        .register(registry);
+    FunctionCounter.builder(
+            "tidemark.mysql.cpu", node, source -> readCpuSeconds(source.mysql().getPid()))
+        .baseUnit("seconds")
+        .register(registry);
+    new JvmMemoryMetrics().bindTo(registry);
+  }
+
+  private static double readCpuSeconds(@Nullable Long pid) {
+    return Optional.ofNullable(pid)
+        .flatMap(ProcessHandle::of)
+        .flatMap(process -> process.info().totalCpuDuration())
+        .map(duration -> duration.toNanos() / 1e9)
+        .orElse(0.0);
+  }
+}

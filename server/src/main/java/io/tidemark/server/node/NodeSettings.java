@@ -1,0 +1,29 @@
+package io.tidemark.server.node;
+
+import io.tidemark.server.consensus.ConsensusSettings;
+import io.tidemark.server.http.HttpSettings;
+import io.tidemark.server.net.ListenerSettings;
+import io.tidemark.server.read.ReadSettings;
+import io.tidemark.server.role.RoleSettings;
+import io.tidemark.server.snapshot.SnapshotSettings;
+import io.tidemark.server.stream.StreamSettings;
+
+/** The {@code settings} section of the cluster configuration. Immutable. */
+public record NodeSettings(
+    RoleSettings role,
+    ConsensusSettings consensus,
+    StreamSettings stream,
+    SnapshotSettings snapshot,
+    ReadSettings read,
+    ListenerSettings binary,
+    HttpSettings http) {
+  public static final NodeSettings DEFAULTS =
+      new NodeSettings(
+          RoleSettings.DEFAULTS,
+          ConsensusSettings.DEFAULTS,
+          StreamSettings.DEFAULTS,
+          SnapshotSettings.DEFAULTS,
+          ReadSettings.DEFAULTS,
+          ListenerSettings.DEFAULTS,
+          HttpSettings.DEFAULTS);
+}
