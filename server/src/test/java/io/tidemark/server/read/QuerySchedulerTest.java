@@ -1,0 +1,123 @@
+package io.tidemark.server.read;
+
+import static io.tidemark.server.read.TestShard.PRINCIPAL;
+import static io.tidemark.server.read.TestShard.SCHEMA;
+import static io.tidemark.server.read.TestShard.TABLE;
+import static io.tidemark.server.read.TestShard.createKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.server.security.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class QuerySchedulerTest {
+  private static final Principal OTHER = new Principal("other", List.of("*"), false);
+
+  private final TestShard shard =
+      new TestShard(TestShard.createSettings(1 << 20, 1 << 20, 2_000), CachePolicy.NONE);
+  private final List<RowSet> results = new ArrayList<>();
+  private final List<ErrorCode> errors = new ArrayList<>();
+
+  @Test
+  void identicalMissesShareOneQuery() {
+    for (int consumer = 0; consumer < 300; consumer++) {
+      submitQuery(PRINCIPAL, 0, 7);
+    }
+    completeNextLoad();
+    assertThat(shard.loads).isEmpty();
+    assertThat(results).hasSize(300);
+  }
+
+  @Test
+  void newerTokenDoesNotJoinARunningQuery() {
+    submitQuery(PRINCIPAL, 0, 7);
+    submitQuery(PRINCIPAL, shard.commitChange("new", 7), 7);
+    shard.completeLoad(shard.loads.remove(), 0);
+    assertThat(results).hasSize(1);
+    completeNextLoad();
+    assertThat(results.get(1).rows()).containsExactly(Row.of(SCHEMA, 7, "new"));
+  }
+
+  @Test
+  void missesThatArriveDuringAQueryShareTheNextOne() {
+    shard.commitChange("a", 3);
+    submitQuery(PRINCIPAL, 1, 1);
+    submitQuery(PRINCIPAL, 1, 2, 3);
+    submitQuery(OTHER, 1, 3, 4, 3);
+    completeNextLoad();
+    assertThat(completeNextLoad()).isEqualTo(createKeys(2, 3, 4));
+    Row row = Row.of(SCHEMA, 3, "a");
+    assertThat(results.get(2).rows()).containsExactly(row, null, row);
+  }
+
+  @Test
+  void invalidKeyFailsOnlyItsOwnRequest() {
+    submitQuery(PRINCIPAL, 0, 1);
+    submitQuery(PRINCIPAL, 0, 2);
+    submitQuery(OTHER, 0, 3);
+    while (!shard.loads.isEmpty()) {
+      if (shard.loads.element().keys().contains(Key.of(2))) {
+        TidemarkException error = TidemarkException.of(ErrorCode.INVALID_REQUEST, "invalid key");
+        shard.loads.remove().result().completeExceptionally(error);
+      } else {
+        completeNextLoad();
+      }
+    }
+    assertThat(results).hasSize(2);
+    assertThat(errors).containsExactly(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void greedyApiKeyIsRefusedAndDoesNotDelayAnother() {
+    for (long id = 0; id < 2_000; id++) {
+      submitQuery(PRINCIPAL, 0, id);
+    }
+    assertThatThrownBy(() -> submitQuery(PRINCIPAL, 0, -2)).hasMessageContaining("max_queued_keys");
+    submitQuery(OTHER, 0, -1);
+    completeNextLoad();
+    completeNextLoad();
+    assertThat(completeNextLoad()).contains(Key.of(-1));
+    while (!shard.loads.isEmpty()) {
+      completeNextLoad();
+    }
+    assertThat(results).hasSize(2_001);
+    assertThat(shard.reader.scheduler.getQueuedKeyCount()).isZero();
+  }
+
+  @Test
+  void cancelledQueryNeverRuns() {
+    submitQuery(PRINCIPAL, 0, 1);
+    submitQuery(PRINCIPAL, 0, 2).cancel();
+    completeNextLoad();
+    assertThat(shard.loads).isEmpty();
+    assertThat(shard.reader.scheduler.getQueuedKeyCount()).isZero();
+  }
+
+  private QueryScheduler.Registration submitQuery(Principal principal, long position, long... ids) {
+    return shard.reader.scheduler.submitQuery(
+        principal,
+        TABLE,
+        createKeys(ids),
+        position,
+        (rows, error) -> {
+          if (rows != null) {
+            results.add(rows);
+          } else {
+            errors.add(error.getCode());
+          }
+        });
+  }
+
+  private List<Key> completeNextLoad() {
+    TestShard.Load load = shard.loads.remove();
+    shard.completeLoad(load, shard.watermarks().visible().get());
+    return load.keys();
+  }
+}

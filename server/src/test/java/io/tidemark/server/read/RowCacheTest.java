@@ -1,0 +1,173 @@
+package io.tidemark.server.read;
+
+import static io.tidemark.server.read.TestShard.PRINCIPAL;
+import static io.tidemark.server.read.TestShard.SCHEMA;
+import static io.tidemark.server.read.TestShard.TABLE;
+import static io.tidemark.server.read.TestShard.createKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.server.watermark.Watermark;
+import io.tidemark.server.watermark.Watermarks;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RowCacheTest {
+  private static final int KEY_COUNT = 5;
+
+  @Property(tries = 500, seed = "20270108")
+  void everyAnswerIsOneStateBetweenTheRequestTokenAndTheResultToken(
+      @ForAll long seed, @ForAll CachePolicy policy, @ForAll boolean isCacheSmall) {
+    Random random = new Random(seed);
+    TestShard shard =
+        new TestShard(TestShard.createSettings(isCacheSmall ? 900 : 1 << 20, 1 << 20, 999), policy);
+    Watermarks watermarks = shard.watermarks();
+    long appliedPosition = 0; // What MySQL shows: between visible and fed.
+    long snapshotPosition = -1;
+    for (int step = 0; step < 300; step++) {
+      switch (random.nextInt(8)) {
+        case 0 -> {
+          if (random.nextInt(20) == 0) {
+            shard.feedTruncate();
+          } else {
+            shard.feedChange(random.nextInt(4) == 0 ? null : "v" + step, drawIds(random));
+          }
+        }
+        case 1 -> appliedPosition = random.nextLong(appliedPosition, watermarks.fed().get() + 1);
+        case 2 -> watermarks.publishVisible(appliedPosition);
+        case 3 -> {
+          if (snapshotPosition < 0 && !shard.loads.isEmpty()) {
+            snapshotPosition = appliedPosition;
+          }
+        }
+        case 4 -> {
+          if (snapshotPosition >= 0) {
+            shard.completeLoad(shard.loads.remove(), snapshotPosition);
+            snapshotPosition = -1;
+          }
+        }
+        case 5 -> {
+          if (random.nextInt(15) == 0) { // MySQL restarts and loses unsynced transactions.
+            watermarks.voidVisible();
+            appliedPosition = random.nextLong(appliedPosition + 1);
+          }
+        }
+        default -> startRandomRead(shard, random);
+      }
+    }
+    assertThat(answerChecks).isNotEmpty().allSatisfy(Runnable::run);
+    answerChecks.clear();
+  }
+
+  // Deferred, because a future would swallow an assertion error in its callback.
+  private final List<Runnable> answerChecks = new ArrayList<>();
+
+  private void startRandomRead(TestShard shard, Random random) {
+    long visible = shard.watermarks().visible().get();
+    List<Key> keys = createKeys(drawIds(random));
+    assertThat(shard.reader.tryRead(visible + 1, TABLE, keys)).isNull();
+    if (visible == Watermark.VOID) {
+      return;
+    }
+    long position = Math.max(0, visible - random.nextInt(2));
+    QueryScheduler.Callback callback =
+        (rows, error) ->
+            answerChecks.add(
+                () -> {
+                  if (rows == null) {
+                    assertThat(error.isRetryable()).isTrue();
+                  } else {
+                    assertThat(LongStream.rangeClosed(position, rows.position()))
+                        .anyMatch(state -> Arrays.equals(shard.getRows(state, keys), rows.rows()));
+                  }
+                });
+    RowSet cached = shard.reader.tryRead(position, TABLE, keys);
+    if (cached != null) {
+      callback.onLoaded(cached, null);
+    } else {
+      shard.reader.scheduler.submitQuery(PRINCIPAL, TABLE, keys, position, callback);
+    }
+  }
+
+  private static long[] drawIds(Random random) {
+    return random.longs(1 + random.nextInt(2), 0, KEY_COUNT).toArray();
+  }
+
+  @Test
+  void concurrentReaderNeverSeesPartOfATransaction() {
+    TestShard shard = new TestShard();
+    shard.commitChange("v", 1, 2, 3);
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> IntStream.range(0, 5_000).forEach(i -> shard.commitChange("v" + i, 1, 2, 3)));
+    do {
+      Row[] rows = shard.reader.tryRead(1, TABLE, createKeys(3, 1)).rows();
+      assertThat(rows[0].getString("value")).isEqualTo(rows[1].getString("value"));
+    } while (!writer.isDone());
+    writer.join();
+  }
+
+  @Test
+  void admitsOnlyUnchangedKeysAndOnlyOnceTheUpperBoundIsVisible() {
+    TestShard shard = new TestShard();
+    shard.reader.scheduler.submitQuery(PRINCIPAL, TABLE, createKeys(1, 2), 0, (rows, error) -> {});
+    long position = shard.feedChange("new", 2);
+    shard.completeLoad(shard.loads.remove(), 0);
+    assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
+
+    shard.watermarks().publishVisible(position);
+    assertThat(shard.reader.tryRead(0, TABLE, createKeys(1, 2)).rows())
+        .containsExactly(null, Row.of(SCHEMA, 2, "new"));
+  }
+
+  @Test
+  void doesNotCacheAbsenceOfACollatedKey() {
+    TestShard shard = new TestShard(ReadSettings.DEFAULTS, CachePolicy.ROWS);
+    shard.commitChange("a", 1);
+    assertThat(shard.reader.tryRead(1, TABLE, createKeys(1))).isNotNull();
+    shard.commitChange(null, 1);
+    assertThat(shard.reader.tryRead(1, TABLE, createKeys(1))).isNull();
+  }
+
+  @Test
+  void doesNotAdmitAKeyThatIsNotInItsStoredForm() {
+    TestShard shard = new TestShard();
+    List<Key> textKey = List.of(Key.of("1"));
+    shard.reader.scheduler.submitQuery(PRINCIPAL, TABLE, textKey, 0, (rows, error) -> {});
+    shard.completeLoad(shard.loads.remove(), 0);
+    shard.commitChange("a", 1);
+    assertThat(shard.reader.tryRead(1, TABLE, textKey)).isNull();
+  }
+
+  @Test
+  void rowTooLargeToCacheRemovesItsOlderVersion() {
+    TestShard shard =
+        new TestShard(TestShard.createSettings(64_000, 1, 1), CachePolicy.ROWS_AND_ABSENCE);
+    shard.commitChange("small", 1);
+    shard.commitChange("x".repeat(2_000), 1);
+    assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
+  }
+
+  @Test
+  void staysWithinItsCapacityAndKeepsTheNewestRow() {
+    TestShard shard =
+        new TestShard(TestShard.createSettings(64_000, 1, 1), CachePolicy.ROWS_AND_ABSENCE);
+    for (long id = 0; id < 2_000; id++) {
+      shard.commitChange("value", id);
+      for (int consumer = 0; consumer < 20; consumer++) {
+        assertThat(shard.reader.tryRead(0, TABLE, createKeys(id))).as("id %d", id).isNotNull();
+      }
+    }
+    assertThat(shard.reader.cache.getSizeBytes()).isBetween(32_000L, 64_000L);
+  }
+}
