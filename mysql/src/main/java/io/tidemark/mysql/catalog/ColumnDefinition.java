@@ -20,23 +20,27 @@ import java.util.Locale;
  * A column as {@code information_schema.COLUMNS} describes it. Immutable.
  *
  * @param column equal to the column that the binlog's row metadata gives
+ * @param sqlType the full type, with its length or members
  * @param characterSet the character set of a column with a collation, otherwise BINARY
  * @param collation the column's collation, or {@code binary}
  * @param isVirtual whether MySQL computes the value on each read
  * @param isVisible whether {@code SELECT *} includes the column
+ * @param isInPrimaryKey whether the column is in the index that MySQL treats as the primary key
  */
 public record ColumnDefinition(
     Column column,
+    String sqlType,
     CharacterSet characterSet,
     String collation,
     boolean isVirtual,
-    boolean isVisible) {
+    boolean isVisible,
+    boolean isInPrimaryKey) {
 
   private static final String COLUMNS_SQL =
       """
-      SELECT COLUMN_NAME, DATA_TYPE, COLUMN_TYPE LIKE '% unsigned%' AS IS_UNSIGNED, IS_NULLABLE,
+      SELECT COLUMN_NAME, DATA_TYPE, COLUMN_TYPE, IS_NULLABLE,
              NUMERIC_PRECISION, NUMERIC_SCALE, DATETIME_PRECISION,
-             CHARACTER_SET_NAME, COLLATION_NAME, EXTRA
+             CHARACTER_SET_NAME, COLLATION_NAME, EXTRA, COLUMN_KEY
       FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
       ORDER BY ORDINAL_POSITION
       """;
@@ -53,11 +57,13 @@ public record ColumnDefinition(
           definitions.add(
               new ColumnDefinition(
                   readColumn(result),
+                  result.getString("COLUMN_TYPE"),
                   CharacterSet.fromSqlName(
                       requireNonNullElse(result.getString("CHARACTER_SET_NAME"), "binary")),
                   requireNonNullElse(result.getString("COLLATION_NAME"), "binary"),
                   result.getString("EXTRA").contains("VIRTUAL GENERATED"),
-                  !result.getString("EXTRA").contains("INVISIBLE")));
+                  !result.getString("EXTRA").contains("INVISIBLE"),
+                  result.getString("COLUMN_KEY").equals("PRI")));
         }
       }
     }
@@ -86,7 +92,7 @@ public record ColumnDefinition(
     return new Column(
         result.getString("COLUMN_NAME"),
         type,
-        dataType.endsWith("int") && result.getBoolean("IS_UNSIGNED"),
+        dataType.endsWith("int") && result.getString("COLUMN_TYPE").contains(" unsigned"),
         result.getString("IS_NULLABLE").equals("YES"),
         hasPrecision ? result.getInt("NUMERIC_PRECISION") : 0,
         result.getInt(type == ColumnType.DECIMAL ? "NUMERIC_SCALE" : "DATETIME_PRECISION"));

@@ -120,7 +120,7 @@ public enum CharacterSet {
     while (position < limit) {
       int byteCount = encoding.getCharacterLength(source, position, limit);
       if (byteCount > limit - position) {
-        break; // MySQL also drops an incomplete last character, which eucjpms can store.
+        break; // MySQL also drops an incomplete last character.
       }
       int code = encoding.readCode(source, position, byteCount);
       writeUtf8(output, encoding.needsTable() ? getTable().getCodePoint(code) : code);

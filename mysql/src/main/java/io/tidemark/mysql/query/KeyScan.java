@@ -78,7 +78,10 @@ final class KeyScan {
       }
       String operator = description.isDescending(definition) ? " < " : " > ";
       ranges.add(0, equalPrefix + column + operator + value);
-      equalPrefix.append(column).append(" = ").append(value).append(" AND ");
+      // MySQL sorts the whole range if ORDER BY names an ENUM that is compared with "=".
+      String equality =
+          type == ColumnType.ENUM ? " IN (" + value + ", " + value + ")" : " = " + value;
+      equalPrefix.append(column).append(equality).append(" AND ");
     }
     return ranges;
   }

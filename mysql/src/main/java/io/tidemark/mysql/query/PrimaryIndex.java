@@ -39,9 +39,7 @@ record PrimaryIndex(
         }
         ColumnDefinition definition =
             tableColumns.get(ColumnDefinition.getColumnIndex(tableColumns, columnName));
-        boolean isPrefix = result.getString("Sub_part") != null;
-        if (!name.equals("PRIMARY")
-            && (isPrefix || definition.isVirtual() || definition.column().nullable())) {
+        if (!definition.isInPrimaryKey()) {
           rejectedNames.add(name);
         }
         PrimaryIndex candidate = candidates.computeIfAbsent(name, PrimaryIndex::new);

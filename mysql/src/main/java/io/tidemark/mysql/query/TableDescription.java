@@ -5,6 +5,7 @@ import com.mysql.cj.jdbc.result.ResultSetMetaData;
 import com.mysql.cj.result.Field;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.sql.ResultSet;
@@ -13,6 +14,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 
 /** A table's definition at one time, with what is needed to query its rows. Immutable. */
 public final class TableDescription {
@@ -63,6 +65,22 @@ public final class TableDescription {
   /** Returns what a row cache may keep of this table. */
   public CachePolicy getCachePolicy() {
     return cachePolicy;
+  }
+
+  /**
+   * Returns a nonzero hash of the primary key's definition. A scan cursor stays valid across DDL,
+   * and on other copies, while this value is unchanged.
+   */
+  public long getScanOrderFingerprint() {
+    RowWriter writer = new RowWriter();
+    for (ColumnDefinition definition : getKeyColumns()) {
+      writer.writeString(definition.column().name());
+      writer.writeString(definition.sqlType());
+      writer.writeString(definition.collation());
+      writer.writeBoolean(isDescending(definition));
+    }
+    // The version bits of the UUID make this half nonzero.
+    return UUID.nameUUIDFromBytes(writer.toByteArray()).getMostSignificantBits();
   }
 
   List<ColumnDefinition> getKeyColumns() {

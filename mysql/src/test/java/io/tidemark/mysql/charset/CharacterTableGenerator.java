@@ -48,7 +48,7 @@ final class CharacterTableGenerator {
         characterSet,
         (stored, utf8) -> {
           int code = characterSet.getEncoding().readCode(stored, 0, stored.length);
-          if (code < Encoding.FIRST_SUPPLEMENTARY_CODE && utf8.length > 0) {
+          if (code < Encoding.FIRST_SUPPLEMENTARY_CODE) {
             while (table.length() <= code) {
               table.append(CharacterTable.UNMAPPED);
             }
@@ -77,7 +77,9 @@ final class CharacterTableGenerator {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
       while (result.next()) {
-        action.accept(result.getBytes(1), result.getBytes(2));
+        if (result.getBytes(2) != null) {
+          action.accept(result.getBytes(1), result.getBytes(2));
+        }
       }
     }
   }
@@ -92,7 +94,10 @@ final class CharacterTableGenerator {
       case UTF16LE -> TWO_BYTES + " UNION ALL SELECT CHAR(n, 216 + n % 4, n, 223) FROM bytes";
       case UTF32 -> "SELECT CHAR(0, b.n % 17, a.n, b.n) AS code FROM bytes a, bytes b";
       case EUC_JP ->
-          ONE_OR_TWO_BYTES + " UNION ALL SELECT CHAR(143, a.n, b.n) FROM bytes a, bytes b";
+          ONE_BYTE
+              + " WHERE n < 128 UNION ALL "
+              + TWO_BYTES
+              + " UNION ALL SELECT CHAR(143, a.n, b.n) FROM bytes a, bytes b";
       case GB18030 ->
           ONE_OR_TWO_BYTES
               + " UNION ALL SELECT CHAR(a.n, 48 + digits.n DIV 10, b.n, 48 + digits.n % 10)"

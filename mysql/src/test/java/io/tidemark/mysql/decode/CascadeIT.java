@@ -1,0 +1,107 @@
+package io.tidemark.mysql.decode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks the changes that stand for rows which foreign key actions modify without logging them. */
+class CascadeIT extends RecordingTest {
+  @BeforeEach
+  void createParent() throws Exception {
+    session.recordChanges(
+        "CREATE TABLE orders (id INT PRIMARY KEY, code CHAR(9), UNIQUE (code, id))",
+        "INSERT INTO orders VALUES (1, 'a')");
+  }
+
+  @Test
+  void namesChildColumnsAndValues() throws Exception {
+    createTable(
+        "item (o INT, c VARCHAR(20), FOREIGN KEY (c, o) REFERENCES orders (CODE, id) ON DELETE CASCADE ON UPDATE CASCADE)");
+    assertThat(summarizeChanges("UPDATE orders SET id = 2"))
+        .containsExactly(
+            "d shop.orders [1, a]", "c shop.orders [2, a]", "cascade shop.item [a, 1] [a, 2]");
+    Change cascade = session.recordChanges("DELETE FROM orders").get(1);
+    assertThat(cascade.before()).hasToString("shop.item{c=a, o=2}");
+    assertThat(cascade.after()).isNull();
+  }
+
+  @Test
+  void reportsSetNullAsNullValues() throws Exception {
+    createTable("item (o INT, FOREIGN KEY (o) REFERENCES orders (id) ON DELETE SET NULL)");
+    assertThat(summarizeChanges("REPLACE INTO orders VALUES (1, 'b')"))
+        .containsExactly(
+            "d shop.orders [1, a]", "cascade shop.item [1] [null]", "c shop.orders [1, b]");
+  }
+
+  @Test
+  void omitsCascadesThatCannotHappen() throws Exception {
+    createTable("item (o INT, FOREIGN KEY (o) REFERENCES orders (id) ON UPDATE CASCADE)");
+    createTable(
+        "note (o INT, c CHAR(9), FOREIGN KEY (c, o) REFERENCES orders (code, id) ON DELETE CASCADE)");
+    assertThat(
+            summarizeChanges(
+                "UPDATE orders SET code = NULL",
+                "SET foreign_key_checks = OFF",
+                "UPDATE orders SET id = 2",
+                "SET foreign_key_checks = ON",
+                "DELETE FROM orders"))
+        .hasSize(4)
+        .noneMatch(change -> change.startsWith("cascade"));
+  }
+
+  @Test
+  void followsForeignKeysTransitively() throws Exception {
+    createTable(
+        "item (id INT PRIMARY KEY, o INT UNIQUE, FOREIGN KEY (o) REFERENCES orders (id) ON DELETE CASCADE ON UPDATE CASCADE)");
+    createTable(
+        "known (o INT, FOREIGN KEY (o) REFERENCES item (o) ON DELETE CASCADE ON UPDATE CASCADE)");
+    createTable(
+        "unknown (i INT, FOREIGN KEY (i) REFERENCES item (id) ON DELETE CASCADE ON UPDATE CASCADE)");
+    assertThat(summarizeChanges("UPDATE orders SET id = 2"))
+        .containsExactly(
+            "d shop.orders [1, a]",
+            "c shop.orders [2, a]",
+            "cascade shop.item [1] [2]",
+            "cascade shop.known [1] [2]");
+    assertThat(summarizeChanges("DELETE FROM orders"))
+        .containsExactly(
+            "d shop.orders [2, a]",
+            "cascade shop.item [2]",
+            "cascade shop.known [2]",
+            "cascade shop.unknown");
+  }
+
+  @Test
+  void terminatesOnSelfReference() throws Exception {
+    createTable(
+        "tree (id INT PRIMARY KEY, parent INT, FOREIGN KEY (parent) REFERENCES tree (id) ON DELETE CASCADE)");
+    session.recordChanges("INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2)");
+    assertThat(summarizeChanges("DELETE FROM tree WHERE id = 1"))
+        .containsExactly("d shop.tree [1, null]", "cascade shop.tree [1]", "cascade shop.tree");
+  }
+
+  @Test
+  void forbidsCachingOfTablesThatChangeWithoutRowEvents() throws Exception {
+    createTable("restricted (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id))");
+    createTable(
+        "cascading (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)");
+    createTable("computed (id INT PRIMARY KEY, v INT AS (id + 1) VIRTUAL INVISIBLE)");
+    assertCachePolicy("restricted", CachePolicy.ROWS_AND_ABSENCE);
+    assertCachePolicy("cascading", CachePolicy.NONE);
+    assertCachePolicy("computed", CachePolicy.NONE);
+  }
+
+  private void assertCachePolicy(String table, CachePolicy expectedPolicy) throws Exception {
+    assertThat(session.recordChanges("INSERT INTO " + table + " (id) VALUES (1)"))
+        .map(Change::cachePolicy)
+        .containsExactly(expectedPolicy);
+    assertThat(session.describeTable(table).getCachePolicy()).isEqualTo(expectedPolicy);
+  }
+
+  private void createTable(String definition) throws Exception {
+    session.recordChanges("CREATE TABLE " + definition);
+    session.refreshCatalog();
+  }
+}

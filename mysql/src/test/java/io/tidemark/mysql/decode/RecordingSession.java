@@ -1,0 +1,140 @@
+package io.tidemark.mysql.decode;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.CatalogReader;
+import io.tidemark.mysql.query.RowStream;
+import io.tidemark.mysql.query.ScanChunk;
+import io.tidemark.mysql.query.TableDescription;
+import io.tidemark.mysql.query.TableReader;
+import io.tidemark.mysql.testing.TestMysqlServer;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs statements in an empty database and returns what they wrote to the binlog. */
+final class RecordingSession implements AutoCloseable {
+  static final String DATABASE = "shop";
+
+  private final TestMysqlServer server;
+  private final Connection writerConnection;
+  private final Connection readerConnection;
+  private final Statement statement;
+  private final TransactionDecoder decoder = new TransactionDecoder();
+  private Catalog catalog = Catalog.EMPTY;
+
+  RecordingSession(TestMysqlServer server) throws SQLException {
+    this.server = server;
+    server.execute("DROP DATABASE IF EXISTS " + DATABASE, "CREATE DATABASE " + DATABASE);
+    writerConnection = server.openConnection();
+    writerConnection.setCatalog(DATABASE);
+    statement = writerConnection.createStatement();
+    statement.setEscapeProcessing(false);
+    readerConnection = server.openConnection();
+    try (Statement setup = readerConnection.createStatement()) {
+      setup.execute(TableReader.SESSION_SQL);
+    }
+  }
+
+  /** Returns the bytes of the events that {@code statements} log. */
+  byte[] recordEvents(String... statements) throws SQLException, IOException {
+    String fileName;
+    long offset;
+    try (ResultSet status = statement.executeQuery("SHOW BINARY LOG STATUS")) {
+      status.next();
+      fileName = status.getString("File");
+      offset = status.getLong("Position");
+    }
+    for (String sql : statements) {
+      statement.execute(sql);
+    }
+    try (InputStream input = Files.newInputStream(server.getDataDirectory().resolve(fileName))) {
+      input.skipNBytes(offset);
+      return input.readAllBytes();
+    }
+  }
+
+  /** Returns the changes that {@code statements} log, and checks that the count pass agrees. */
+  List<Change> recordChanges(String... statements) throws SQLException, IOException {
+    byte[] events = recordEvents(statements);
+    List<Change> changes = decodeChanges(events);
+    assertThat(decoder.countChanges(BinlogEventReader.of(events), catalog))
+        .isEqualTo(changes.size());
+    return changes;
+  }
+
+  List<Change> decodeChanges(byte[] events) {
+    List<Change> changes = new ArrayList<>();
+    try (ChangeReader reader = openChanges(events)) {
+      for (Change change = reader.next(); change != null; change = reader.next()) {
+        changes.add(change);
+      }
+    }
+    return changes;
+  }
+
+  ChangeReader openChanges(byte[] events) {
+    return decoder.openChanges(BinlogEventReader.of(events), catalog);
+  }
+
+  /** Reads the catalog for later decoding, through its binary form as the log would carry it. */
+  Catalog refreshCatalog() throws SQLException {
+    Catalog current = CatalogReader.read(readerConnection);
+    catalog = Catalog.fromByteArray(current.toByteArray());
+    assertThat(catalog).isEqualTo(current);
+    return catalog;
+  }
+
+  Connection getReaderConnection() {
+    return readerConnection;
+  }
+
+  TableDescription describeTable(String table) throws SQLException {
+    return TableReader.describeTable(readerConnection, new TableName(DATABASE, table));
+  }
+
+  List<Row> selectRows(String table) throws SQLException {
+    List<Row> rows = new ArrayList<>();
+    try (RowStream stream = TableReader.openRows(readerConnection, describeTable(table))) {
+      for (Row row = stream.next(); row != null; row = stream.next()) {
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  /** Scans a table in chunks of {@code chunkSize} rows, and fails if a key repeats. */
+  List<Row> scanRows(String table, int chunkSize) throws SQLException {
+    TableDescription description = describeTable(table);
+    Map<Key, Row> rowsByKey = new LinkedHashMap<>();
+    Key cursor = null;
+    do {
+      ScanChunk chunk =
+          TableReader.scanRows(readerConnection, description, cursor, chunkSize, 2000);
+      chunk
+          .rows()
+          .forEach(row -> assertThat(rowsByKey.put(row.getKey(), row)).as("repeated row").isNull());
+      cursor = chunk.nextCursor();
+    } while (cursor != null);
+    return List.copyOf(rowsByKey.values());
+  }
+
+  @Override
+  public void close() throws SQLException {
+    writerConnection.close();
+    readerConnection.close();
+  }
+}
