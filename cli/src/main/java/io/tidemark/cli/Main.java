@@ -46,7 +46,6 @@ import picocli.CommandLine.TypeConversionException;
       BenchCommand.class,
       BenchWorkerCommand.class,
       VerifyCommand.class,
-      CommandLine.HelpCommand.class,
     })
 public final class Main {
   private static final int HELP_WIDTH = 100;
