@@ -8,8 +8,12 @@ import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.consumer.ReadCommand;
 import io.tidemark.cli.consumer.SqlCommand;
 import io.tidemark.cli.consumer.TailCommand;
+import io.tidemark.cli.operator.CertificatesCommand;
 import io.tidemark.cli.operator.ForceRecoverCommand;
+import io.tidemark.cli.operator.KeysCommand;
 import io.tidemark.cli.operator.NodeCommand;
+import io.tidemark.cli.operator.ReplaceNodeCommand;
+import io.tidemark.cli.operator.RollingRestartCommand;
 import io.tidemark.cli.operator.StatusCommand;
 import io.tidemark.cli.operator.SwitchoverCommand;
 import io.tidemark.protocol.StartPosition;
@@ -34,6 +38,7 @@ import picocli.CommandLine.TypeConversionException;
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nExit status: 0 success, 1 failure, 2 usage error.",
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       StatusCommand.class,
@@ -41,8 +46,11 @@ import picocli.CommandLine.TypeConversionException;
       ReadCommand.class,
       SqlCommand.class,
       SwitchoverCommand.class,
+      RollingRestartCommand.class,
+      ReplaceNodeCommand.class,
       ForceRecoverCommand.class,
-      DemoCommand.class,
+      KeysCommand.class,
+      CertificatesCommand.class,
       BenchCommand.class,
       BenchWorkerCommand.class,
       VerifyCommand.class,

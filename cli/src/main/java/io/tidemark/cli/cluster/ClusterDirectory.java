@@ -28,6 +28,11 @@ public record ClusterDirectory(Path path) {
     path = path.toAbsolutePath().normalize();
   }
 
+  /** Returns the directory of {@code clientConfigFile}. */
+  public static ClusterDirectory containing(Path clientConfigFile) {
+    return new ClusterDirectory(PrivateFiles.getDirectory(clientConfigFile));
+  }
+
   /** Returns the id of the node with {@code nodeIndex} in the list of all nodes, such as s0-a. */
   public static String getNodeId(int nodeIndex) {
     return "s"
@@ -99,6 +104,20 @@ public record ClusterDirectory(Path path) {
             ConfigValue.of(settings),
             shards)
         .save(getConfigFile());
+    writeDerivedFiles();
+  }
+
+  /**
+   * Replaces the node that has the id of {@code replacement}, and issues its certificate. The
+   * previous configuration, with its comments, is kept as {@code cluster.yaml.previous}.
+   */
+  public void replaceNode(NodeSpec replacement) throws IOException {
+    ClusterConfig config =
+        loadConfig().mapNodes(node -> node.id().equals(replacement.id()) ? replacement : node);
+    CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
+    PrivateFiles.write(Path.of(getConfigFile() + ".previous"), Files.readString(getConfigFile()));
+    config.save(getConfigFile());
+    authority.issueCertificate(replacement, CertificateAuthority.DEFAULT_NODE_VALIDITY);
     writeDerivedFiles();
   }
 

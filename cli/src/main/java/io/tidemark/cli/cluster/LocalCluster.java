@@ -163,6 +163,25 @@ public final class LocalCluster implements AutoCloseable {
     startProcesses(List.of(directory.loadConfig().getNode(nodeId)));
   }
 
+  /** Waits until a node whose process was started serves, and fails if that process exits. */
+  public void waitUntilServing(String nodeId, Duration timeout)
+      throws IOException, InterruptedException {
+    Polling.Condition isServing =
+        () -> {
+          getNode(nodeId).checkRunning();
+          return adminClient.fetchStatus(nodeId).role().isServing();
+        };
+    if (!Polling.waitUntil(timeout, isServing)) {
+      throw new CommandException(
+          "node "
+              + nodeId
+              + " does not serve after "
+              + timeout.toSeconds()
+              + " s: "
+              + adminClient.fetchStatus(nodeId).detail());
+    }
+  }
+
   /** Stops every node and keeps the data. */
   public void stop() throws IOException, InterruptedException {
     stopProcesses(getNodeIds(), "TERM");

@@ -1,5 +1,6 @@
 package io.tidemark.cli.cluster;
 
+import io.tidemark.cli.support.CommandException;
 import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.server.config.PrivateFiles;
 import java.io.File;
@@ -67,8 +68,14 @@ record LocalNode(ClusterDirectory directory, String id) {
     }
   }
 
-  /** Returns the name of the log file and its last lines, for an error message. */
-  String describeLog() throws IOException {
+  /** Throws an error that quotes the log if the node has no process. */
+  void checkRunning() throws IOException {
+    if (findProcess().isEmpty()) {
+      throw new CommandException("node " + id + " exited; " + describeLog());
+    }
+  }
+
+  private String describeLog() throws IOException {
     try (InputStream input = Files.newInputStream(getLogFile())) {
       input.skipNBytes(Math.max(0, Files.size(getLogFile()) - LOG_TAIL_BYTES));
       List<String> lines =

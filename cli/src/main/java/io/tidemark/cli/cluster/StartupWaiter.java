@@ -46,9 +46,7 @@ final class StartupWaiter {
   /** Fetches the statuses and returns whether every shard has a primary. */
   private boolean pollPrimaries() throws IOException, InterruptedException {
     for (LocalNode node : startedNodes) {
-      if (node.findProcess().isEmpty()) {
-        throw new CommandException("node " + node.id() + " exited; " + node.describeLog());
-      }
+      node.checkRunning();
     }
     statuses = adminClient.fetchStatuses();
     return getNodesWithoutPrimary().isEmpty();

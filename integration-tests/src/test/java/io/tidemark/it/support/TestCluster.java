@@ -6,11 +6,11 @@ import io.tidemark.cli.cluster.ProcessIdentity;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientTls;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
-import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigValue;
 import java.io.IOException;
@@ -43,12 +43,12 @@ public final class TestCluster implements AutoCloseable {
   private final LocalCluster cluster;
   private final HttpClient httpClient;
 
-  private TestCluster(LocalCluster cluster) throws IOException {
+  private TestCluster(LocalCluster cluster) {
     this.cluster = cluster;
     this.httpClient =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(AdminClient.createSslContext(getClientConfig().caCertificate()))
+            .sslContext(ClientTls.createSslContext(getClientConfig()))
             .build();
   }
 

@@ -1,37 +1,31 @@
 package io.tidemark.server.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientTls;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.function.Function;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,18 +40,17 @@ public final class AdminClient {
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
+  // Bounded by the node count: a caller uses one thread per node and waits for all of them.
+  private static final ExecutorService EXECUTOR =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("admin-client", true));
+
   private final ClientConfig config;
   private final @Nullable SSLSocketFactory socketFactory;
-  // Bounded by the node count: a call uses one thread per node and waits for all of them.
-  private final ExecutorService executor = Executors.newCachedThreadPool(AdminClient::createThread);
 
-  public AdminClient(ClientConfig config) throws IOException {
+  public AdminClient(ClientConfig config) {
     this.config = config;
     boolean usesTls = getNodes().stream().anyMatch(ClientConfig.Node::usesTls);
-    this.socketFactory =
-        usesTls && config.caCertificate() != null
-            ? createSslContext(config.caCertificate()).getSocketFactory()
-            : null;
+    this.socketFactory = usesTls ? ClientTls.createSslContext(config).getSocketFactory() : null;
   }
 
   public ClientConfig getConfig() {
@@ -91,24 +84,38 @@ public final class AdminClient {
 
   private List<NodeStatus> fetchStatuses(List<ClientConfig.Node> nodes)
       throws InterruptedException {
-    List<Future<NodeStatus>> futures =
-        nodes.stream().map(node -> executor.submit(() -> fetchStatus(node.id()))).toList();
-    List<NodeStatus> statuses = new ArrayList<>();
-    for (Future<NodeStatus> future : futures) {
-      try {
-        statuses.add(future.get());
-      } catch (ExecutionException e) {
-        throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-      }
+    try {
+      return queryNodes(nodes, this::fetchStatus).get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
-    return statuses;
+  }
+
+  /** Runs a blocking {@code query} for the id of each node concurrently. Does not block. */
+  static <T> CompletableFuture<List<T>> queryNodes(
+      List<ClientConfig.Node> nodes, Function<String, T> query) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<CompletableFuture<T>> results =
+              nodes.stream()
+                  .map(
+                      node -> CompletableFuture.supplyAsync(() -> query.apply(node.id()), EXECUTOR))
+                  .toList();
+          return results.stream().map(CompletableFuture::join).toList();
+        },
+        EXECUTOR);
+  }
+
+  /** Sends a GET request with the API key and the timeout of a status request. */
+  <T> T fetchJson(String nodeId, String path, Class<T> type) throws IOException {
+    return Json.MAPPER.treeToValue(
+        sendRequest(nodeId, path, null, config.apiKey(), STATUS_TIMEOUT), type);
   }
 
   /** Returns {@link #fetchStatuses()} for one node. */
   public NodeStatus fetchStatus(String nodeId) {
     try {
-      JsonNode body = send(nodeId, "/v1/status", null, config.apiKey(), STATUS_TIMEOUT);
-      NodeStatus status = Json.MAPPER.treeToValue(body, NodeStatus.class);
+      NodeStatus status = fetchJson(nodeId, "/v1/status", NodeStatus.class);
       return nodeId.equals(status.id())
           ? status
           : createDownStatus(nodeId, "node " + status.id() + " answers at this address");
@@ -151,13 +158,13 @@ public final class AdminClient {
           ErrorCode.PERMISSION_DENIED, "the client configuration has no admin_key");
     }
     try {
-      return send(nodeId, path, body, config.adminKey(), OPERATION_TIMEOUT);
+      return sendRequest(nodeId, path, body, config.adminKey(), OPERATION_TIMEOUT);
     } catch (IOException e) {
       throw new IOException("node " + nodeId + " did not answer: " + e.getMessage(), e);
     }
   }
 
-  private JsonNode send(
+  private JsonNode sendRequest(
       String nodeId, String path, @Nullable Object body, String key, Duration timeout)
       throws IOException {
     URI uri = URI.create(getNode(nodeId).httpUrl()).resolve(path);
@@ -197,7 +204,7 @@ public final class AdminClient {
     }
   }
 
-  private NodeStatus createDownStatus(String nodeId, String detail) {
+  NodeStatus createDownStatus(String nodeId, String detail) {
     ClientConfig.Node node = getNode(nodeId);
     return new NodeStatus(
         nodeId,
@@ -229,31 +236,5 @@ public final class AdminClient {
             () ->
                 TidemarkException.of(
                     ErrorCode.INVALID_REQUEST, "the cluster has no node '" + nodeId + "'"));
-  }
-
-  private static Thread createThread(Runnable task) {
-    Thread thread = new Thread(task, "admin-client");
-    thread.setDaemon(true);
-    return thread;
-  }
-
-  /** Returns a context that trusts only the certificates in {@code authorityPem}. */
-  public static SSLContext createSslContext(String authorityPem) throws IOException {
-    try {
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      InputStream pem = new ByteArrayInputStream(authorityPem.getBytes(StandardCharsets.UTF_8));
-      for (Certificate authority :
-          CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-        trustStore.setCertificateEntry("authority-" + trustStore.size(), authority);
-      }
-      TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-      trustManagers.init(trustStore);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trustManagers.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IOException("ca_certificate is invalid: " + e.getMessage(), e);
-    }
   }
 }

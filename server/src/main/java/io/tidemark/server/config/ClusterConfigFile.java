@@ -41,8 +41,11 @@ final class ClusterConfigFile {
   }
 
   static void write(ClusterConfig config, Path file) throws IOException {
-    PrivateFiles.write(
-        file, ConfigValue.formatYaml(new ClusterConfigFile(file).formatCluster(config)));
+    ClusterConfigFile format = new ClusterConfigFile(file);
+    Map<String, Object> entries = format.formatCluster(config);
+    // Never write a file that a node would reject.
+    format.readCluster(ConfigValue.of(entries));
+    PrivateFiles.write(file, ConfigValue.formatYaml(entries));
   }
 
   private ClusterConfig readCluster(ConfigValue root) {

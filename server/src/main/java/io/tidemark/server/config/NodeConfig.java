@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /** One node's view of the cluster configuration, with the cluster's secrets. Immutable. */
-public record NodeConfig(ClusterConfig cluster, NodeSpec self, Credentials credentials) {
+public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Credentials credentials) {
   /**
    * Reads the cluster configuration and the credentials that it refers to.
    *
@@ -17,7 +17,10 @@ public record NodeConfig(ClusterConfig cluster, NodeSpec self, Credentials crede
   public static NodeConfig load(Path clusterConfigFile, String nodeId) {
     ClusterConfig cluster = ClusterConfig.load(clusterConfigFile);
     return new NodeConfig(
-        cluster, cluster.getNode(nodeId), Credentials.load(cluster.credentialsDirectory()));
+        clusterConfigFile,
+        cluster,
+        cluster.getNode(nodeId),
+        Credentials.load(cluster.credentialsDirectory()));
   }
 
   /** Returns this node's shard, whose node list includes this node. */

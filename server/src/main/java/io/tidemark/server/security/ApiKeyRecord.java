@@ -1,5 +1,6 @@
 package io.tidemark.server.security;
 
+import io.tidemark.protocol.row.TableName;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -16,19 +17,39 @@ public record ApiKeyRecord(String name, String sha256, List<String> tables) {
 
   public ApiKeyRecord {
     tables = List.copyOf(tables);
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "key name must be 1 to 64 letters, digits, '.', '_' or '-'");
-    }
-    if (ApiKeys.isBuiltIn(name)) {
-      throw new IllegalArgumentException("key name '" + name + "' is reserved");
-    }
+    checkName(name);
     if (!SHA256.matcher(sha256).matches()) {
       throw new IllegalArgumentException("sha256 must be 64 lower-case hexadecimal digits");
     }
     if (tables.isEmpty() || tables.size() > MAX_TABLE_COUNT) {
       throw new IllegalArgumentException(
           "a key needs 1 to " + MAX_TABLE_COUNT + " table patterns, found " + tables.size());
+    }
+    for (String pattern : tables) {
+      if (!pattern.equals(Principal.ALL_TABLES)) {
+        checkPattern(TableName.parse(pattern));
+      }
+    }
+  }
+
+  /** Returns {@code name} if a service key may have it, and throws otherwise. */
+  public static String checkName(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "key name must be 1 to 64 letters, digits, '.', '_' or '-'");
+    }
+    if (ApiKeys.isBuiltIn(name)) {
+      throw new IllegalArgumentException(
+          "key name '" + name + "' is reserved for a key in secrets.yaml");
+    }
+    return name;
+  }
+
+  private static void checkPattern(TableName pattern) {
+    if (pattern.database().contains("*")
+        || (pattern.table().contains("*") && !pattern.table().equals("*"))) {
+      throw new IllegalArgumentException(
+          "table pattern '" + pattern + "' is not of the form DB.TABLE, DB.* or *");
     }
   }
 

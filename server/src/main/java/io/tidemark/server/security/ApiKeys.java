@@ -1,5 +1,7 @@
 package io.tidemark.server.security;
 
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.config.Credentials;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ public final class ApiKeys {
 
   private final Map<String, Principal> builtInPrincipals = new HashMap<>();
   private final Map<String, Principal> servicePrincipals = new ConcurrentHashMap<>();
+  private volatile BooleanSupplier areServiceKeysLoaded = () -> true;
   private Set<ApiKeyRecord> serviceKeys = Set.of();
 
   public ApiKeys(Credentials credentials) {
@@ -35,11 +39,28 @@ public final class ApiKeys {
         hashKey(credentials.apiKey()), new Principal(DEFAULT_KEY_NAME, allTables, false));
   }
 
-  /** Returns the principal of {@code key}, or null if the key is unknown or revoked. */
+  /**
+   * Returns the principal of {@code key}, or null if the key is unknown or revoked.
+   *
+   * @throws TidemarkException with {@link ErrorCode#UNAVAILABLE} for any key but a built-in one,
+   *     until the service keys have been loaded
+   */
   public @Nullable Principal authenticate(String key) {
     String hash = hashKey(key);
     Principal builtIn = builtInPrincipals.get(hash);
-    return builtIn != null ? builtIn : servicePrincipals.get(hash);
+    if (builtIn != null) {
+      return builtIn;
+    }
+    if (!areServiceKeysLoaded.getAsBoolean()) {
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE, "this node has not loaded the API keys yet");
+    }
+    return servicePrincipals.get(hash);
+  }
+
+  /** Sets the condition before which the service keys are incomplete or outdated. */
+  public void setLoadedCondition(BooleanSupplier condition) {
+    areServiceKeysLoaded = condition;
   }
 
   /** Replaces the services' keys, and revokes the principals of those that are no longer listed. */
@@ -59,7 +80,7 @@ public final class ApiKeys {
   }
 
   /** Returns whether {@code name} belongs to one of the two keys in the secrets file. */
-  public static boolean isBuiltIn(String name) {
+  static boolean isBuiltIn(String name) {
     return name.equals(DEFAULT_KEY_NAME) || name.equals(ADMIN_KEY_NAME);
   }
 

@@ -126,9 +126,10 @@ public final class CertificateAuthority {
 
   /** Returns whether this authority issued the stored certificate of {@code nodeId}. */
   public boolean isIssuerOf(String nodeId) throws IOException {
-    String text =
-        Files.readString(CertificateFiles.of(credentialsDirectory, nodeId).identityFile());
-    X500Principal issuer = Pem.parseCertificates(text).get(0).getIssuerX500Principal();
+    X500Principal issuer =
+        CertificateFiles.of(credentialsDirectory, nodeId)
+            .readCertificate()
+            .getIssuerX500Principal();
     return issuer.equals(certificate.getSubjectX500Principal());
   }
 

@@ -2,7 +2,10 @@ package io.tidemark.server.security;
 
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 
 /**
  * The PEM files of one node, in a format that MySQL also reads. Immutable.
@@ -20,6 +23,11 @@ public record CertificateFiles(Path authorityFile, Path identityFile) {
     return new CertificateFiles(
         getAuthorityFile(credentialsDirectory),
         credentialsDirectory.resolve("nodes").resolve(nodeId + ".pem"));
+  }
+
+  /** Reads the node's certificate. */
+  public X509Certificate readCertificate() throws IOException {
+    return Pem.parseCertificates(Files.readString(identityFile)).get(0);
   }
 
   public static Path getAuthorityFile(Path credentialsDirectory) {

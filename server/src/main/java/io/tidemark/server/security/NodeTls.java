@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
@@ -133,6 +134,7 @@ public final class NodeTls {
     List<X509Certificate> authorities = Pem.parseCertificates(authorityPem);
     PrivateKey key = Pem.parsePrivateKey(identityPem);
     validateChain(chain, authorities);
+    validateKey(key, chain.get(0));
     return new Contexts(
         identityPem,
         authorityPem,
@@ -149,6 +151,19 @@ public final class NodeTls {
             .trustManager(authorities)
             .endpointIdentificationAlgorithm("HTTPS")
             .build());
+  }
+
+  private static void validateKey(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    if (!signature.verify(signed)) {
+      throw new CertificateException("the private key does not belong to the certificate");
+    }
   }
 
   private static void validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)

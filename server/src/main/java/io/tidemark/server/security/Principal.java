@@ -27,12 +27,15 @@ public final class Principal {
   public Principal(String name, List<String> tablePatterns, boolean isAdmin) {
     this.name = name;
     this.isAdmin = isAdmin;
-    this.canReadAllTables = tablePatterns.contains(ALL_TABLES) || tablePatterns.contains("*.*");
+    this.canReadAllTables = tablePatterns.contains(ALL_TABLES);
     for (String pattern : tablePatterns) {
-      if (pattern.endsWith(".*")) {
-        databases.add(TableName.parse(pattern).database());
-      } else if (!pattern.equals(ALL_TABLES)) {
-        tables.add(TableName.parse(pattern));
+      if (!pattern.equals(ALL_TABLES)) {
+        TableName table = TableName.parse(pattern);
+        if (table.table().equals(ALL_TABLES)) {
+          databases.add(table.database());
+        } else {
+          tables.add(table);
+        }
       }
     }
   }
@@ -54,6 +57,13 @@ public final class Principal {
   /** Returns whether reads and events of {@code table} are allowed. */
   public boolean canRead(TableName table) {
     return canReadAllTables || tables.contains(table) || databases.contains(table.database());
+  }
+
+  /** Returns whether at least one table of {@code database} is allowed. */
+  public boolean canReadAnyTableOf(String database) {
+    return canReadAllTables
+        || databases.contains(database)
+        || tables.stream().anyMatch(table -> table.database().equals(database));
   }
 
   /** Returns whether the key has been revoked. Costs one volatile read. */

@@ -1,0 +1,109 @@
+package io.tidemark.cli.operator;
+
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.ClientConfigOption;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.cli.support.TextTable;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.config.Credentials;
+import io.tidemark.server.config.PrivateFiles;
+import io.tidemark.server.security.ApiKeyRecord;
+import io.tidemark.server.security.ApiKeys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The parent of the commands that manage services' API keys. */
+@Command(
+    name = "keys",
+    description = "Create, list and revoke the API keys of services.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      KeysCommand.CreateCommand.class,
+      KeysCommand.ListCommand.class,
+      KeysCommand.RevokeCommand.class
+    })
+public final class KeysCommand {
+  @Command(name = "create", description = "Create a key and print it. It cannot be shown again.")
+  static final class CreateCommand extends BaseCommand {
+    @Mixin private ClientConfigOption clientConfig;
+
+    @Parameters(paramLabel = "NAME", description = "The service's name.")
+    private String name;
+
+    @Option(
+        names = "--table",
+        required = true,
+        paramLabel = "PATTERN",
+        description = "A table that the key may read: DB.TABLE, DB.* or *; repeatable.")
+    private List<String> tables;
+
+    @Option(
+        names = "--output",
+        paramLabel = "FILE",
+        description = "Also write a client.json that holds this key and no other secret.")
+    private @Nullable Path outputFile;
+
+    @Override
+    protected void run() throws IOException, InterruptedException {
+      checkUsage(outputFile == null || Files.notExists(outputFile), outputFile + " already exists");
+      String key = Credentials.generateApiKey();
+      ApiKeyRecord record =
+          parseArgument(() -> new ApiKeyRecord(name, ApiKeys.hashKey(key), tables));
+      ClientConfig config = clientConfig.load();
+      new ClusterKeys(new AdminClient(config)).createKey(record);
+      printResult(key);
+      if (outputFile != null) {
+        PrivateFiles.write(
+            outputFile,
+            new ClientConfig(
+                    key, null, null, config.caCertificate(), config.shards(), config.gateways())
+                .toJson());
+      }
+    }
+  }
+
+  @Command(name = "list", description = "List the keys and their tables.")
+  static final class ListCommand extends BaseCommand {
+    @Mixin private ClientConfigOption clientConfig;
+
+    @Override
+    protected void run() throws IOException, InterruptedException {
+      ClientConfig config = clientConfig.load();
+      TextTable table = new TextTable("NAME", "SHARDS", "TABLES");
+      new ClusterKeys(new AdminClient(config))
+          .countShardsByKey()
+          .forEach(
+              (key, shardCount) ->
+                  table.addRow(
+                      key.name(),
+                      shardCount + "/" + config.shards().size(),
+                      String.join(" ", key.tables())));
+      printResult(table.toString());
+    }
+  }
+
+  @Command(name = "revoke", description = "Revoke a key, and close its connections and streams.")
+  static final class RevokeCommand extends BaseCommand {
+    @Mixin private ClientConfigOption clientConfig;
+
+    @Parameters(paramLabel = "NAME", description = "The key's name.")
+    private String name;
+
+    @Override
+    protected void run() throws IOException, InterruptedException {
+      String checkedName = parseArgument(() -> ApiKeyRecord.checkName(name));
+      if (!new ClusterKeys(new AdminClient(clientConfig.load())).revokeKey(checkedName)) {
+        throw new CommandException("no shard has a key named '" + name + "'");
+      }
+      printResult("Revoked " + name);
+    }
+  }
+}

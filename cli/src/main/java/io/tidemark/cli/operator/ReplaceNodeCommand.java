@@ -1,0 +1,141 @@
+package io.tidemark.cli.operator;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.ClientConfigOption;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.cli.support.StatusReport;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.config.NodeSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code replace-node} command. */
+@Command(
+    name = "replace-node",
+    description = {
+      "Give a node's id to a new machine, which rebuilds its data from the peers.",
+      "The peers reject the old machine from then on. The client.json must be the one beside cluster.yaml."
+    })
+public final class ReplaceNodeCommand extends BaseCommand {
+  private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(10);
+
+  @Mixin private ClientConfigOption clientConfig;
+
+  @Option(
+      names = "--node-id",
+      required = true,
+      paramLabel = "NODE",
+      description = "The node to replace.")
+  private String nodeId;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "The new machine. Default: the same host name.")
+  private @Nullable String host;
+
+  @Override
+  protected void run() throws IOException, InterruptedException {
+    ClusterDirectory directory = ClusterDirectory.containing(clientConfig.getFile());
+    NodeSpec previous = directory.loadConfig().getNode(nodeId);
+    NodeSpec replacement = parseArgument(() -> createReplacement(previous));
+    checkPeers(new AdminClient(clientConfig.load()).fetchStatuses(previous.shard()));
+    if (directory.hasBundles()) {
+      directory.replaceNode(replacement);
+      printInstructions(directory, replacement);
+    } else {
+      checkUsage(
+          replacement.host().equals(previous.host()),
+          "a node of a local cluster cannot move to another --host");
+      LocalCluster cluster = LocalCluster.open(directory.path());
+      cluster.stopNode(nodeId);
+      directory.replaceNode(replacement);
+      startWithEmptyDirectory(cluster, previous);
+    }
+  }
+
+  private NodeSpec createReplacement(NodeSpec previous) {
+    NodeSpec replacement = previous.withNextGeneration();
+    return host == null || host.equals(previous.host())
+        ? replacement
+        : replacement.withHosts(host, NodeSpec.getDefaultBindHost(host));
+  }
+
+  /** Refuses to discard a running copy that may be the only one with an acknowledged write. */
+  private void checkPeers(List<NodeStatus> statuses) {
+    boolean isDown =
+        statuses.stream()
+            .anyMatch(status -> status.id().equals(nodeId) && status.role() == NodeRole.DOWN);
+    List<NodeRole> peerRoles =
+        statuses.stream()
+            .filter(status -> !status.id().equals(nodeId))
+            .map(NodeStatus::role)
+            .toList();
+    if (!isDown && !peerRoles.stream().allMatch(NodeRole::isServing)) {
+      throw new CommandException(
+          "node "
+              + nodeId
+              + " is running, and can be replaced only while both peers serve:\n"
+              + StatusReport.formatTable(statuses));
+    }
+    if (peerRoles.stream().allMatch(role -> role == NodeRole.DOWN)) {
+      throw new CommandException("node " + nodeId + " has no running peer to rebuild from");
+    }
+  }
+
+  private void startWithEmptyDirectory(LocalCluster cluster, NodeSpec previous)
+      throws IOException, InterruptedException {
+    if (Files.exists(previous.dataDirectory())) {
+      Path retiredDirectory =
+          Path.of(previous.dataDirectory() + ".generation-" + previous.generation());
+      Files.move(previous.dataDirectory(), retiredDirectory);
+      printProgress(
+          "Moved the old data to " + retiredDirectory + "; delete it when you no longer need it.");
+    }
+    cluster.startNode(nodeId);
+    List<NodeStatus> statuses = cluster.getAdminClient().fetchStatuses(previous.shard());
+    boolean arePeersRunning =
+        statuses.stream()
+            .allMatch(status -> status.id().equals(nodeId) || status.role() != NodeRole.DOWN);
+    // Without a report from both peers the node stays in recovery, so there is nothing to wait for.
+    if (arePeersRunning) {
+      cluster.waitUntilServing(nodeId, REBUILD_TIMEOUT);
+    }
+    printResult(StatusReport.formatTable(cluster.getAdminClient().fetchStatuses(previous.shard())));
+  }
+
+  private void printInstructions(ClusterDirectory directory, NodeSpec replacement) {
+    printResult(
+        "Node "
+            + nodeId
+            + " is now generation "
+            + replacement.generation()
+            + " on "
+            + replacement.host()
+            + ". To finish:");
+    printResult("1. Stop the old machine's node if it runs.");
+    printResult(
+        "2. Copy " + directory.getConfigFile() + " to every other node. None needs a restart.");
+    printResult(
+        "3. Copy "
+            + directory.getBundlesDirectory().resolve(nodeId)
+            + " to /etc/tidemark on "
+            + replacement.host()
+            + ", and start the node with an empty data directory.");
+    printResult(
+        "4. If the host changed, give clients the new addresses in "
+            + directory.getClientConfigFile()
+            + ".");
+  }
+}

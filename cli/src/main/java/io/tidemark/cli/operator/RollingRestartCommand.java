@@ -1,0 +1,122 @@
+package io.tidemark.cli.operator;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.ClientConfigOption;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.cli.support.Polling;
+import io.tidemark.cli.support.StatusReport;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.config.HostPort;
+import io.tidemark.server.config.NodeSpec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code rolling-restart} command. */
+@Command(
+    name = "rolling-restart",
+    description = "Restart one node at a time, replicas first, while every shard keeps serving.",
+    footer =
+        "%nExample: tidemark rolling-restart -- ssh {host} sudo systemctl restart tidemark@{node}")
+public final class RollingRestartCommand extends BaseCommand {
+  @Mixin private ClientConfigOption clientConfig;
+
+  @Option(names = "--shard", paramLabel = "S", description = "A shard; repeatable. Default: all.")
+  private final List<Integer> shards = new ArrayList<>();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      description = "How long one node may take to serve again. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Parameters(
+      paramLabel = "COMMAND",
+      description =
+          "The command that restarts the node {node} on {host}. A local cluster needs none.")
+  private final List<String> commandTemplate = new ArrayList<>();
+
+  @Override
+  protected void run() throws IOException, InterruptedException {
+    AdminClient client = new AdminClient(clientConfig.load());
+    ClusterDirectory directory = ClusterDirectory.containing(clientConfig.getFile());
+    checkUsage(
+        !commandTemplate.isEmpty() || (directory.isInitialized() && !directory.hasBundles()),
+        "pass the COMMAND that restarts one node");
+    if (shards.isEmpty()) {
+      client.getConfig().shards().forEach(shard -> shards.add(shard.shard()));
+    }
+    for (int shard : shards) {
+      List<NodeStatus> nodes = new ArrayList<>(client.fetchStatuses(shard));
+      nodes.sort(Comparator.comparing(node -> node.role() == NodeRole.PRIMARY));
+      for (NodeStatus node : nodes) {
+        checkHealthy(client, shard, "before the restart of " + node.id());
+        printProgress("Restarting " + node.id() + " ...");
+        restartNode(node, directory);
+        waitForNewProcess(client, node);
+      }
+      printResult("Restarted shard " + shard);
+    }
+  }
+
+  private void restartNode(NodeStatus node, ClusterDirectory directory)
+      throws IOException, InterruptedException {
+    if (commandTemplate.isEmpty()) {
+      LocalCluster cluster = LocalCluster.open(directory.path());
+      cluster.stopNode(node.id());
+      cluster.startNode(node.id());
+      cluster.waitUntilServing(node.id(), timeout);
+      return;
+    }
+    String host = NodeSpec.checkHost(HostPort.parse(node.mysqlAddress()).host());
+    List<String> command =
+        commandTemplate.stream()
+            .map(word -> word.replace("{node}", node.id()).replace("{host}", host))
+            .toList();
+    int exitStatus = new ProcessBuilder(command).inheritIO().start().waitFor();
+    if (exitStatus != 0) {
+      throw new CommandException(command + " exited with status " + exitStatus);
+    }
+  }
+
+  /** A restart command may return before the old process has stopped serving. */
+  private void waitForNewProcess(AdminClient client, NodeStatus previous)
+      throws IOException, InterruptedException {
+    Polling.Condition hasRestarted =
+        () -> {
+          NodeStatus status = client.fetchStatus(previous.id());
+          return status.role() == NodeRole.DOWN || !Objects.equals(status.pid(), previous.pid());
+        };
+    if (!Polling.waitUntil(timeout, hasRestarted)) {
+      throw new CommandException("node " + previous.id() + " still has the pid " + previous.pid());
+    }
+    if (!Polling.waitUntil(
+        timeout, () -> StatusReport.isHealthy(client.fetchStatuses(previous.shard())))) {
+      checkHealthy(client, previous.shard(), "after the restart of " + previous.id());
+    }
+  }
+
+  private static void checkHealthy(AdminClient client, int shard, String occasion)
+      throws InterruptedException {
+    List<NodeStatus> statuses = client.fetchStatuses(shard);
+    if (!StatusReport.isHealthy(statuses)) {
+      throw new CommandException(
+          "stopped "
+              + occasion
+              + ", because not all nodes of its shard serve:\n"
+              + StatusReport.formatTable(statuses));
+    }
+  }
+}

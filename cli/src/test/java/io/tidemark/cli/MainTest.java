@@ -1,0 +1,138 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.server.config.Credentials;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.security.CertificateFiles;
+import io.tidemark.server.security.NodeTls;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MainTest {
+  private final StringWriter stdout = new StringWriter();
+  private final StringWriter stderr = new StringWriter();
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      cluster                                        | 2 | Missing required subcommand
+      cluster start                                  | 2 | --data-dir
+      cluster start --data-dir DIR --shards 0        | 2 | --shards must be between 1 and 256
+      cluster start --data-dir DIR --base-port 65530 | 2 | --base-port must be between 1 and 65516
+      cluster start --data-dir DIR --timeout 5       | 2 | expected a duration
+      tail --table orders                            | 2 | database.table
+      tail --from yesterday                          | 2 | --from
+      swichover                                      | 2 | switchover
+      cluster status --data-dir DIR                  | 1 | has no cluster.yaml
+      status --client-config DIR/client.json         | 1 | is not a file
+      cluster init --hosts DIR/none --output-dir DIR | 1 | no such file
+      """)
+  void reportsErrorOnStderr(String arguments, int expectedStatus, String expectedMessage) {
+    assertThat(runCommand(arguments)).isEqualTo(expectedStatus);
+    assertThat(stderr.toString()).contains(expectedMessage).doesNotContain("\tat ");
+    assertThat(stdout.toString()).isEmpty();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a.example b.example c.example\n",
+        "\ufeff# shard 0\r\n\r\n\"a.example\";\"b.example\";\"c.example\";\r\n;;;\r\n",
+        "a.example, b.example,\tc.example # first shard",
+        "a.example\nb.example\nc.example\n"
+      })
+  void initializesClusterFromHostList(String hosts) throws IOException {
+    assertThat(initializeCluster(hosts)).isZero();
+
+    assertThat(ClientConfig.load(directory.resolve("out/client.json")).getNodes(0))
+        .extracting(ClientConfig.Node::httpUrl)
+        .containsExactly(
+            "https://a.example:7101", "https://b.example:7101", "https://c.example:7101");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      a b c/d e        | hosts:2: expected 3 host(s) on each line
+      a b c:3306       | hosts:1: expected a host name or an IP address without a port
+      a b 127.0.0.256  | hosts:1: expected a host name
+      host/a/b/c       | expected three hosts per shard and no header, found 4
+      """)
+  void rejectsInvalidHostList(String lines, String expectedMessage) throws IOException {
+    assertThat(initializeCluster(lines.replace('/', '\n'))).isEqualTo(1);
+    assertThat(stderr.toString()).contains(expectedMessage);
+    assertThat(directory.resolve("out")).doesNotExist();
+  }
+
+  @Test
+  void writesBundleWithOnlyTheNodesOwnKey() throws IOException {
+    initializeCluster("a.example b.example c.example");
+    Path bundle = directory.resolve("out/bundles/s0-b");
+
+    try (Stream<Path> files = Files.walk(bundle)) {
+      assertThat(files.filter(Files::isRegularFile).map(file -> bundle.relativize(file).toString()))
+          .containsExactlyInAnyOrder(
+              "cluster.yaml",
+              "credentials/secrets.yaml",
+              "credentials/ca.pem",
+              "credentials/nodes/s0-b.pem");
+    }
+    NodeConfig config = NodeConfig.load(bundle.resolve("cluster.yaml"), "s0-b");
+    assertThat(NodeTls.load(CertificateFiles.of(config)).getExpiryTime()).isAfter(Instant.now());
+  }
+
+  @Test
+  void neverOverwritesCredentials() throws IOException {
+    initializeCluster("a.example b.example c.example");
+    Credentials expected = Credentials.load(directory.resolve("out/credentials"));
+
+    assertThat(initializeCluster("a.example b.example c.example")).isEqualTo(1);
+    assertThat(Credentials.load(directory.resolve("out/credentials"))).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsAuthorityThatIsStillInUse() throws IOException {
+    initializeCluster("a.example b.example c.example");
+    assertThat(runCommand("certificates add-authority --client-config DIR/out/client.json"))
+        .isZero();
+
+    assertThat(
+            runCommand("certificates remove-old-authorities --client-config DIR/out/client.json"))
+        .isEqualTo(1);
+    assertThat(stderr.toString()).contains("run 'certificates renew' first");
+  }
+
+  private int initializeCluster(String hosts) throws IOException {
+    Files.writeString(directory.resolve("hosts"), hosts);
+    return runCommand("cluster init --hosts DIR/hosts --output-dir DIR/out");
+  }
+
+  private int runCommand(String arguments) {
+    return Main.createCommandLine()
+        .setOut(new PrintWriter(stdout))
+        .setErr(new PrintWriter(stderr))
+        .execute(
+            Arrays.stream(arguments.split(" "))
+                .map(argument -> argument.replace("DIR", directory.toString()))
+                .toArray(String[]::new));
+  }
+}

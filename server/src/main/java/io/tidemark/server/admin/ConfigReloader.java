@@ -1,0 +1,148 @@
+package io.tidemark.server.admin;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.ConfigException;
+import io.tidemark.server.config.HostPort;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.security.NodeTls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies changed certificates, and changed addresses and generations of peers, without a restart.
+ * An invalid file is reported, and the previous content stays in effect. Thread-safe.
+ */
+public final class ConfigReloader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ConfigReloader.class);
+  private static final long INTERVAL_SECONDS = 1;
+
+  private final NodeTls tls;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("config-reloader", true));
+  private volatile NodeConfig config;
+  private volatile AdminClient adminClient;
+  private volatile String lastProblems = "";
+  private byte[] appliedConfigBytes = new byte[0];
+  private boolean isMysqlReloadPending;
+
+  /** Makes the local MySQL server load its certificate files again. */
+  @FunctionalInterface
+  public interface MysqlTls {
+    void reloadCertificates() throws SQLException;
+  }
+
+  /** Restricts {@code tls} to the peers of {@code config}. Starts no thread. */
+  public ConfigReloader(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
+    this.adminClient = new AdminClient(config.createClientConfig());
+
+    this.config = config;
+    this.tls = tls;
+    tls.setPeers(config.getPeers());
+    Gauge.builder(
+            "tidemark.certificate.expiry.timestamp", () -> tls.getExpiryTime().getEpochSecond())
+        .baseUnit("seconds")
+        .description("When the certificate in use expires")
+        .register(registry);
+    Gauge.builder("tidemark.config.reload.failing", () -> lastProblems.isEmpty() ? 0 : 1)
+        .description("1 while a changed configuration or certificate file is invalid")
+        .register(registry);
+  }
+
+  /** Checks the files every second from now on. */
+  public void start(MysqlTls mysql) {
+    executor.scheduleWithFixedDelay(
+        () -> reloadFiles(mysql), INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Returns the address at which this node now dials the Raft listener of {@code peerId}. */
+  public HostPort getRaftAddress(String peerId) {
+    NodeConfig current = config;
+    return current.self().getRaftAddressOf(current.cluster().getNode(peerId));
+  }
+
+  /** Returns a client with the current addresses and authorities. */
+  AdminClient getAdminClient() {
+    return adminClient;
+  }
+
+  private void reloadFiles(MysqlTls mysql) {
+    List<String> problems = new ArrayList<>();
+    try {
+      if (tls.reloadIfChanged()) {
+        LOG.info("Loaded changed certificates; this node's expires at {}", tls.getExpiryTime());
+        isMysqlReloadPending = true;
+        adminClient = new AdminClient(config.createClientConfig());
+      }
+    } catch (IOException e) {
+      problems.add(e.toString());
+    }
+    try {
+      reloadPeers();
+    } catch (IOException | RuntimeException e) {
+      problems.add(e.toString());
+    }
+    reportProblems(String.join("; ", problems));
+    if (isMysqlReloadPending) {
+      try {
+        mysql.reloadCertificates();
+        isMysqlReloadPending = false;
+      } catch (SQLException e) {
+        LOG.debug("MySQL has not reloaded its certificate yet", e);
+      }
+    }
+  }
+
+  private void reloadPeers() throws IOException {
+    byte[] configBytes = Files.readAllBytes(config.file());
+    if (Arrays.equals(configBytes, appliedConfigBytes)) {
+      return;
+    }
+    ClusterConfig cluster = ClusterConfig.load(config.file());
+    NodeConfig newConfig =
+        new NodeConfig(
+            config.file(), cluster, cluster.getNode(config.self().id()), config.credentials());
+    if (!getPeerIds(newConfig).equals(getPeerIds(config))) {
+      throw new ConfigException(config.file() + ": the node ids of a shard cannot change");
+    }
+    for (NodeSpec peer : newConfig.getPeers()) {
+      if (!config.getPeers().contains(peer)) {
+        LOG.info("Peer {} is now generation {} on {}", peer.id(), peer.generation(), peer.host());
+      }
+    }
+    tls.setPeers(newConfig.getPeers());
+    config = newConfig;
+    adminClient = new AdminClient(newConfig.createClientConfig());
+    appliedConfigBytes = configBytes;
+  }
+
+  private void reportProblems(String problems) {
+    if (!problems.isEmpty() && !problems.equals(lastProblems)) {
+      LOG.error("Keeping the previous configuration: {}", problems);
+    }
+    lastProblems = problems;
+  }
+
+  private static Set<String> getPeerIds(NodeConfig config) {
+    return config.getPeers().stream().map(NodeSpec::id).collect(Collectors.toSet());
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}

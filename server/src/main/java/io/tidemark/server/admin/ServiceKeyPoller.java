@@ -1,0 +1,74 @@
+package io.tidemark.server.admin;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.server.security.ApiKeyRecord;
+import io.tidemark.server.security.ApiKeys;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the service keys from the nodes to a process that has no log of its own, such as a
+ * gateway. A key is accepted only while every shard that has ever answered has it, so a revocation
+ * that reached any shard takes effect. Thread-safe.
+ */
+public final class ServiceKeyPoller implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ServiceKeyPoller.class);
+  private static final long INTERVAL_SECONDS = 2;
+
+  private final AdminClient client;
+  private final ApiKeys apiKeys;
+  private final Map<Integer, Set<ApiKeyRecord>> keysByShard = new HashMap<>();
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("service-key-poller", true));
+  private volatile boolean isLoaded;
+
+  private ServiceKeyPoller(AdminClient client, ApiKeys apiKeys) {
+    this.client = client;
+    this.apiKeys = apiKeys;
+  }
+
+  /** Keeps {@code apiKeys} up to date from now on. {@code config} must have the admin key. */
+  public static ServiceKeyPoller start(ClientConfig config, ApiKeys apiKeys) {
+    ServiceKeyPoller poller = new ServiceKeyPoller(new AdminClient(config), apiKeys);
+    apiKeys.setLoadedCondition(() -> poller.isLoaded);
+    poller.executor.scheduleWithFixedDelay(
+        poller::pollShards, 0, INTERVAL_SECONDS, TimeUnit.SECONDS);
+    return poller;
+  }
+
+  private void pollShards() {
+    for (int shard = 0; shard < client.getConfig().shards().size(); shard++) {
+      try {
+        keysByShard.put(
+            shard,
+            Set.copyOf(new ServiceKeyClient(client).listKeys(client.getPrimary(shard).id())));
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("Keeping the last known API keys of shard {}", shard, e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return;
+      }
+    }
+    if (!keysByShard.isEmpty()) {
+      Set<ApiKeyRecord> commonKeys = new HashSet<>(keysByShard.values().iterator().next());
+      keysByShard.values().forEach(commonKeys::retainAll);
+      apiKeys.setServiceKeys(commonKeys);
+      isLoaded = true;
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}

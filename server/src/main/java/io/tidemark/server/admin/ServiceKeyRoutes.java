@@ -1,0 +1,89 @@
+package io.tidemark.server.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.http.ApiRequest;
+import io.tidemark.server.http.ApiResponse;
+import io.tidemark.server.http.HttpRouter;
+import io.tidemark.server.http.JsonBody;
+import io.tidemark.server.security.ApiKeyRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP endpoints that list, create and revoke one shard's service keys. Thread-safe. */
+record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
+  static final String KEYS_PATH = "/v1/admin/keys";
+  static final String REVOKE_PATH = KEYS_PATH + "/revoke";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServiceKeyRoutes.class);
+  private static final long COMMIT_TIMEOUT_SECONDS = 10;
+
+  void addTo(HttpRouter router) {
+    HttpRouter.Access access = HttpRouter.Access.ADMIN_KEY;
+    router.addRoute(
+        HttpMethod.GET,
+        KEYS_PATH,
+        access,
+        request -> ApiResponse.ofJson(new ServiceKeyList(store.getKeys())).toFuture());
+    router.addRoute(HttpMethod.POST, KEYS_PATH, access, this::createKey);
+    router.addRoute(HttpMethod.POST, REVOKE_PATH, access, this::revokeKey);
+  }
+
+  private CompletableFuture<ApiResponse> createKey(ApiRequest request) {
+    JsonBody body = request.parseBody(List.of("name", "sha256", "tables"));
+    List<String> tables = body.getArray("tables").valueStream().map(JsonNode::asText).toList();
+    ApiKeyRecord key =
+        ApiRequest.parseValue(
+            "body",
+            () -> new ApiKeyRecord(body.getString("name"), body.getString("sha256"), tables));
+    return submitCommand(ServiceKeyStore.encodeCreation(key), "Created API key " + key.name());
+  }
+
+  private CompletableFuture<ApiResponse> revokeKey(ApiRequest request) {
+    JsonBody body = request.parseBody(List.of("name"));
+    String name =
+        ApiRequest.parseValue("name", () -> ApiKeyRecord.checkName(body.getString("name")));
+    return submitCommand(ServiceKeyStore.encodeRevocation(name), "Revoked API key " + name);
+  }
+
+  private CompletableFuture<ApiResponse> submitCommand(byte[] command, String auditMessage) {
+    return consensus
+        .submitCommand(ServiceKeyStore.STATE_NAME, command)
+        .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .handle(
+            (result, failure) -> {
+              if (failure != null) {
+                throw TidemarkException.of(
+                    ErrorCode.UNAVAILABLE,
+                    "the shard did not confirm the change; repeat the request",
+                    failure);
+              }
+              boolean isChanged = checkOutcome(ServiceKeyStore.decodeOutcome(result));
+              if (isChanged) {
+                LOG.info(auditMessage);
+              }
+              return ApiResponse.ofJson(Map.of("changed", isChanged));
+            });
+  }
+
+  /** Returns whether the command changed the store, or throws its rejection. */
+  private static boolean checkOutcome(ServiceKeyStore.Outcome outcome) {
+    return switch (outcome) {
+      case CHANGED -> true;
+      case UNCHANGED -> false;
+      case CONFLICT -> throw ApiRequest.createInvalidError("another key has this name or hash");
+      case TOO_MANY_KEYS ->
+          throw ApiRequest.createInvalidError(
+              "the limit of " + ServiceKeyStore.MAX_KEY_COUNT + " keys is reached");
+      case UNKNOWN_COMMAND ->
+          throw new IllegalStateException("the leader cannot decode the command");
+    };
+  }
+}

@@ -1,0 +1,154 @@
+// Derives rates, gaps and percentiles from consecutive responses of /v1/console/cluster.
+
+/** @typedef {"primary" | "replica" | "recovering" | "down"} Role */
+
+/**
+ * @typedef {object} NodeStatus
+ * @property {string} id
+ * @property {number} shard
+ * @property {Role} role
+ * @property {number | null} pid
+ * @property {string} mysql_address
+ * @property {number | null} term
+ * @property {number | null} durable_position
+ * @property {number | null} primary_visible_position
+ * @property {number | null} visible_position
+ * @property {string} detail
+ */
+
+/**
+ * Counts are cumulative since the node started.
+ *
+ * @typedef {object} NodeMetrics
+ * @property {number} uptime_ms
+ * @property {number} read_count
+ * @property {number} subscription_count
+ * @property {number} latency_sample_count
+ * @property {{upper_bound_ms: number, count: number}[]} latency_buckets
+ */
+
+/** @typedef {{status: NodeStatus, metrics: NodeMetrics | null}} NodeOverview */
+
+/**
+ * @typedef {object} NodeSample
+ * @property {NodeStatus} status
+ * @property {number | null} gap
+ * @property {number | null} transactionRate
+ * @property {number | null} readRate
+ * @property {number | null} readP99Ms
+ * @property {number | null} subscriptionCount
+ */
+
+/**
+ * @typedef {object} ShardSample
+ * @property {number} timeMs
+ * @property {"healthy" | "degraded" | "unavailable"} health
+ * @property {number | null} transactionRate
+ * @property {number | null} gap
+ * @property {NodeSample[]} nodes
+ */
+
+/**
+ * @param {(number | null)[]} values
+ * @returns {number | null} null if no value is known
+ */
+export function findMaximum(values) {
+  const knownValues = values.filter((value) => value !== null);
+  return knownValues.length === 0 ? null : Math.max(...knownValues);
+}
+
+/**
+ * @param {(number | null)[]} values
+ * @returns {number | null} null if no value is known
+ */
+export function computeSum(values) {
+  return values.reduce((sum, value) => (value === null ? sum : (sum ?? 0) + value), null);
+}
+
+/**
+ * @param {NodeOverview[]} current
+ * @param {NodeOverview[]} previous
+ * @param {number} timeMs
+ * @returns {ShardSample[]} indexed by shard
+ */
+export function createShardSamples(current, previous, timeMs) {
+  const previousById = new Map(previous.map((node) => [node.status.id, node]));
+  /** @type {NodeSample[][]} */
+  const nodesByShard = [];
+  for (const node of current) {
+    const { id, shard } = node.status;
+    const shardNodes = previous.filter((other) => other.status.shard === shard);
+    const knownDurable = findMaximum(shardNodes.map((other) => other.status.durable_position));
+    nodesByShard[shard] ??= [];
+    nodesByShard[shard].push(createNodeSample(node, previousById.get(id), knownDurable));
+  }
+  return nodesByShard.map((nodes) => {
+    const primary = nodes.find((node) => node.status.role === "primary");
+    const replicaCount = nodes.filter((node) => node.status.role === "replica").length;
+    const healthWithPrimary = replicaCount === nodes.length - 1 ? "healthy" : "degraded";
+    return {
+      timeMs,
+      health: primary ? healthWithPrimary : "unavailable",
+      transactionRate: primary ? primary.transactionRate : 0,
+      gap: findMaximum(nodes.map((node) => node.gap)),
+      nodes,
+    };
+  });
+}
+
+/**
+ * @param {NodeOverview} current
+ * @param {NodeOverview | undefined} previous
+ * @param {number | null} knownDurable the shard's durable position in the previous response. It
+ *   reveals the gap of a partitioned node, whose own durable position has stopped.
+ * @returns {NodeSample}
+ */
+function createNodeSample({ status, metrics }, previous, knownDurable) {
+  const durable = findMaximum([status.durable_position, knownDurable]);
+  /** @type {NodeSample} */
+  const sample = {
+    status,
+    gap: computeIncrease(status.visible_position, durable),
+    transactionRate: null,
+    readRate: null,
+    readP99Ms: null,
+    subscriptionCount: metrics?.subscription_count ?? null,
+  };
+  if (metrics && previous?.metrics && metrics.uptime_ms > previous.metrics.uptime_ms) {
+    const seconds = (metrics.uptime_ms - previous.metrics.uptime_ms) / 1000;
+    const transactionCount = computeIncrease(
+      previous.status.durable_position,
+      status.durable_position,
+    );
+    sample.transactionRate = transactionCount === null ? null : transactionCount / seconds;
+    sample.readRate = Math.max(0, metrics.read_count - previous.metrics.read_count) / seconds;
+    sample.readP99Ms = computeP99Ms(metrics, previous.metrics);
+  }
+  return sample;
+}
+
+/**
+ * @param {number | null} start
+ * @param {number | null} end
+ * @returns {number | null}
+ */
+function computeIncrease(start, end) {
+  return start === null || end === null ? null : Math.max(0, end - start);
+}
+
+/**
+ * @param {NodeMetrics} current
+ * @param {NodeMetrics} previous
+ * @returns {number | null} the upper bound of the bucket that holds the interval's p99
+ */
+function computeP99Ms(current, previous) {
+  const sampleCount = current.latency_sample_count - previous.latency_sample_count;
+  if (sampleCount <= 0) {
+    return null;
+  }
+  const bucket = current.latency_buckets.find(
+    ({ count }, index) =>
+      count - (previous.latency_buckets[index]?.count ?? 0) >= 0.99 * sampleCount,
+  );
+  return bucket?.upper_bound_ms ?? Number.POSITIVE_INFINITY;
+}

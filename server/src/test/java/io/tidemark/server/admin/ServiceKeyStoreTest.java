@@ -1,0 +1,97 @@
+package io.tidemark.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.admin.ServiceKeyStore.Outcome;
+import io.tidemark.server.config.Credentials;
+import io.tidemark.server.security.ApiKeyRecord;
+import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.Principal;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ServiceKeyStoreTest {
+  private final Credentials credentials = Credentials.generate();
+  private final ApiKeys apiKeys = new ApiKeys(credentials);
+  private final ServiceKeyStore store = new ServiceKeyStore(apiKeys);
+
+  @Test
+  void limitsKeyToItsTables() {
+    createKey("search", "secret", "shop.orders", "catalog.*");
+    Principal principal = apiKeys.authenticate("secret");
+
+    assertThat(
+            Stream.of(
+                "shop.orders", "shop.Orders", "shop.payments", "catalog.items", "catalog2.items"))
+        .filteredOn(table -> principal.canRead(TableName.parse(table)))
+        .containsExactly("shop.orders", "catalog.items");
+    assertThat(principal.isAdmin()).isFalse();
+    assertThat(apiKeys.authenticate(credentials.apiKey()).isAdmin()).isFalse();
+    assertThat(apiKeys.authenticate(credentials.adminKey()).isAdmin()).isTrue();
+    assertThat(apiKeys.authenticate(ApiKeys.hashKey("secret"))).isNull();
+  }
+
+  @Test
+  void revokesOnlyTheNamedKey() {
+    createKey("search", "first", "*");
+    createKey("billing", "second", "*");
+    Principal search = apiKeys.authenticate("first");
+    Principal billing = apiKeys.authenticate("second");
+
+    store.applyCommand(ServiceKeyStore.encodeRevocation("search"));
+
+    assertThat(search.isRevoked()).isTrue();
+    assertThat(apiKeys.authenticate("first")).isNull();
+    assertThat(billing.isRevoked()).isFalse();
+    assertThat(apiKeys.authenticate("second")).isSameAs(billing);
+  }
+
+  @Test
+  void acceptsRetryAndRejectsConflict() {
+    assertThat(createKey("search", "first", "shop.orders")).isEqualTo(Outcome.CHANGED);
+    assertThat(createKey("search", "first", "shop.orders")).isEqualTo(Outcome.UNCHANGED);
+    assertThat(createKey("search", "second", "shop.orders")).isEqualTo(Outcome.CONFLICT);
+    assertThat(createKey("billing", "first", "*")).isEqualTo(Outcome.CONFLICT);
+  }
+
+  @Test
+  void replacesAllKeysFromSnapshot() {
+    createKey("search", "first", "*");
+    byte[] snapshot = store.saveSnapshot();
+    store.applyCommand(ServiceKeyStore.encodeRevocation("search"));
+    createKey("billing", "second", "*");
+
+    store.restoreSnapshot(snapshot);
+
+    assertThat(apiKeys.authenticate("first").getName()).isEqualTo("search");
+    assertThat(apiKeys.authenticate("second")).isNull();
+  }
+
+  @Test
+  void failsRetryablyUntilKeysAreLoaded() {
+    createKey("search", "first", "*");
+    apiKeys.setLoadedCondition(() -> false);
+
+    assertThatThrownBy(() -> apiKeys.authenticate("first")).isInstanceOf(RetryableException.class);
+    assertThat(apiKeys.authenticate(credentials.adminKey())).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"admin, *", "a b, *", "search, orders", "search, shop.order*", "search, *.orders"})
+  void rejectsInvalidNameOrPattern(String name, String pattern) {
+    assertThatThrownBy(() -> createKey(name, "secret", pattern))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private Outcome createKey(String name, String key, String... tables) {
+    ApiKeyRecord record = new ApiKeyRecord(name, ApiKeys.hashKey(key), List.of(tables));
+    return ServiceKeyStore.decodeOutcome(
+        store.applyCommand(ServiceKeyStore.encodeCreation(record)));
+  }
+}
