@@ -7,17 +7,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.client.NettyTransport;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.security.NodeTls;
@@ -55,11 +49,7 @@ public final class HttpServer implements AutoCloseable {
             new RequestAuthorizer(backend.apiKeys()),
             new RequestQuotas(settings),
             backend.registry());
-    this.eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            settings.ioThreads(),
-            new DefaultThreadFactory("tidemark-http", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    this.eventLoops = NettyTransport.createEventLoopGroup(settings.ioThreads(), "tidemark-http");
     eventLoops.forEach(loop -> schedulers.put(loop, new StreamScheduler(loop, backend.events())));
     Gauge.builder("tidemark.http.connections", connections, Set::size)
         .description("Open HTTP connections")
@@ -80,8 +70,7 @@ public final class HttpServer implements AutoCloseable {
     ChannelFuture bind =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(NettyTransport.getServerChannelClass())
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {

@@ -30,7 +30,8 @@ final class KeylessTableScanner {
   private static final int MAX_POSITION_ATTEMPTS = 100;
   private static final long NO_POSITION = -1;
 
-  private record LoadedRange(long position, RowMultiset rows) {}
+  /** After a resume a range can be shorter, so {@code unskippedCount} delivered rows follow it. */
+  private record LoadedRange(long position, RowMultiset rows, long unskippedCount) {}
 
   private final LogWindows windows;
   private final long rangeBytes;
@@ -83,7 +84,9 @@ final class KeylessTableScanner {
           endHash == RowMultiset.HASH_LIMIT
               ? nextState.completeTable()
               : nextState.withCurrent(
-                  Objects.requireNonNull(state.current()).moveToRange(Key.of(endHash)));
+                  Objects.requireNonNull(state.current())
+                      .moveToRange(Key.of(endHash))
+                      .moveByRows(range.unskippedCount(), null));
     }
     return new RowChunk(range.position(), range.position(), rows, state, nextState);
   }
@@ -110,8 +113,7 @@ final class KeylessTableScanner {
     }
     long position = fixedPosition == NO_POSITION ? viewPosition : fixedPosition;
     windows.forEachChange(table, position, viewPosition, change -> undoChange(change, rows));
-    rows.skipRows(cursor.deliveredCount());
-    return new LoadedRange(position, rows);
+    return new LoadedRange(position, rows, rows.skipRows(cursor.deliveredCount()));
   }
 
   /** Starts a transaction, and returns the position whose state of {@code table} it sees. */

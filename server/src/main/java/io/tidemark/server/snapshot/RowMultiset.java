@@ -65,12 +65,13 @@ final class RowMultiset {
     return counts.isEmpty();
   }
 
-  /** Discards the first {@code rowCount} rows. */
-  void skipRows(long rowCount) {
+  /** Discards the first {@code rowCount} rows, and returns how many of them lie after the range. */
+  long skipRows(long rowCount) {
     long remainingCount = rowCount;
     while (remainingCount > 0 && !isEmpty()) {
       remainingCount -= removeCopies(remainingCount);
     }
+    return remainingCount;
   }
 
   /** Removes and returns the first rows, up to the size of one chunk. */

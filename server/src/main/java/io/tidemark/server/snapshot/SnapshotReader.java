@@ -5,6 +5,7 @@ import io.tidemark.server.stream.Delivery;
 import io.tidemark.server.stream.EncodedBatch;
 import io.tidemark.server.stream.EventFilter;
 import io.tidemark.server.stream.EventReader;
+import io.tidemark.server.stream.EventScope;
 import io.tidemark.server.stream.Failures;
 import io.tidemark.server.stream.LogEventReader;
 import io.tidemark.server.watermark.Watermark;
@@ -89,9 +90,9 @@ final class SnapshotReader implements EventReader {
     state = startState;
     logReader.setLimitPosition(chunk.position());
     logReader.setFilter(
-        (table, isKeylessRow) ->
-            subscriptionFilter.accepts(table, isKeylessRow)
-                && (!isKeylessRow || startState.isComplete(table)));
+        (table, scope) ->
+            subscriptionFilter.accepts(table, scope)
+                && (scope != EventScope.KEYLESS_ROW || startState.isComplete(table)));
     return chunk;
   }
 

@@ -25,6 +25,7 @@ import io.tidemark.server.stream.BatchEncoder;
 import io.tidemark.server.stream.EventFilter;
 import io.tidemark.server.stream.EventFormat;
 import io.tidemark.server.stream.EventReader;
+import io.tidemark.server.stream.EventScope;
 import io.tidemark.server.stream.LogEventReader;
 import io.tidemark.server.stream.SnapshotSource;
 import io.tidemark.server.stream.SubscriptionRequest;
@@ -95,7 +96,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     var scanner =
         new SnapshotScanner(
             new LogWindows(log, watermarks),
-            table -> filter.accepts(table, false),
+            table -> filter.accepts(table, EventScope.TABLE),
             state,
             startToken.position(),
             settings.keylessRangeBytes());

@@ -36,7 +36,7 @@ record TableCursor(
     return new TableCursor(table, orderFingerprint, newRangeStart, 0, null);
   }
 
-  TableCursor moveByRows(int rowDelta, @Nullable Key newLastKey) {
+  TableCursor moveByRows(long rowDelta, @Nullable Key newLastKey) {
     return new TableCursor(
         table, orderFingerprint, rangeStart, deliveredCount + rowDelta, newLastKey);
   }

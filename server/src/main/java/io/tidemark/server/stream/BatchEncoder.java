@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ChangeEvent;
-import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJson;
 import io.tidemark.protocol.json.Json;
@@ -62,8 +61,7 @@ public final class BatchEncoder {
       addBinary(format == EventFormat.BINARY_KEYS_ONLY ? event.withoutRows() : event);
     }
     Token token = event.token();
-    boolean isKeylessRow =
-        event.schema() != null && event.key() == null && event.operation() != Operation.CASCADE;
+
     headers.add(
         new EventHeader(
             token.position(),
@@ -71,7 +69,7 @@ public final class BatchEncoder {
             buffer.writerIndex(),
             event.table(),
             event.schema(),
-            isKeylessRow));
+            EventScope.of(event)));
   }
 
   int getByteCount() {

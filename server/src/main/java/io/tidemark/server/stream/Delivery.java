@@ -121,7 +121,7 @@ public final class Delivery {
     int endIndex = batch.findIndexAfter(limitToken);
     int rangeStart = batch.findIndexAfter(afterToken);
     for (int index = rangeStart; index < endIndex; index++) {
-      if (!filter.accepts(batch.getTable(index), batch.isKeylessRow(index))) {
+      if (!filter.accepts(batch.getTable(index), batch.getScope(index))) {
         addRange(batch, rangeStart, index);
         rangeStart = index + 1;
       } else if (index + 1 < endIndex

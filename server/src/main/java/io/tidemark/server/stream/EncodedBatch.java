@@ -27,7 +27,7 @@ public final class EncodedBatch {
       int endOffset,
       TableName table,
       @Nullable TableSchema schema,
-      boolean isKeylessRow) {}
+      EventScope scope) {}
 
   private final byte[] data;
   private final EventHeader[] headers;
@@ -104,8 +104,8 @@ public final class EncodedBatch {
     return new Token(endToken.historyId(), endToken.shard(), header.position(), header.index());
   }
 
-  boolean isKeylessRow(int index) {
-    return headers[index].isKeylessRow();
+  EventScope getScope(int index) {
+    return headers[index].scope();
   }
 
   TableName getTable(int index) {

@@ -14,20 +14,19 @@ public interface EventFilter {
    * Returns whether an event is delivered.
    *
    * @param table its table part is empty for DDL that names only a database
-   * @param isKeylessRow whether the event changes one row of a table without a primary key
    */
-  boolean accepts(TableName table, boolean isKeylessRow);
+  boolean accepts(TableName table, EventScope scope);
 
   /**
    * Returns the filter of {@code tables}, or of every permitted table if the set is empty. DDL that
-   * names no table passes if it may concern one of the tables and the principal may read the whole
+   * names no table passes if it drops one of the tables, or if the principal may read their whole
    * database.
    *
    * @throws TidemarkException if {@code principal} may not read one of {@code tables}
    */
   static EventFilter of(Set<TableName> tables, Principal principal) {
     if (tables.isEmpty()) {
-      return (table, isKeylessRow) -> principal.canRead(table);
+      return (table, scope) -> principal.canRead(table);
     }
     for (TableName table : tables) {
       if (!principal.canRead(table)) {
@@ -36,9 +35,10 @@ public interface EventFilter {
       }
     }
     Set<String> databases = tables.stream().map(TableName::database).collect(Collectors.toSet());
-    return (table, isKeylessRow) ->
+    return (table, scope) ->
         table.table().isEmpty()
-            ? databases.contains(table.database()) && principal.canRead(table)
+            ? databases.contains(table.database())
+                && (scope == EventScope.DROPPED_DATABASE || principal.canRead(table))
             : tables.contains(table);
   }
 }

@@ -1,0 +1,342 @@
+package io.tidemark.server.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.EntryCodec;
+import io.tidemark.server.log.LogSettings;
+import io.tidemark.server.log.TestLog;
+import io.tidemark.server.log.TestTransactions;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.SyntheticTransactions.Insert;
+import io.tidemark.server.watermark.ServingState;
+import io.tidemark.server.watermark.Watermarks;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EventPipelineTest {
+  private static final TableName ORDERS = new TableName("shop", "orders");
+  private static final TableName PAYMENTS = new TableName("shop", "payments");
+  private static final Principal ALL_TABLES = new Principal("all", List.of("*"), false);
+  private static final Principal ORDERS_ONLY =
+      new Principal("orders", List.of("shop.orders"), false);
+  private static final long HISTORY_ID = TestTransactions.GENESIS.historyId();
+
+  private record LoggedEvent(Token token, Insert insert, int eventCount) {}
+
+  private final Watermarks watermarks = new Watermarks();
+  private final ServingState servingState = new ServingState();
+  private final List<Runnable> replayTasks = new ArrayList<>();
+  private final List<LoggedEvent> loggedEvents = new ArrayList<>();
+  private SimpleMeterRegistry registry;
+  private TestLog log;
+  private EventPipeline pipeline;
+  private long nowNs;
+
+  @BeforeEach
+  void openLog(@TempDir Path directory) throws IOException {
+    log = new TestLog(directory, new LogSettings(1 << 20, 1 << 30, Duration.ofDays(1), 1 << 30));
+    log.appendPayload(EntryCodec.encodeGenesis(TestTransactions.GENESIS));
+    servingState.update(NodeRole.REPLICA, true);
+    createPipeline(StreamSettings.DEFAULTS);
+  }
+
+  @AfterEach
+  void closeLog() throws IOException {
+    log.close();
+  }
+
+  @Test
+  void withholdsEventsUntilThePrimaryShowsThem() {
+    Subscriber subscriber = subscribe(StartPosition.latest());
+    commitInserts(ORDERS, 2, 10);
+    assertThat(pipeline.getDecoded(1).images()).hasSize(2);
+    assertThat(subscriber.drainEvents()).isZero();
+
+    openGate();
+    assertThat(subscriber.drainEvents()).isEqualTo(2);
+  }
+
+  @Test
+  void sendsHeartbeatsAtTheStartAndPastFilteredEvents() {
+    commitInserts(PAYMENTS, 1, 10);
+    openGate();
+    Subscription subscription =
+        new Subscriber(StartPosition.earliest(), Set.of(), ORDERS_ONLY, EventFormat.JSON)
+            .subscription;
+    assertThat(subscription.poll(1000).getResumeToken()).isEqualTo(Token.endOf(HISTORY_ID, 0, 0));
+    assertThat(subscription.poll(1000)).isNull();
+
+    nowNs += HeartbeatSubscription.HEARTBEAT_INTERVAL_NS;
+    Delivery heartbeat = subscription.poll(1000);
+    assertThat(heartbeat.getEventCount()).isZero();
+    assertThat(heartbeat.getResumeToken()).isEqualTo(Token.endOf(HISTORY_ID, 0, 1));
+  }
+
+  @Test
+  void emitsXaRowsAtTheCommit() {
+    Subscriber subscriber = subscribe(StartPosition.earliest());
+    var committed = new Insert(ORDERS, 1, "committed");
+    appendTransaction(TransactionKind.XA_PREPARE, "a", List.of(committed));
+    appendTransaction(TransactionKind.XA_PREPARE, "b", List.of(new Insert(ORDERS, 2, "aborted")));
+    appendTransaction(TransactionKind.XA_ROLLBACK, "b", List.of());
+    appendTransaction(TransactionKind.XA_COMMIT, "a", List.of());
+    loggedEvents.add(new LoggedEvent(new Token(HISTORY_ID, 0, 4, 0), committed, 1));
+    openGate();
+
+    assertThat(subscriber.drainEvents()).isEqualTo(1);
+    assertThat(pipeline.getDecoded(1).images()).isEmpty();
+    assertThat(pipeline.getDecoded(4).images()).hasSize(1);
+  }
+
+  @Test
+  void decodesALargeTransactionOnceForAllSubscribers() {
+    List<Subscriber> subscribers =
+        IntStream.range(0, 10).mapToObj(unused -> subscribe(StartPosition.latest())).toList();
+    commitInserts(ORDERS, 500, 8000);
+    openGate();
+
+    assertThat(pipeline.getDecoded(1)).isNull();
+    assertThat(subscribers).allMatch(subscriber -> subscriber.drainEvents() == 500);
+    assertThat(registry.get("tidemark.stream.replayed.events").functionCounter().count())
+        .isEqualTo(500);
+  }
+
+  @Test
+  void deliversARowThatExceedsEveryCache() {
+    createPipeline(new StreamSettings(1000, 1000, 1));
+    commitInserts(ORDERS, 2, 5 << 20);
+    openGate();
+    for (EventFormat format : EventFormat.values()) {
+      var subscriber = new Subscriber(StartPosition.earliest(), Set.of(), ALL_TABLES, format);
+      assertThat(subscriber.drainEvents()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void stopsAtAnUndecodableTransactionWithoutSkippingIt() {
+    commitInserts(ORDERS, 3, 10);
+    log.appendTransaction(TestTransactions.createTransaction(2, 100));
+    commitInserts(ORDERS, 1, 10);
+    openGate();
+
+    Subscriber subscriber = subscribe(StartPosition.earliest());
+    assertThatThrownBy(subscriber::drainEvents).hasMessageContaining("at position 2");
+    assertThat(subscriber.receivedCount).isEqualTo(3);
+    assertThat(pipeline.getDecoded(2)).isNull();
+    assertThat(pipeline.getDecoded(3).images()).hasSize(1);
+  }
+
+  @Test
+  void refusesForeignTokensAndForbiddenTables() {
+    assertError(
+        ErrorCode.INVALID_TOKEN, () -> subscribe(StartPosition.after(Token.endOf(7, 0, 0))));
+    assertError(
+        ErrorCode.INVALID_TOKEN,
+        () -> subscribe(StartPosition.after(Token.endOf(HISTORY_ID, 1, 0))));
+    assertError(
+        ErrorCode.PERMISSION_DENIED,
+        () ->
+            new Subscriber(
+                StartPosition.latest(), Set.of(PAYMENTS), ORDERS_ONLY, EventFormat.BINARY));
+  }
+
+  @Test
+  void endsSubscriptionsWhenTheNodeCannotServe() {
+    Subscriber subscriber = subscribe(StartPosition.latest());
+    servingState.update(NodeRole.REPLICA, false);
+    assertError(ErrorCode.UNAVAILABLE, subscriber::drainEvents);
+    servingState.update(NodeRole.RECOVERING, true);
+    assertError(ErrorCode.UNAVAILABLE, () -> subscribe(StartPosition.latest()));
+  }
+
+  @RepeatedTest(12)
+  void deliversEachEventOnceInOrderUnderARandomSchedule(RepetitionInfo repetition) {
+    Random random = new Random(repetition.getCurrentRepetition());
+    createPipeline(
+        new StreamSettings(1L << random.nextInt(10, 25), 1L << random.nextInt(10, 25), 2));
+    List<Subscriber> subscribers = new ArrayList<>(List.of(subscribe(StartPosition.earliest())));
+    commitInserts(ORDERS, 1, 1);
+    for (int step = 0; step < 4000; step++) {
+      int choice = random.nextInt(1000);
+      TableName table = random.nextBoolean() ? ORDERS : PAYMENTS;
+      if (choice < 1) {
+        commitInserts(table, 300, 5000);
+      } else if (choice < 4) {
+        subscribers.add(
+            new Subscriber(
+                StartPosition.after(loggedEvents.get(random.nextInt(loggedEvents.size())).token()),
+                random.nextBoolean() ? Set.of() : Set.of(table),
+                ALL_TABLES,
+                EventFormat.values()[random.nextInt(EventFormat.values().length)]));
+      } else if (choice < 350) {
+        commitInserts(table, random.nextInt(4), random.nextInt(200));
+      } else if (choice < 370) {
+        watermarks.primaryVisible().advance(watermarks.durable().get() - random.nextInt(20));
+      } else if (choice < 450 && !replayTasks.isEmpty()) {
+        replayTasks.remove(random.nextInt(replayTasks.size())).run();
+      } else {
+        subscribers.get(random.nextInt(subscribers.size())).pollEvents(1 << random.nextInt(18));
+      }
+    }
+    openGate();
+    for (Subscriber subscriber : subscribers) {
+      subscriber.drainEvents();
+      assertThat(subscriber.findNextExpected()).isNull();
+    }
+  }
+
+  private void createPipeline(StreamSettings settings) {
+    registry = new SimpleMeterRegistry();
+    pipeline =
+        new EventPipeline(
+            0,
+            log.getLog(),
+            watermarks,
+            servingState,
+            null,
+            settings,
+            registry,
+            replayTasks::add,
+            () -> nowNs);
+  }
+
+  private Subscriber subscribe(StartPosition from) {
+    return new Subscriber(from, Set.of(), ALL_TABLES, EventFormat.BINARY);
+  }
+
+  /** Commits inserts into {@code table}, except that every third row goes to the payments. */
+  private void commitInserts(TableName table, int rowCount, int noteLength) {
+    long position = log.getLog().getLastPosition() + 1;
+    List<Insert> inserts = new ArrayList<>();
+    for (int index = 0; index < rowCount; index++) {
+      var insert =
+          new Insert(
+              index % 3 == 2 ? PAYMENTS : table, loggedEvents.size(), "n".repeat(noteLength));
+      inserts.add(insert);
+      loggedEvents.add(
+          new LoggedEvent(new Token(HISTORY_ID, 0, position, index), insert, rowCount));
+    }
+    appendTransaction(TransactionKind.ROWS, null, inserts);
+  }
+
+  private void appendTransaction(TransactionKind kind, String xid, List<Insert> inserts) {
+    long position = log.getLog().getLastPosition() + 1;
+    log.appendTransaction(SyntheticTransactions.createTransaction(position, kind, xid, inserts));
+    watermarks.durable().advance(position);
+  }
+
+  private void openGate() {
+    watermarks.primaryVisible().advance(watermarks.durable().get());
+  }
+
+  private static void assertError(ErrorCode expected, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            TidemarkException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
+  }
+
+  /** Checks each delivered event against the next logged one. */
+  private final class Subscriber {
+    final SubscriptionRequest request;
+    final Subscription subscription;
+    int nextIndex;
+    int receivedCount;
+
+    Subscriber(StartPosition from, Set<TableName> tables, Principal principal, EventFormat format) {
+      request = new SubscriptionRequest(from, tables, principal, format);
+      subscription = pipeline.subscribe(request, () -> {});
+    }
+
+    int drainEvents() {
+      while (pollEvents(100_000) || !replayTasks.isEmpty()) {
+        if (!replayTasks.isEmpty()) {
+          replayTasks.remove(0).run();
+        }
+      }
+      return receivedCount;
+    }
+
+    boolean pollEvents(int maxBytes) {
+      Delivery delivery = subscription.poll(maxBytes);
+      if (delivery != null && request.format().isJson()) {
+        delivery.forEachEvent(
+            (token, data, offset, length) ->
+                checkLine(token, new String(data, offset, length, UTF_8)));
+      } else if (delivery != null) {
+        delivery.decodeEvents().forEach(this::checkEvent);
+      }
+      LoggedEvent next = findNextExpected();
+      if (delivery != null && next != null) {
+        assertThat(delivery.getResumeToken()).isLessThan(next.token());
+      }
+      return delivery != null;
+    }
+
+    LoggedEvent findNextExpected() {
+      Token startToken = request.from().getLogToken();
+      for (; nextIndex < loggedEvents.size(); nextIndex++) {
+        LoggedEvent event = loggedEvents.get(nextIndex);
+        if ((startToken == null || event.token().isAfter(startToken))
+            && (request.tables().isEmpty() || request.tables().contains(event.insert().table()))) {
+          return event;
+        }
+      }
+      return null;
+    }
+
+    private LoggedEvent takeExpected(Token token) {
+      LoggedEvent expected = findNextExpected();
+      assertThat(token).isEqualTo(expected.token());
+      assertThat(token.position()).isLessThanOrEqualTo(watermarks.primaryVisible().get());
+      nextIndex++;
+      receivedCount++;
+      return expected;
+    }
+
+    private void checkLine(Token token, String line) {
+      Insert insert = takeExpected(token).insert();
+      String idFormat = request.format() == EventFormat.JSON ? "%d" : "\"%d\"";
+      assertThat(line)
+          .startsWith("{\"token\":\"" + token)
+          .contains(
+              "\"after\":{\"id\":"
+                  + idFormat.formatted(insert.id())
+                  + ",\"note\":\""
+                  + insert.note()
+                  + "\"}")
+          .endsWith("}\n");
+    }
+
+    private void checkEvent(ChangeEvent event) {
+      LoggedEvent expected = takeExpected(event.token());
+      assertThat(event.key().getLong(0)).isEqualTo(expected.insert().id());
+      assertThat(event.transaction().eventCount()).isEqualTo(expected.eventCount());
+      assertThat(event.after() == null ? null : event.after().getString("note"))
+          .isEqualTo(request.format() == EventFormat.BINARY ? expected.insert().note() : null);
+    }
+  }
+}
