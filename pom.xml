@@ -15,6 +15,7 @@
     <module>server</module>
     <module>testkit</module>
     <module>cli</module>
+    <module>examples</module>
     <module>integration-tests</module>
   </modules>
 

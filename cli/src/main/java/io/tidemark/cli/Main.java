@@ -5,6 +5,8 @@ import io.tidemark.cli.bench.BenchWorkerCommand;
 import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.bench.VerifyCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.consumer.ClasspathCommand;
+import io.tidemark.cli.consumer.GroupsCommand;
 import io.tidemark.cli.consumer.ReadCommand;
 import io.tidemark.cli.consumer.SqlCommand;
 import io.tidemark.cli.consumer.TailCommand;
@@ -45,6 +47,8 @@ import picocli.CommandLine.TypeConversionException;
       TailCommand.class,
       ReadCommand.class,
       SqlCommand.class,
+      GroupsCommand.class,
+      ClasspathCommand.class,
       SwitchoverCommand.class,
       RollingRestartCommand.class,
       ReplaceNodeCommand.class,

@@ -52,10 +52,20 @@ final class ClientSession {
           wait, () -> group.getShard(wait.token().shard()).waits().awaitToken(principal, wait));
     } else if (message instanceof Message.WaitForGtid wait) {
       answerLater(wait, () -> group.getShard(wait.shard()).waits().awaitGtid(principal, wait));
+    } else if (message instanceof Message.Group request) {
+      answerLater(request, () -> handleGroupRequest(request));
     } else {
       throw TidemarkException.of(
           ErrorCode.INVALID_REQUEST, "unexpected frame " + message.getClass().getSimpleName());
     }
+  }
+
+  private CompletableFuture<Message> handleGroupRequest(Message.Group message) {
+    return group
+        .getShard(message.request().shard())
+        .groups()
+        .handleRequest(principal, message.request())
+        .thenApply(statuses -> new Message.GroupResult(message.id(), statuses));
   }
 
   private void answerLater(Message request, Supplier<CompletableFuture<? extends Message>> action) {

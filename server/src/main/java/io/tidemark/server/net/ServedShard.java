@@ -2,6 +2,8 @@ package io.tidemark.server.net;
 
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.read.LocalReadService;
@@ -9,10 +11,18 @@ import io.tidemark.server.read.ReadService;
 import io.tidemark.server.read.ShardReader;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.EventSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What a listener serves of one shard. Immutable and thread-safe. */
-public record ServedShard(ShardReader reader, EventSource events, WaitHandler waits) {
+public record ServedShard(
+    ShardReader reader, EventSource events, WaitHandler waits, GroupHandler groups) {
+  /** Answers consumer group requests. Thread-safe and non-blocking. */
+  @FunctionalInterface
+  public interface GroupHandler {
+    CompletableFuture<List<GroupStatus>> handleRequest(Principal principal, GroupRequest request);
+  }
+
   /** Answers the requests that wait for a MySQL server. Thread-safe and non-blocking. */
   public interface WaitHandler {
     CompletableFuture<Message.WaitResult> awaitToken(
@@ -24,8 +34,8 @@ public record ServedShard(ShardReader reader, EventSource events, WaitHandler wa
 
   /** Serves a node's own copy, whose MySQL server clients reach at {@code mysqlAddress}. */
   public static ServedShard ofNode(
-      LocalReadService reads, EventSource events, String mysqlAddress) {
-    return new ServedShard(reads.getReader(), events, new LocalWaits(reads, mysqlAddress));
+      LocalReadService reads, EventSource events, GroupHandler groups, String mysqlAddress) {
+    return new ServedShard(reads.getReader(), events, new LocalWaits(reads, mysqlAddress), groups);
   }
 
   private record LocalWaits(ReadService reads, String mysqlAddress) implements WaitHandler {

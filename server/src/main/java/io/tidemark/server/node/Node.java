@@ -11,6 +11,9 @@ import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.raft.RaftConsensus;
+import io.tidemark.server.group.GroupService;
+import io.tidemark.server.group.GroupStore;
+import io.tidemark.server.http.GroupEndpoints;
 import io.tidemark.server.http.HttpBackend;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.log.CommittedLog;
@@ -51,6 +54,7 @@ public final class Node implements AutoCloseable {
   private final NodeSettings settings;
   private final NodeTls tls;
   private final Watermarks watermarks = new Watermarks();
+  private final GroupStore groupStore = new GroupStore();
   private final ServingState servingState = new ServingState();
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -79,7 +83,13 @@ public final class Node implements AutoCloseable {
     lockDataDirectory();
     ConsensusConfig consensusConfig = ConsensusConfig.of(config, settings.consensus());
     Consensus consensus =
-        addComponent(RaftConsensus.start(consensusConfig, tls, watermarks, Map.of(), registry));
+        addComponent(
+            RaftConsensus.start(
+                consensusConfig,
+                tls,
+                watermarks,
+                Map.of(GroupStore.STATE_NAME, groupStore),
+                registry));
     SupervisedMysql mysql =
         new SupervisedMysql(config, settings.role(), consensus.getLog(), watermarks, registry);
     components.push(mysql::shutDown);
@@ -98,13 +108,14 @@ public final class Node implements AutoCloseable {
     LocalNodeControl control =
         new LocalNodeControl(config.self(), consensus, mysql, roles, watermarks, servingState);
     NodeMetrics.register(registry, control);
-    startListeners(consensus.getLog(), mysql.getEndpoint(), control);
+    startListeners(consensus, mysql.getEndpoint(), control);
     addComponent(roles).start();
   }
 
-  private void startListeners(CommittedLog log, MysqlEndpoint mysql, NodeControl control)
+  private void startListeners(Consensus consensus, MysqlEndpoint mysql, NodeControl control)
       throws IOException {
     NodeSpec self = config.self();
+    CommittedLog log = consensus.getLog();
     ApiKeys apiKeys = new ApiKeys(config.credentials());
     SnapshotService snapshots =
         addComponent(new SnapshotService(mysql, log, watermarks, settings.snapshot(), registry));
@@ -115,12 +126,19 @@ public final class Node implements AutoCloseable {
         new LocalReadService.LocalCopy(self.id(), self.shard(), log, watermarks, servingState);
     LocalReadService reads =
         addComponent(new LocalReadService(copy, mysql, events, settings.read(), registry));
+    int shardCount = config.cluster().shards().size();
+    GroupService groups =
+        addComponent(
+            new GroupService(
+                self.shard(), shardCount, groupStore, consensus, apiKeys::hasKeyName, registry));
 
     ListenerContext listenerContext =
         new ListenerContext(
             self.id(),
             servingState,
-            List.of(ServedShard.ofNode(reads, events, self.getMysqlAddress().toString())),
+            List.of(
+                ServedShard.ofNode(
+                    reads, events, groups::handleRequest, self.getMysqlAddress().toString())),
             apiKeys::authenticate,
             self.usesClientTls() ? tls::newListenerHandler : null);
     InetSocketAddress address = new InetSocketAddress(self.bindHost(), self.ports().binary());
@@ -129,7 +147,9 @@ public final class Node implements AutoCloseable {
     HttpBackend backend =
         new HttpBackend(
             apiKeys, servingState, events, reads, control, config.createClientConfig(), registry);
-    addComponent(new HttpServer(self, tls, backend, settings.http())).start();
+    HttpServer httpServer = addComponent(new HttpServer(self, tls, backend, settings.http()));
+    GroupEndpoints.addRoutes(httpServer);
+    httpServer.start();
   }
 
   private void lockDataDirectory() throws IOException {

@@ -79,6 +79,11 @@ public final class ApiKeys {
     serviceKeys = newKeys;
   }
 
+  /** Returns whether a key named {@code name} exists and is not revoked. */
+  public synchronized boolean hasKeyName(String name) {
+    return isBuiltIn(name) || serviceKeys.stream().anyMatch(key -> key.name().equals(name));
+  }
+
   /** Returns whether {@code name} belongs to one of the two keys in the secrets file. */
   static boolean isBuiltIn(String name) {
     return name.equals(DEFAULT_KEY_NAME) || name.equals(ADMIN_KEY_NAME);

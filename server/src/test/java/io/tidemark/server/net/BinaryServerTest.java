@@ -93,7 +93,7 @@ class BinaryServerTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    var served = new ServedShard(shard.reader, new BacklogSource(), null);
+    var served = new ServedShard(shard.reader, new BacklogSource(), null, null);
     var principals = Map.of("key", PRINCIPAL, "other-key", OTHER);
     server =
         BinaryServer.start(

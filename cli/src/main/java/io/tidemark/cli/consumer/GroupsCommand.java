@@ -1,0 +1,138 @@
+package io.tidemark.cli.consumer;
+
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.ClientConfigOption;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.cli.support.TextTable;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.GroupAdmin;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.json.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code groups} commands. */
+@Command(
+    name = "groups",
+    description = "List consumer groups with their lag, reset their offsets, or delete them.",
+    subcommands = {
+      GroupsCommand.ListCommand.class,
+      GroupsCommand.ResetCommand.class,
+      GroupsCommand.DeleteCommand.class
+    })
+public final class GroupsCommand {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** Sends one request to the shards and prints their report. */
+  abstract static class GroupSubcommand extends BaseCommand {
+    @Mixin private ClientConfigOption clientConfig;
+
+    @Option(names = "--json", description = "Print JSON instead of text.")
+    private boolean isJson;
+
+    abstract CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin);
+
+    String formatGroups(List<GroupStatus> groups) {
+      var table =
+          new TextTable(
+              "GROUP", "SHARD", "MEMBERS", "LAG_TRANSACTIONS", "LAG_MS", "OWNER", "OFFSET");
+      for (GroupStatus status :
+          groups.stream().sorted(Comparator.comparing(GroupStatus::group)).toList()) {
+        table.addRow(
+            status.group(),
+            status.shard(),
+            status.memberCount(),
+            status.lagTransactions(),
+            status.lagMs(),
+            status.owner(),
+            status.offset());
+      }
+      return table.toString();
+    }
+
+    @Override
+    protected final void run() throws IOException, InterruptedException, ExecutionException {
+      ClientConfig config = clientConfig.load();
+      String key = config.adminKey() == null ? config.apiKey() : config.adminKey();
+      try (TidemarkClient client = TidemarkClient.connect(config.withApiKey(key))) {
+        GroupAdmin.Report report = sendRequest(new GroupAdmin(client, TIMEOUT)).get();
+        printResult(
+            isJson ? Json.MAPPER.writeValueAsString(report) : formatGroups(report.groups()));
+        if (!report.unavailableShards().isEmpty()) {
+          throw new CommandException(
+              "shards " + report.unavailableShards() + " did not answer; repeat the command");
+        }
+      }
+    }
+  }
+
+  @Command(name = "list", description = "Show each group's owner, offset and lag per shard.")
+  static final class ListCommand extends GroupSubcommand {
+    @Parameters(arity = "0..1", paramLabel = "GROUP", description = "Default: all groups.")
+    private @Nullable String group;
+
+    @Override
+    CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
+      return admin.listGroups(null).thenApply(this::filterGroups);
+    }
+
+    private GroupAdmin.Report filterGroups(GroupAdmin.Report report) {
+      return new GroupAdmin.Report(
+          report.groups().stream()
+              .filter(each -> group == null || each.group().equals(group))
+              .toList(),
+          report.unavailableShards());
+    }
+  }
+
+  @Command(name = "reset", description = "Set a group's offsets. Running members restart there.")
+  static final class ResetCommand extends GroupSubcommand {
+    @Parameters(paramLabel = "GROUP", description = "The group, which is created if necessary.")
+    private String group;
+
+    @Option(
+        names = "--to",
+        required = true,
+        paramLabel = "TARGET",
+        description =
+            "earliest, latest, snapshot, a token, or a time such as 2027-01-31T09:00:00Z.")
+    private String target;
+
+    @Option(names = "--shard", paramLabel = "S", description = "Default: the token's, or all.")
+    private @Nullable Integer shard;
+
+    @Override
+    CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
+      return admin.resetOffsets(group, target, shard);
+    }
+  }
+
+  @Command(name = "delete", description = "Delete the offsets of a group without members.")
+  static final class DeleteCommand extends GroupSubcommand {
+    @Parameters(paramLabel = "GROUP", description = "The group.")
+    private String group;
+
+    @Override
+    CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
+      return admin.deleteGroup(group);
+    }
+
+    @Override
+    String formatGroups(List<GroupStatus> groups) {
+      return "Group "
+          + group
+          + " no longer exists on shards "
+          + groups.stream().map(GroupStatus::shard).toList();
+    }
+  }
+}

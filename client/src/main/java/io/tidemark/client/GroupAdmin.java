@@ -1,0 +1,110 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists, resets and deletes consumer groups. A null {@code shard} means all shards. Each shard
+ * answers independently, and a non-retryable error from any of them fails the result. Thread-safe.
+ */
+public final class GroupAdmin {
+  /**
+   * The shards' answers. Immutable and thread-safe.
+   *
+   * @param unavailableShards shards that did not answer; a change may or may not have reached them
+   */
+  public record Report(List<GroupStatus> groups, List<Integer> unavailableShards) {}
+
+  private final TidemarkClient client;
+  private final Duration timeout;
+
+  /** Creates an instance that waits up to {@code timeout} for each shard. */
+  public GroupAdmin(TidemarkClient client, Duration timeout) {
+    this.client = client;
+    this.timeout = timeout;
+  }
+
+  /** Lists the groups with their owners, offsets and lag. */
+  public CompletableFuture<Report> listGroups(@Nullable Integer shard) {
+    return sendRequests(shard, GroupRequest::list);
+  }
+
+  /**
+   * Sets a group's offsets. Running members restart from there.
+   *
+   * @param target earliest, latest, snapshot, an ISO 8601 time with an offset, or a token or
+   *     cursor, which resets only its own shard
+   */
+  public CompletableFuture<Report> resetOffsets(
+      String group, String target, @Nullable Integer shard) {
+    if (!target.isEmpty() && Character.isDigit(target.charAt(0))) {
+      Instant time = parseTime(target);
+      return sendRequests(shard, each -> GroupRequest.reset(each, group, time));
+    }
+    StartPosition position = StartPosition.parse(target);
+    Token token = position.getLogToken();
+    Integer selectedShard = shard == null && token != null ? Integer.valueOf(token.shard()) : shard;
+    return sendRequests(selectedShard, each -> GroupRequest.reset(each, group, position));
+  }
+
+  /** Deletes a group that has no members. */
+  public CompletableFuture<Report> deleteGroup(String group) {
+    return sendRequests(null, shard -> GroupRequest.delete(shard, group));
+  }
+
+  /** Sends one request per shard concurrently. */
+  public CompletableFuture<Report> sendRequests(
+      @Nullable Integer shard, IntFunction<GroupRequest> requestFactory) {
+    Map<Integer, CompletableFuture<List<GroupStatus>>> results = new TreeMap<>();
+    IntStream shards =
+        shard == null ? IntStream.range(0, client.getShardCount()) : IntStream.of(shard);
+    shards.forEach(
+        each -> results.put(each, client.sendGroupRequest(requestFactory.apply(each), timeout)));
+    return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
+        .handle((unused, error) -> mergeResults(results));
+  }
+
+  private static Report mergeResults(Map<Integer, CompletableFuture<List<GroupStatus>>> results) {
+    List<GroupStatus> groups = new ArrayList<>();
+    List<Integer> unavailableShards = new ArrayList<>();
+    results.forEach(
+        (shard, result) -> {
+          try {
+            groups.addAll(result.join());
+          } catch (CompletionException e) {
+            if (!(e.getCause() instanceof RetryableException)) {
+              throw e;
+            }
+            unavailableShards.add(shard);
+          }
+        });
+    return new Report(List.copyOf(groups), List.copyOf(unavailableShards));
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      return OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeParseException e) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST, "a time must have the form 2027-01-31T09:00:00Z", e);
+    }
+  }
+}

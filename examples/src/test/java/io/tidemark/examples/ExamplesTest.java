@@ -1,0 +1,61 @@
+package io.tidemark.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.InMemoryClient;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Shows how to test a consumer without a cluster. */
+class ExamplesTest {
+  private static final TableSchema ORDERS =
+      new TableSchema(
+          TableName.parse("shop.orders"),
+          List.of(
+              Column.of("id", ColumnType.BIGINT),
+              Column.of("item", ColumnType.VARCHAR),
+              new Column("total", ColumnType.DECIMAL, false, false, 10, 2),
+              Column.of("status", ColumnType.VARCHAR)),
+          List.of(0));
+  private static final TableSchema PAYMENTS =
+      new TableSchema(
+          TableName.parse("shop.payments"),
+          List.of(
+              Column.of("order_id", ColumnType.BIGINT),
+              new Column("amount", ColumnType.DECIMAL, false, false, 10, 2)),
+          List.of(0));
+
+  private final InMemoryClient client = new InMemoryClient(1, ORDERS, PAYMENTS);
+
+  @Test
+  void dispatchesOnlyOrdersThatArePaidInFull() throws Exception {
+    List<String> instructions = new ArrayList<>();
+    WarehouseDispatch dispatch = new WarehouseDispatch(client, instructions::add);
+    client.putRow(0, "shop.payments", 1, "20.00");
+    client.putRow(0, "shop.payments", 2, "5.00");
+
+    dispatch.handleEvent(client.putRow(0, "shop.orders", 1, "lamp", "20.00", "PAID"));
+    dispatch.handleEvent(client.putRow(0, "shop.orders", 2, "lamp", "20.00", "PAID"));
+    dispatch.handleEvent(client.putRow(0, "shop.orders", 3, "lamp", "20.00", "NEW"));
+
+    assertThat(instructions).containsExactly("dispatch order 1", "hold order 2");
+  }
+
+  @Test
+  void indexFollowsUpdatesAndDeletes() {
+    SearchIndexer indexer = new SearchIndexer();
+    indexer.applyEvent(client.putRow(0, "shop.orders", 1, "Red lamp", 20, "NEW"));
+    indexer.applyEvent(client.putRow(0, "shop.orders", 2, "red chair", 20, "NEW"));
+    assertThat(indexer.findOrderIds("red")).containsExactly(1L, 2L);
+
+    indexer.applyEvent(client.putRow(0, "shop.orders", 1, "blue lamp", 20, "NEW"));
+    indexer.applyEvent(client.deleteRow(0, "shop.orders", Key.of(2)));
+    assertThat(indexer.findOrderIds("red")).isEmpty();
+  }
+}

@@ -1,0 +1,201 @@
+package io.tidemark.it.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.EventHandler;
+import io.tidemark.client.GroupConsumer;
+import io.tidemark.client.GroupOptions;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class ConsumerGroupIT {
+  private static TestCluster cluster;
+  private static TidemarkClient client;
+
+  private final Queue<ChangeEvent> handled = new ConcurrentLinkedQueue<>();
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(2);
+    client = cluster.connectClient();
+    for (int shard = 0; shard < 2; shard++) {
+      cluster.executeSql(
+          shard,
+          "CREATE DATABASE shop",
+          "CREATE TABLE shop.orders (id INT PRIMARY KEY, version INT)");
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void membersShareShardsAndHandThemOverInOrder() throws Exception {
+    int version = 0;
+    GroupConsumer first = joinGroup(client, "sharing", handled::add);
+    waitForShardCount(first, 2);
+    try (GroupConsumer second = joinGroup(client, "sharing", handled::add)) {
+      while (first.getOwnedShards().size() != 1 || second.getOwnedShards().size() != 1) {
+        writeVersions(version, version += 20);
+        assertThat(version).isLessThan(100_000);
+      }
+      first.close();
+      writeVersions(version, version += 20);
+      waitForVersions(0, version);
+    }
+  }
+
+  @Test
+  void shardsOfADeadMemberResumeAtTheirOffsetsAfterAFailover() throws Exception {
+    try (TidemarkClient deadClient = cluster.connectClient()) {
+      waitForShardCount(
+          joinGroup(deadClient, "takeover", event -> Thread.sleep(Long.MAX_VALUE)), 2);
+      writeVersions(200_000, 200_010);
+    }
+    String primaryId = cluster.waitForPrimary(0).id();
+    cluster.killNode(primaryId);
+    try (GroupConsumer successor = joinGroup(client, "takeover", handled::add)) {
+      waitForVersions(200_000, 200_010);
+    } finally {
+      cluster.start();
+    }
+  }
+
+  @Test
+  void pausedHttpMemberLosesItsShardAndCannotCommit() throws Exception {
+    JsonNode paused = waitForOwnership("paused");
+    String offset =
+        postRequest("reset", Map.of("group", "offsets", "to", "latest"))
+            .at("/groups/0/offset")
+            .asText();
+    JsonNode successor = waitForOwnership("successor");
+
+    assertThat(commitOffset(paused, offset).at("/error/code").asText()).isEqualTo("OWNERSHIP_LOST");
+    assertThat(commitOffset(successor, offset).path("offset").asText()).isEqualTo(offset);
+    Token future = Token.endOf(Token.parse(offset).historyId(), 0, Long.MAX_VALUE);
+    assertThat(commitOffset(successor, future.toString()).at("/error/code").asText())
+        .isEqualTo("INVALID_TOKEN");
+    assertThat(commitOffset(successor, "latest").at("/error/code").asText())
+        .isEqualTo("INVALID_REQUEST");
+    assertThat(
+            postRequest("heartbeat", Map.of("group", "a b", "member", "m"))
+                .at("/error/message")
+                .asText())
+        .contains("'group' must match");
+  }
+
+  @Test
+  void commandsResetToATimeShowLagAndDelete() throws Exception {
+    writeVersions(300_000, 300_005);
+    Thread.sleep(5);
+    Instant time = Instant.now();
+    writeVersions(300_005, 300_012);
+
+    cluster.runCommand("groups", "reset", "replay", "--to", time).assertSuccess();
+    JsonNode groups =
+        cluster.runCommand("groups", "list", "replay", "--json").parseJson().path("groups");
+    assertThat(groups.findValuesAsText("lag_transactions")).containsExactly("7", "7");
+    assertThat(groups.at("/0/lag_ms").asLong()).isPositive();
+    try (GroupConsumer consumer = joinGroup(client, "replay", handled::add)) {
+      waitForVersions(300_005, 300_012);
+      assertThat(cluster.runCommand("groups", "delete", "replay").stderr()).contains("has members");
+    }
+    cluster.runCommand("groups", "delete", "replay").assertSuccess();
+    assertThat(cluster.runCommand("groups", "list").assertSuccess().stdout())
+        .doesNotContain("replay");
+  }
+
+  private static GroupConsumer joinGroup(
+      TidemarkClient member, String group, EventHandler handler) {
+    var request = SubscriptionRequest.builder().table("shop.orders").build();
+    return member.joinGroup(GroupOptions.of(group).withParallelism(4), request, handler);
+  }
+
+  private static void waitForShardCount(GroupConsumer consumer, int count) throws Exception {
+    cluster.waitUntil(
+        "the member owns its shards", () -> consumer.getOwnedShards().size() == count);
+  }
+
+  /** Writes each version to the row with id {@code version % 3} on both shards. */
+  private static void writeVersions(int first, int end) throws Exception {
+    String[] statements =
+        IntStream.range(first, end)
+            .mapToObj(
+                version -> "REPLACE shop.orders VALUES (%d, %d)".formatted(version % 3, version))
+            .toArray(String[]::new);
+    cluster.executeSql(0, statements);
+    cluster.executeSql(1, statements);
+  }
+
+  private void waitForVersions(int first, int end) throws Exception {
+    cluster.waitUntil(
+        "all events are handled", () -> handled.stream().distinct().count() >= 2L * (end - first));
+    for (int index = 0; index < 6; index++) {
+      int shard = index / 3;
+      int id = index % 3;
+      List<Integer> versions =
+          handled.stream()
+              .distinct()
+              .filter(event -> event.token().shard() == shard && event.key().getLong(0) == id)
+              .map(event -> event.after().getInt("version"))
+              .toList();
+      assertThat(versions)
+          .isEqualTo(IntStream.range(first, end).filter(each -> each % 3 == id).boxed().toList());
+    }
+  }
+
+  private static JsonNode waitForOwnership(String member) throws Exception {
+    Map<String, Object> heartbeat = Map.of("group", "http", "member", member);
+    cluster.waitUntil(
+        member + " owns shard 0",
+        () -> {
+          JsonNode status = postRequest("heartbeat", heartbeat).at("/groups/0");
+          return status.path("shard").asInt() == 0 && status.path("owner").asText().equals(member);
+        });
+    return postRequest("heartbeat", heartbeat).at("/groups/0");
+  }
+
+  private static JsonNode commitOffset(JsonNode status, String offset) throws Exception {
+    return postRequest(
+        "commit",
+        Map.of(
+            "group",
+            "http",
+            "member",
+            status.get("owner"),
+            "shard",
+            0,
+            "epoch",
+            status.get("epoch"),
+            "offset",
+            offset));
+  }
+
+  private static JsonNode postRequest(String action, Map<String, Object> body)
+      throws IOException, InterruptedException {
+    var request =
+        cluster
+            .newHttpRequest("s1-b", "/v1/groups/" + action)
+            .POST(BodyPublishers.ofByteArray(Json.toBytes(body)));
+    return Json.MAPPER.readTree(cluster.sendHttpRequest(request).body());
+  }
+}

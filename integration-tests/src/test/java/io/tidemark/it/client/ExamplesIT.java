@@ -1,0 +1,87 @@
+package io.tidemark.it.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the examples with the commands of examples/README.md. */
+class ExamplesIT {
+  private static final Path EXAMPLES = Launcher.PROJECT_DIRECTORY.resolve("examples");
+  private static final Path SOURCES = EXAMPLES.resolve("src/main/java/io/tidemark/examples");
+  private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+
+  private record Example(Process process, Path outputFile) {}
+
+  private final List<Process> processes = new ArrayList<>();
+  @TempDir Path outputDirectory;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = TestCluster.start(1);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    processes.forEach(Process::destroyForcibly);
+    cluster.close();
+  }
+
+  @Test
+  void examplesHandleExistingAndNewOrders() throws Exception {
+    cluster.runCommand("sql", Files.readString(EXAMPLES.resolve("schema.sql"))).assertSuccess();
+    cluster.executeSql(0, "INSERT shop.orders VALUES (1, 'red lamp', 20, 'NEW')");
+    String classpath = Launcher.runCommand("classpath").assertSuccess().stdout().strip();
+    Path config = cluster.getClientConfigFile();
+    Example dispatch =
+        startExample(JAVA, "-cp", classpath, SOURCES.resolve("WarehouseDispatch.java"), config);
+    Example indexer =
+        startExample(JAVA, "-cp", classpath, SOURCES.resolve("SearchIndexer.java"), config, "lamp");
+    Example printer = startExample("python3", EXAMPLES.resolve("python/consumer.py"), config);
+    waitForLine(indexer, "lamp: [1]");
+    waitForLine(printer, "order 1: NEW");
+
+    cluster.executeSql(
+        0,
+        "BEGIN",
+        "UPDATE shop.orders SET status = 'PAID' WHERE id = 1",
+        "INSERT shop.payments VALUES (1, 20)",
+        "COMMIT",
+        "INSERT shop.orders VALUES (2, 'blue lamp', 30, 'PAID')");
+    waitForLine(dispatch, "dispatch order 1");
+    waitForLine(dispatch, "hold order 2");
+    waitForLine(indexer, "lamp: [1, 2]");
+    waitForLine(printer, "order 1: PAID");
+    assertThat(Files.readAllLines(dispatch.outputFile())).doesNotContain("hold order 1");
+  }
+
+  private Example startExample(Object... command) throws Exception {
+    Path outputFile = Files.createTempFile(outputDirectory, "output", null);
+    Process process =
+        new ProcessBuilder(Stream.of(command).map(String::valueOf).toList())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    processes.add(process);
+    return new Example(process, outputFile);
+  }
+
+  private void waitForLine(Example example, String line) throws Exception {
+    cluster.waitUntil(
+        "an example prints '" + line + "'",
+        () ->
+            !example.process().isAlive()
+                || Files.readAllLines(example.outputFile()).contains(line));
+    assertThat(Files.readAllLines(example.outputFile())).contains(line);
+  }
+}

@@ -1,0 +1,123 @@
+package io.tidemark.it.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariDataSource;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.JdbcClient;
+import io.tidemark.client.JdbcOptions;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLNonTransientConnectionException;
+import java.sql.Statement;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class JdbcClientIT {
+  private static TestCluster cluster;
+  private static JdbcClient jdbc;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(1);
+    jdbc =
+        JdbcClient.connect(
+            cluster.getClientConfig(),
+            JdbcOptions.DEFAULTS
+                .withClientOptions(ClientOptions.DEFAULTS.withRequestTimeout(TestCluster.TIMEOUT))
+                .withDriverProperty("dbname", "shop")
+                .withReplicaPoolFactory(JdbcClientIT::createPool));
+    cluster.executeSql(0, "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    jdbc.close();
+    cluster.close();
+  }
+
+  @Test
+  void writerReadsItsOwnCommitFromAReplica() throws Exception {
+    try (Connection primary = jdbc.getPrimaryDataSource(0).getConnection();
+        TidemarkClient client = cluster.connectClient()) {
+      int replicaConnectionCount = 0;
+      for (int id = 1; id <= 50; id++) {
+        insertOrder(primary, id);
+        Token token = jdbc.getCommitToken(0, primary);
+        assertThat(client.readRow(token, "shop.orders", Key.of(id))).isNotNull();
+        try (Connection replica = jdbc.openReplicaConnection(token)) {
+          assertThat(queryInt(replica, "SELECT COUNT(*) FROM orders WHERE id <= 50")).isEqualTo(id);
+          replicaConnectionCount += queryInt(replica, "SELECT @@read_only");
+        }
+      }
+      assertThat(replicaConnectionCount).isPositive();
+    }
+  }
+
+  @Test
+  void pooledWriterLeavesAFrozenPrimary() throws Exception {
+    String frozenId = cluster.waitForPrimary(0).id();
+    try (HikariDataSource pool = createPool(jdbc.getPrimaryDataSource(0));
+        Connection blocked = pool.getConnection()) {
+      insertOrder(blocked, 101);
+      cluster.signalMysql(frozenId, "STOP");
+      cluster.signalNode(frozenId, "STOP");
+
+      assertThatThrownBy(() -> insertOrder(blocked, 102))
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).startsWith("08"));
+      try (Connection connection = pool.getConnection()) {
+        insertOrder(connection, 103);
+        assertThat(queryInt(connection, "SELECT SUM(id) FROM orders WHERE id > 100"))
+            .isEqualTo(204);
+      }
+    } finally {
+      cluster.signalMysql(frozenId, "CONT");
+      cluster.signalNode(frozenId, "CONT");
+      cluster.waitUntilHealthy();
+    }
+  }
+
+  @Test
+  void invalidCredentialsAreNotRetried() {
+    assertThatThrownBy(() -> jdbc.getPrimaryDataSource(0).getConnection("nobody", "invalid"))
+        .hasMessageContaining("Access denied");
+    try (JdbcClient rejected =
+        JdbcClient.connect(cluster.getClientConfig().withApiKey("invalid"))) {
+      assertThatThrownBy(() -> rejected.getPrimaryDataSource(0).getConnection())
+          .isInstanceOf(SQLNonTransientConnectionException.class)
+          .hasMessageContaining("API key");
+    }
+  }
+
+  private static HikariDataSource createPool(DataSource dataSource) {
+    HikariDataSource pool = new HikariDataSource();
+    pool.setDataSource(dataSource);
+    pool.setMaximumPoolSize(3);
+    return pool;
+  }
+
+  private static void insertOrder(Connection connection, int id) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("INSERT INTO orders VALUES (" + id + ")");
+    }
+  }
+
+  private static int queryInt(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      result.next();
+      return result.getInt(1);
+    }
+  }
+}
