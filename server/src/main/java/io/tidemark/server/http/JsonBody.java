@@ -45,15 +45,13 @@ public final class JsonBody {
 
   /** Returns the non-negative integer field {@code name}, or null if it is absent. */
   public @Nullable Integer findInteger(String name) {
-    if (!root.hasNonNull(name)) {
-      return null;
-    }
-    JsonNode value = root.path(name);
-    if (!value.canConvertToExactIntegral() || !value.canConvertToInt() || value.intValue() < 0) {
-      throw createInvalidError(
-          "field '" + name + "' must be an integer from 0 to " + Integer.MAX_VALUE);
-    }
-    return value.intValue();
+    Long value = findNumber(name, Integer.MAX_VALUE);
+    return value == null ? null : Integer.valueOf(value.intValue());
+  }
+
+  /** Like {@link #findInteger}, for 64 bits. */
+  public @Nullable Long findLong(String name) {
+    return findNumber(name, Long.MAX_VALUE);
   }
 
   /** Returns the required array field {@code name}, which callers must not modify. */
@@ -62,5 +60,19 @@ public final class JsonBody {
       throw createInvalidError("field '" + name + "' must be an array");
     }
     return root.path(name);
+  }
+
+  private @Nullable Long findNumber(String name, long maxValue) {
+    if (!root.hasNonNull(name)) {
+      return null;
+    }
+    JsonNode value = root.path(name);
+    if (!value.canConvertToExactIntegral()
+        || !value.canConvertToLong()
+        || value.longValue() < 0
+        || value.longValue() > maxValue) {
+      throw createInvalidError("field '" + name + "' must be an integer from 0 to " + maxValue);
+    }
+    return value.longValue();
   }
 }

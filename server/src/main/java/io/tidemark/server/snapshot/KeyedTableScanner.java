@@ -34,8 +34,8 @@ final class KeyedTableScanner {
       Connection connection, TableDescription description, ScanState state, long lowPosition)
       throws SQLException, InterruptedException {
     TableCursor cursor = Objects.requireNonNull(state.current());
-    if (cursor.orderFingerprint() != description.getSchema().getFingerprint()) {
-      cursor = TableCursor.createAtStart(cursor.table(), description.getSchema().getFingerprint());
+    if (cursor.orderFingerprint() != description.getScanOrderFingerprint()) {
+      cursor = TableCursor.createAtStart(cursor.table(), description.getScanOrderFingerprint());
       maxRows = INITIAL_MAX_ROWS;
     } else if (cursor.lastKey() != null) {
       cursor = skipDeliveredRows(connection, description, cursor, cursor.lastKey());

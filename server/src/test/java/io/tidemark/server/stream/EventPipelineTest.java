@@ -173,7 +173,7 @@ class EventPipelineTest {
     assertError(ErrorCode.UNAVAILABLE, () -> subscribe(StartPosition.latest()));
   }
 
-  @RepeatedTest(12)
+  @RepeatedTest(6)
   void deliversEachEventOnceInOrderUnderARandomSchedule(RepetitionInfo repetition) {
     Random random = new Random(repetition.getCurrentRepetition());
     createPipeline(

@@ -1,0 +1,271 @@
+package io.tidemark.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.TestCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A consumer applies a snapshot and the stream to tables of (id, v), and must equal SELECT. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SnapshotIT {
+  private static final List<String> NODES = List.of("s0-a", "s0-b", "s0-c");
+  private static TestCluster cluster;
+
+  // By table: the value of each id, or without a primary key the multiplicity of each "id/v".
+  private final Map<String, Map<String, Long>> tables = new HashMap<>();
+  private String resumePosition = "snapshot";
+  private int connectionCount;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.builder().setting("snapshot.keyless_range_bytes", 100_000).start();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void resetDatabase() throws Exception {
+    cluster.executeSql(0, "DROP DATABASE IF EXISTS s", "CREATE DATABASE s");
+  }
+
+  @Test
+  void matchesSelectUnderWritesAndReconnects() throws Exception {
+    createTable("numbers", "id INT PRIMARY KEY", "n", 10_000);
+    createTable(
+        "names",
+        "id VARCHAR(20) COLLATE utf8mb4_0900_ai_ci, PRIMARY KEY (id DESC)",
+        "CONCAT(ELT(n % 3 + 1, 'é', 'E', 'f'), n)",
+        5000);
+    createTable("empty_table", "id INT PRIMARY KEY", "n", 0);
+    consumeUnderWrites(
+        random -> {
+          int id = random.nextInt(11_000);
+          return switch (random.nextInt(5)) {
+            case 0 -> "DELETE FROM s.numbers WHERE id = " + id;
+            case 1 -> "INSERT IGNORE INTO s.numbers VALUES (" + id + ", 0)";
+            case 2 -> "UPDATE s.names SET v = v + 1 WHERE id = 'e" + id / 2 + "'";
+            case 3 -> "UPDATE IGNORE s.numbers SET id = -id WHERE id = " + id;
+            default -> "UPDATE s.numbers SET v = v + 1 WHERE id >= " + id + " ORDER BY id LIMIT 5";
+          };
+        });
+    assertMatchesSelect("numbers", "SELECT id, v FROM s.numbers");
+    assertMatchesSelect("names", "SELECT id, v FROM s.names");
+  }
+
+  @Test
+  void deliversEachRowOfATableWithoutAKeyOnce() throws Exception {
+    createTable("accounts", "id INT PRIMARY KEY", "n", 2000);
+    createTable("audit", "id INT, KEY (id)", "n % 2000", 5000);
+    consumeUnderWrites(
+        random -> {
+          int id = random.nextInt(2000);
+          return switch (random.nextInt(3)) {
+            case 0 -> "DELETE FROM s.audit WHERE id = " + id + " LIMIT 1";
+            case 1 -> "INSERT INTO s.audit VALUES (" + id + ", 0)";
+            default -> "UPDATE s.audit SET v = v + 1 WHERE id = " + id;
+          };
+        });
+    assertMatchesSelect("audit", "SELECT CONCAT(id, '/', v), COUNT(*) FROM s.audit GROUP BY 1");
+  }
+
+  @Test
+  void rescansATableThatIsSwappedOrReorderedDuringTheScan() throws Exception {
+    createTable("a", "id INT PRIMARY KEY", "n", 10);
+    createTable("m", "id INT PRIMARY KEY", "n", 100);
+    createTable("z", "id INT PRIMARY KEY", "n", 30);
+    consumeUntil(line -> isRowOf(line, "m") && line.at("/key/id").asInt() == 50);
+    cluster.executeSql(
+        0,
+        "DROP TABLE s.a",
+        "RENAME TABLE s.z TO s.a",
+        "ALTER TABLE s.m DROP PRIMARY KEY, ADD PRIMARY KEY (id DESC)");
+    consumeUntil(line -> !line.has("cursor"));
+    assertMatchesSelect("a", "SELECT id, v FROM s.a");
+    assertMatchesSelect("m", "SELECT id, v FROM s.m");
+  }
+
+  @Test
+  void continuesAfterAColumnIsAdded() throws Exception {
+    createTable("a", "id INT PRIMARY KEY", "n", 100);
+    consumeUntil(line -> isRowOf(line, "a") && line.at("/key/id").asInt() == 50);
+    cluster.executeSql(0, "ALTER TABLE s.a ADD COLUMN w INT DEFAULT 7");
+    JsonNode row = consumeUntil(line -> isRowOf(line, "a"));
+    assertThat(row.get("after").toString()).isEqualTo("{\"id\":51,\"v\":0,\"w\":7}");
+  }
+
+  @Test
+  void refusesToRepeatRowsOfATableThatLosesItsKey() throws Exception {
+    createTable("a", "id INT PRIMARY KEY", "n", 10);
+    createTable("b", "id INT PRIMARY KEY", "n", 10);
+    consumeUntil(line -> isRowOf(line, "a"));
+    cluster.executeSql(0, "INSERT INTO s.b VALUES (11, 0)", "ALTER TABLE s.b DROP PRIMARY KEY");
+    assertThat(readLastLine()).contains("INVALID_REQUEST", "s.b has no primary key and had one");
+  }
+
+  @Test
+  void refusesATableWithoutAKeyAboveTheSizeLimit() throws Exception {
+    createTable("audit", "id INT", "n", 30_000);
+    assertThat(readLastLine())
+        .contains("INVALID_REQUEST", "s.audit has no primary key and exceeds");
+  }
+
+  private static void createTable(
+      String name, String idDefinition, String idExpression, int rowCount) throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE s.%s (%s, v INT)".formatted(name, idDefinition),
+        "SET cte_max_recursion_depth = 100000",
+        "INSERT INTO s.%s WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < %d) SELECT %s, 0 FROM r WHERE n > 0"
+            .formatted(name, rowCount, idExpression));
+    long position = cluster.waitForPrimary(0).durablePosition();
+    cluster.waitUntil(
+        "all copies show the rows",
+        () ->
+            cluster.getStatuses().stream()
+                .allMatch(
+                    node ->
+                        Math.min(node.visiblePosition(), node.primaryVisiblePosition())
+                            >= position));
+  }
+
+  /** Consumes the snapshot while four writers run, moving to the next copy at random lines. */
+  private void consumeUnderWrites(Function<Random, String> statements) throws Exception {
+    var isStopped = new AtomicBoolean();
+    ExecutorService executor = Executors.newCachedThreadPool();
+    List<Future<Integer>> writers = new ArrayList<>();
+    for (int seed = 0; seed < 4; seed++) {
+      Random random = new Random(seed);
+      Connection connection = cluster.openPrimaryConnection(0);
+      writers.add(executor.submit(() -> runWriter(connection, random, statements, isStopped)));
+    }
+    try {
+      Random random = new Random(1);
+      JsonNode lastLine;
+      do {
+        lastLine = consumeUntil(line -> !line.has("cursor") || random.nextInt(500) == 0);
+      } while (lastLine.has("cursor"));
+    } finally {
+      isStopped.set(true);
+      executor.shutdown();
+    }
+    for (Future<Integer> writer : writers) {
+      assertThat(writer.get()).isPositive();
+    }
+    cluster.executeSql(0, "CREATE TABLE s.end_marker (id INT)");
+    consumeUntil(line -> line.at("/source/table").asText().equals("end_marker"));
+  }
+
+  private static int runWriter(
+      Connection connection,
+      Random random,
+      Function<Random, String> statements,
+      AtomicBoolean isStopped)
+      throws SQLException {
+    int statementCount = 0;
+    try (connection;
+        Statement statement = connection.createStatement()) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      for (; !isStopped.get(); statementCount++) {
+        statement.execute(statements.apply(random));
+      }
+    }
+    return statementCount;
+  }
+
+  private JsonNode consumeUntil(Predicate<JsonNode> isLastLine) throws Exception {
+    try (HttpEventStream stream = resumeStream()) {
+      while (true) {
+        JsonNode line = stream.readObject();
+        applyLine(line);
+        resumePosition = line.path(line.has("cursor") ? "cursor" : "token").asText();
+        if (isLastLine.test(line)) {
+          return line;
+        }
+      }
+    }
+  }
+
+  private String readLastLine() throws Exception {
+    String lastLine = "";
+    try (HttpEventStream stream = resumeStream()) {
+      for (String line = stream.readLine(); line != null; line = stream.readLine()) {
+        assertThat(line).containsAnyOf("\"cursor\"", "\"error\"");
+        lastLine = line;
+      }
+    }
+    return lastLine;
+  }
+
+  private HttpEventStream resumeStream() throws Exception {
+    return HttpEventStream.open(
+        cluster, NODES.get(connectionCount++ % NODES.size()), "from=" + resumePosition);
+  }
+
+  private void applyLine(JsonNode line) {
+    Map<String, Long> rows =
+        tables.computeIfAbsent(line.at("/source/table").asText(), name -> new HashMap<>());
+    JsonNode before = line.path("before");
+    JsonNode after = line.path("after");
+    if (!line.path("key").isObject()) {
+      addMultiplicity(rows, before, -1);
+      addMultiplicity(rows, after, 1);
+      return;
+    }
+    String id = line.at("/key/id").asText();
+    Long knownValue = after.isObject() ? rows.put(id, after.get("v").asLong()) : rows.remove(id);
+    if (knownValue != null) {
+      assertThat(line.get("op").asText()).as("%s", line).isNotEqualTo("c");
+      assertThat((before.isObject() ? before : after).get("v").asLong())
+          .as("%s", line)
+          .isEqualTo(knownValue);
+    }
+  }
+
+  private static void addMultiplicity(Map<String, Long> rows, JsonNode row, long delta) {
+    if (row.isObject()) {
+      Long count =
+          rows.merge(
+              row.get("id") + "/" + row.get("v"), delta, (a, b) -> a + b == 0 ? null : a + b);
+      assertThat(count == null || count > 0).as("multiplicity of %s", row).isTrue();
+    }
+  }
+
+  private static boolean isRowOf(JsonNode line, String table) {
+    return line.get("op").asText().equals("r") && line.at("/source/table").asText().equals(table);
+  }
+
+  private void assertMatchesSelect(String table, String sql) throws Exception {
+    Map<String, Long> expected = new HashMap<>();
+    try (Connection connection = cluster.openPrimaryConnection(0);
+        ResultSet rows = connection.createStatement().executeQuery(sql)) {
+      while (rows.next()) {
+        expected.put(rows.getString(1), rows.getLong(2));
+      }
+    }
+    assertThat(tables.get(table)).isEqualTo(expected);
+  }
+}
