@@ -2,13 +2,18 @@ package io.tidemark.server.log;
 
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.gtid.GtidSet;
+import org.jspecify.annotations.Nullable;
 
-/** The search keys of a log prefix. Each one only grows with the position. Immutable. */
-record PrefixSummary(long position, GtidSet gtidSet, long maxCommitTimeMicros) {
+/**
+ * A log prefix's search keys, which grow with the position, and its last transaction. Immutable.
+ */
+record PrefixSummary(
+    long position, GtidSet gtidSet, long maxCommitTimeMicros, @Nullable TransactionInfo lastInfo) {
   PrefixSummary extendBy(TransactionInfo info) {
     return new PrefixSummary(
         position + 1,
         gtidSet.with(info.gtid()),
-        Math.max(maxCommitTimeMicros, info.commitTimeMicros()));
+        Math.max(maxCommitTimeMicros, info.commitTimeMicros()),
+        info);
   }
 }

@@ -1,0 +1,79 @@
+package io.tidemark.server.simulation;
+
+import io.tidemark.server.consensus.recovery.RecoveryMarker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's machine: the state that outlives the node's process, and its network links. */
+final class Machine {
+  /** One direction of a TCP connection. It keeps order, and delivers only to one process. */
+  final class Link {
+    final Machine target;
+    long blockedUntilUs;
+    long lastDeliveryTimeUs;
+
+    Link(Machine target) {
+      this.target = target;
+    }
+
+    void sendMessage(Consumer<SimulatedNode> delivery) {
+      SimulatedNode receiver = target.node;
+      long nowUs = scheduler.getTimeUs();
+      if (receiver != null && nowUs >= blockedUntilUs) {
+        lastDeliveryTimeUs = Math.max(lastDeliveryTimeUs, nowUs + scheduler.drawLatencyUs(500));
+        receiver.process.scheduleAction(
+            lastDeliveryTimeUs - nowUs, () -> delivery.accept(receiver));
+      }
+    }
+
+    Link getReverse() {
+      return target.getLink(id);
+    }
+  }
+
+  static final String SEED_ID = "a";
+
+  final String id;
+  final Scheduler scheduler;
+  final History history;
+  final List<Link> links = new ArrayList<>();
+  RaftDisk raftDisk = new RaftDisk();
+  @Nullable MysqlData mysqlData;
+  @Nullable RecoveryMarker marker;
+  @Nullable SimulatedNode node;
+  long slowDiskUntilUs;
+
+  /** False from the loss of a disk until the node serves again. */
+  boolean isCompleteCopy;
+
+  Machine(String id, Scheduler scheduler, History history) {
+    this.id = id;
+    this.scheduler = scheduler;
+    this.history = history;
+  }
+
+  Link getLink(String peerId) {
+    return links.get(links.get(0).target.id.equals(peerId) ? 0 : 1);
+  }
+
+  void startNode() {
+    if (node == null) {
+      scheduler.recordTrace(id + " starts");
+      node = new SimulatedNode(this);
+    }
+  }
+
+  void killNode() {
+    if (node != null) {
+      node.kill();
+      node = null;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return id + " (" + (node == null ? "down" : node.describe()) + ")";
+  }
+}

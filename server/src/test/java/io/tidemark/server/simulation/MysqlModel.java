@@ -1,0 +1,195 @@
+package io.tidemark.server.simulation;
+
+import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.role.DatabaseException;
+import io.tidemark.server.watermark.Watermarks;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One MySQL process with the node's capture, feed and tracker. Rows become visible some time after
+ * their acknowledgment, and their GTID some time after that.
+ */
+final class MysqlModel {
+  private static final int MAX_UNSYNCED_TRANSACTION_COUNT = 10;
+
+  final SimulatedProcess process;
+  final MysqlData data;
+  boolean isOffline = true;
+  boolean isReadOnly = true;
+  boolean isApplying;
+  boolean isTracking;
+
+  /** The term of the attached acknowledger, or 0 while semi-sync is disabled. */
+  long captureTerm;
+
+  @Nullable DatabaseException taskFailure;
+  private final SimulatedNode node;
+  private final Scheduler scheduler;
+  private final History history;
+  private final SimulatedLog log;
+  private final Watermarks watermarks;
+  private GtidSet executedGtids;
+  private long lastGtidNumber;
+  private boolean isApplyScheduled;
+
+  /** Starts the server. Crash recovery commits all that the binlog holds. */
+  MysqlModel(SimulatedNode node, MysqlData data) {
+    this.node = node;
+    this.data = data;
+    scheduler = node.machine.scheduler;
+    history = node.machine.history;
+    log = node.consensus.getLog();
+    watermarks = node.watermarks;
+    process = new SimulatedProcess(scheduler);
+    data.prepared.forEach(this::commitRows);
+    data.prepared.clear();
+    executedGtids = data.getTable().gtidSet();
+  }
+
+  GtidSet getExecutedGtids() {
+    return executedGtids;
+  }
+
+  boolean acceptsWrites() {
+    return process.isRunning() && !isOffline && !isReadOnly;
+  }
+
+  boolean isCommitting() {
+    return !data.prepared.isEmpty() || !executedGtids.equals(data.getTable().gtidSet());
+  }
+
+  void kill() {
+    if (process.isAlive()) {
+      process.kill();
+      int lostCount = scheduler.random.nextInt(MAX_UNSYNCED_TRANSACTION_COUNT);
+      data.syncedPosition = Math.max(data.syncedPosition, data.getPosition() - lostCount);
+      data.states.subList(data.syncedPosition + 1, data.states.size()).clear();
+      scheduleTracking();
+    }
+  }
+
+  /** Writes a user's transaction to the binlog. */
+  void beginCommit(Function<Gtid, Transaction> transactionByGtid) {
+    Gtid gtid;
+    do {
+      gtid = new Gtid(data.serverUuid, ++lastGtidNumber);
+    } while (data.getTable().gtidSet().contains(gtid));
+    Transaction transaction = transactionByGtid.apply(gtid);
+    data.prepared.add(transaction);
+    data.syncedPosition = data.getPosition();
+    long term = captureTerm;
+    if (term == 0) {
+      confirmUpTo(transaction);
+    } else {
+      node.process.scheduleAction(200, () -> captureTransaction(term, transaction));
+    }
+  }
+
+  /** As in MySQL, this confirms every commit that still waits. */
+  void disableSemiSync() {
+    captureTerm = 0;
+    taskFailure = null;
+    if (!data.prepared.isEmpty()) {
+      confirmUpTo(data.prepared.get(data.prepared.size() - 1));
+    }
+  }
+
+  /** Feeds the next committed transaction to the applier, if that is idle. */
+  void feedApplier() {
+    int position = data.getPosition() + 1;
+    if (!isApplying || isApplyScheduled || !process.isAlive() || position > log.getLastPosition()) {
+      return;
+    }
+    Transaction transaction = log.findTransaction(position);
+    if (transaction == null) {
+      taskFailure = createDivergedError("the feed's position has expired");
+      return;
+    }
+    watermarks.fed().advance(position);
+    isApplyScheduled = true;
+    process.scheduleAction(
+        scheduler.drawLatencyUs(3000),
+        () -> {
+          isApplyScheduled = false;
+          if (isApplying) {
+            commitRows(transaction);
+            schedulePublication();
+            node.process.scheduleAction(0, this::feedApplier);
+          }
+        });
+  }
+
+  void scheduleTracking() {
+    GtidSet observed = executedGtids;
+    node.process.scheduleAction(scheduler.drawLatencyUs(500), () -> trackVisibility(observed));
+  }
+
+  private void captureTransaction(long term, Transaction transaction) {
+    if (captureTerm != term || taskFailure != null) {
+      return;
+    }
+    node.consensus
+        .appendContent(term, transaction)
+        .whenComplete(
+            (result, error) -> {
+              if (captureTerm == term && error != null) {
+                taskFailure = new DatabaseException("the capture's append failed");
+              } else if (captureTerm == term && taskFailure == null) {
+                watermarks.fed().advance(log.getLastPosition());
+                process.scheduleAction(
+                    scheduler.drawLatencyUs(2000), () -> confirmUpTo(transaction));
+              }
+            });
+  }
+
+  private void confirmUpTo(Transaction acknowledged) {
+    while (data.prepared.contains(acknowledged)) {
+      Transaction transaction = data.prepared.remove(0);
+      history.incrementCount("confirmed writes");
+      history.checkCommitted(
+          Invariant.CONFIRMED_WRITE_IS_COMMITTED, data.getPosition() + 1, transaction);
+      commitRows(transaction);
+      data.syncedPosition = data.getPosition();
+      history.recordPrimaryVisible(data.getPosition());
+      schedulePublication();
+    }
+  }
+
+  private void commitRows(Transaction transaction) {
+    data.states.add(data.getTable().applyTransaction(transaction));
+    // A rewind cannot verify a transaction that is older. Such a copy is checked before its use.
+    if (data.getPosition() >= log.getFirstPosition() - 1) {
+      history.checkCommitted(Invariant.MYSQL_HOLDS_LOG_PREFIX, data.getPosition(), transaction);
+    }
+  }
+
+  private void schedulePublication() {
+    process.scheduleAction(
+        scheduler.drawLatencyUs(200),
+        () -> {
+          executedGtids = data.getTable().gtidSet();
+          scheduleTracking();
+        });
+  }
+
+  private void trackVisibility(GtidSet observed) {
+    if (!isTracking) {
+      return;
+    }
+    if (!process.isAlive()) {
+      isTracking = false;
+      watermarks.voidVisible();
+    } else if (log.findLongestPrefix(executedGtids) == CommittedLog.NO_POSITION) {
+      taskFailure = createDivergedError("the tracker's position has expired");
+    } else {
+      watermarks.publishVisible(log.findLongestPrefix(observed));
+    }
+  }
+
+  private static DatabaseException createDivergedError(String message) {
+    return new DatabaseException(DatabaseException.Kind.DIVERGED, message, null);
+  }
+}

@@ -1,0 +1,237 @@
+package io.tidemark.server.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogWriter;
+import io.tidemark.server.role.Database;
+import io.tidemark.server.role.DatabaseException;
+import io.tidemark.server.role.DatabaseState;
+import io.tidemark.server.role.RoleSettings;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The role state machine's control of the modelled MySQL. Each statement takes simulated time. */
+final class SimulatedDatabase implements Database {
+  private static final long TIMEOUT_US = RoleSettings.DEFAULTS.mysqlTimeout().toNanos() / 1000;
+
+  private interface Operation {
+    void run() throws DatabaseException;
+  }
+
+  @Nullable MysqlModel server;
+  private final SimulatedNode node;
+  private final Machine machine;
+  private final Scheduler scheduler;
+  private CompletableFuture<Void> outstanding = CompletableFuture.completedFuture(null);
+
+  SimulatedDatabase(SimulatedNode node, Machine machine) {
+    this.node = node;
+    this.machine = machine;
+    this.scheduler = machine.scheduler;
+  }
+
+  @Override
+  public @Nullable DatabaseState readState() {
+    return machine.mysqlData == null ? null : machine.mysqlData.nodeState;
+  }
+
+  @Override
+  public void writeState(DatabaseState state) {
+    node.process.blockFor(scheduler.drawLatencyUs(2000));
+    getData().nodeState = state;
+  }
+
+  @Override
+  public CompletableFuture<Void> initialize() {
+    DatabaseState state = new DatabaseState(DatabaseState.Origin.EMPTY, 0, 0);
+    return startOperation(
+        () -> machine.mysqlData = new MysqlData(scheduler, List.of(TableState.EMPTY), state));
+  }
+
+  @Override
+  public CompletableFuture<Void> rewind() {
+    return startOperation(
+        () -> {
+          List<Transaction> binlog = getData().prepared;
+          int keptCount = (int) binlog.stream().takeWhile(this::isCommitted).count();
+          machine.history.incrementCount(keptCount < binlog.size() ? "rewinds" : "empty rewinds");
+          binlog.subList(keptCount, binlog.size()).clear();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> start() {
+    return startOperation(() -> server = new MysqlModel(node, getData()));
+  }
+
+  @Override
+  public CompletableFuture<Void> cloneFrom(String donorId, DatabaseState newState) {
+    return startOperation(
+        () -> {
+          SimulatedNode donorNode = machine.getLink(donorId).target.node;
+          MysqlModel donor = donorNode == null ? null : donorNode.database.server;
+          if (donor == null || !donor.process.isRunning()) {
+            throw new DatabaseException("the donor does not respond");
+          }
+          machine.history.incrementCount("clones");
+          machine.mysqlData = new MysqlData(scheduler, donor.data.states, newState);
+        });
+  }
+
+  @Override
+  public void kill() {
+    outstanding.completeExceptionally(new DatabaseException("the operation was ended"));
+    if (server != null) {
+      server.isTracking = false;
+      server.captureTerm = 0;
+      server.kill();
+      server = null;
+      node.watermarks.voidVisible();
+    }
+  }
+
+  @Override
+  public void shutDown() {
+    kill();
+  }
+
+  @Override
+  public GtidSet readExecutedGtids() throws DatabaseException {
+    return runStatement().getExecutedGtids();
+  }
+
+  @Override
+  public Catalog readCatalog() throws DatabaseException {
+    runStatement();
+    return Catalog.EMPTY;
+  }
+
+  @Override
+  public void startTracking() throws DatabaseException {
+    MysqlModel mysql = runStatement();
+    node.watermarks.fed().advance(node.consensus.getLog().getLastPosition());
+    machine.history.checkCopy(machine.id, mysql.data);
+    mysql.isTracking = true;
+    mysql.scheduleTracking();
+  }
+
+  @Override
+  public void startApplier() throws DatabaseException {
+    MysqlModel mysql = runStatement();
+    mysql.isApplying = true;
+    mysql.feedApplier();
+  }
+
+  @Override
+  public void stopApplier() throws DatabaseException {
+    runStatement().isApplying = false;
+  }
+
+  @Override
+  public void setOffline(boolean isOffline) throws DatabaseException {
+    runStatement().isOffline = isOffline;
+  }
+
+  @Override
+  public void attachAcknowledger(LogWriter writer) throws DatabaseException {
+    long term = node.consensus.getWriterTerm();
+    runStatement().captureTerm = term;
+    machine.history.incrementCount("promotions");
+    machine.history.recordPrimaryVisible(getData().getPosition());
+  }
+
+  @Override
+  public void detachAcknowledger() throws DatabaseException {
+    MysqlModel mysql = runStatement();
+    machine.history.incrementCount("step-downs without restart");
+    mysql.disableSemiSync();
+  }
+
+  @Override
+  public void allowWrites() throws DatabaseException {
+    runStatement().isReadOnly = false;
+    runStatement().isOffline = false;
+  }
+
+  @Override
+  public void refuseWrites() throws DatabaseException {
+    MysqlModel mysql = runStatement();
+    boolean wasReadOnly = mysql.isReadOnly;
+    mysql.isReadOnly = true;
+    try {
+      waitUntil(() -> !mysql.isCommitting(), TIMEOUT_US / 2);
+    } catch (DatabaseException e) {
+      mysql.isReadOnly = wasReadOnly;
+      throw e;
+    }
+  }
+
+  @Override
+  public void checkHealth() throws DatabaseException {
+    MysqlModel mysql = waitUntil(() -> true, TIMEOUT_US);
+    if (mysql.taskFailure != null) {
+      throw mysql.taskFailure;
+    }
+  }
+
+  private MysqlData getData() {
+    return requireNonNull(machine.mysqlData);
+  }
+
+  private boolean isCommitted(Transaction transaction) {
+    SimulatedLog log = node.consensus.getLog();
+    TransactionInfo expired = log.getLastExpiredInfo();
+    if (expired != null && expired.gtid().equals(transaction.gtid())) {
+      return expired.checksum() == transaction.id();
+    }
+    long position = log.findPosition(transaction.gtid());
+    return position < log.getFirstPosition()
+        ? position != CommittedLog.NO_POSITION
+        : transaction.equals(log.findTransaction(position));
+  }
+
+  private MysqlModel runStatement() throws DatabaseException {
+    node.process.blockFor(scheduler.drawLatencyUs(5000));
+    return waitUntil(() -> true, TIMEOUT_US);
+  }
+
+  private MysqlModel waitUntil(BooleanSupplier condition, long timeoutUs) throws DatabaseException {
+    long deadlineUs = scheduler.getTimeUs() + timeoutUs;
+    while (true) {
+      if (server == null || !server.process.isAlive()) {
+        throw new DatabaseException("the MySQL process ended");
+      }
+      if (server.process.isRunning() && condition.getAsBoolean()) {
+        return server;
+      }
+      if (scheduler.getTimeUs() >= deadlineUs) {
+        throw new DatabaseException(DatabaseException.Kind.UNRESPONSIVE, "timeout", null);
+      }
+      node.process.blockFor(5000);
+    }
+  }
+
+  private CompletableFuture<Void> startOperation(Operation operation) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    outstanding = result;
+    node.process.scheduleAction(
+        scheduler.drawDurationUs(20_000, 1_000_000),
+        () -> {
+          try {
+            if (!result.isDone()) {
+              operation.run();
+              result.complete(null);
+            }
+          } catch (DatabaseException e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result;
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.server.simulation;
+
+import io.tidemark.server.role.RoleContext;
+import io.tidemark.server.role.RoleMachine;
+import io.tidemark.server.role.RoleSettings;
+import io.tidemark.server.watermark.ServingState;
+import io.tidemark.server.watermark.Watermarks;
+
+/** One node process: the product's role state machine, gates and cache, wired to the models. */
+final class SimulatedNode {
+  private static final long STEP_INTERVAL_US = 50_000;
+
+  final Machine machine;
+  final SimulatedProcess process;
+  final Watermarks watermarks = new Watermarks();
+  final ServingState servingState = new ServingState();
+  final SimulatedConsensus consensus;
+  final SimulatedDatabase database;
+  final RoleMachine roleMachine;
+  final SimulatedReadPath readPath;
+  private boolean isStepping;
+  private String tracedDescription = "";
+
+  SimulatedNode(Machine machine) {
+    this.machine = machine;
+    Scheduler scheduler = machine.scheduler;
+    process = new SimulatedProcess(scheduler);
+    consensus = new SimulatedConsensus(machine, process, watermarks);
+    database = new SimulatedDatabase(this, machine);
+    RoleContext context =
+        new RoleContext(
+            machine.id,
+            Machine.SEED_ID,
+            RoleSettings.DEFAULTS,
+            consensus,
+            database,
+            watermarks,
+            scheduler::getTimeNs,
+            () -> scheduler.random.nextLong() | 1);
+    roleMachine = new RoleMachine(context, servingState);
+    readPath = new SimulatedReadPath(this);
+    watermarks.durable().addListener(this::feedApplier);
+    consensus.addListener(() -> process.scheduleAction(50, this::stepRoleMachine));
+    process.repeatAction(STEP_INTERVAL_US, this::stepRoleMachine);
+  }
+
+  void kill() {
+    process.kill();
+    database.kill();
+  }
+
+  String describe() {
+    return servingState.getRole() + ": " + roleMachine.describe();
+  }
+
+  private void feedApplier() {
+    if (database.server != null) {
+      database.server.feedApplier();
+    }
+  }
+
+  private void stepRoleMachine() {
+    if (isStepping) {
+      return;
+    }
+    isStepping = true;
+    try {
+      if (roleMachine.step()) {
+        process.scheduleAction(50, this::stepRoleMachine);
+        traceRole();
+      }
+    } catch (SimulatedProcess.Killed e) {
+      machine.history.incrementCount("kills within a role step");
+    }
+    isStepping = false;
+  }
+
+  private void traceRole() {
+    machine.isCompleteCopy |= servingState.getRole().isServing();
+    if (!describe().equals(tracedDescription)) {
+      tracedDescription = describe();
+      machine.scheduler.recordTrace(machine.id + " is " + tracedDescription);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.tidemark.server.simulation;
+
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.read.FairLimit;
+import io.tidemark.server.read.GatedRequest;
+import io.tidemark.server.read.ReadDispatcher;
+import io.tidemark.server.read.ReadSettings;
+import io.tidemark.server.read.RowSet;
+import io.tidemark.server.read.ShardCopy;
+import io.tidemark.server.read.ShardReader;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.DecodedTransaction;
+import io.tidemark.server.stream.RowImage;
+import io.tidemark.server.watermark.Watermarks;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The product's read gate, row cache and query scheduler over a node's modelled MySQL. */
+final class SimulatedReadPath implements ShardCopy {
+  private static final Principal PRINCIPAL =
+      new Principal("simulation", List.of(Principal.ALL_TABLES), false);
+  private static final TableName TABLE = TableState.SCHEMA.getTable();
+  private static final long TIMEOUT_MS = 1000;
+
+  private final SimulatedNode node;
+  private final Scheduler scheduler;
+  private final History history;
+  private final ShardReader reader;
+  private final ReadDispatcher dispatcher;
+
+  SimulatedReadPath(SimulatedNode node) {
+    this.node = node;
+    scheduler = node.machine.scheduler;
+    history = node.machine.history;
+    reader =
+        new ShardReader(
+            this,
+            this::decodeTransaction,
+            (table, keys, minPosition, schemaEpoch) -> queryRows(keys),
+            ReadSettings.DEFAULTS,
+            scheduler::getTimeNs,
+            new CompositeMeterRegistry());
+    dispatcher = new ReadDispatcher(reader, createExecutor(node.process), new FairLimit(1 << 20));
+  }
+
+  @Override
+  public int shard() {
+    return 0;
+  }
+
+  @Override
+  public NodeRole getRole() {
+    return node.servingState.getRole();
+  }
+
+  @Override
+  public long getHistoryId() {
+    return Objects.requireNonNull(node.consensus.getLog().getGenesis()).historyId();
+  }
+
+  @Override
+  public Watermarks watermarks() {
+    return node.watermarks;
+  }
+
+  /** Reads as a listener does, checks the answer, and passes on the response token's position. */
+  void readRows(int position, List<Key> keys, LongConsumer tokenReceiver) {
+    GatedRequest.Read request =
+        new GatedRequest.Read(PRINCIPAL, position, TIMEOUT_MS, TABLE, keys) {
+          @Override
+          protected void onRows(RowSet rows) {
+            history.checkRead(node.machine.id, position, keys, rows);
+            tokenReceiver.accept(rows.position());
+          }
+
+          @Override
+          protected void onFailure(TidemarkException error) {
+            checkError(error);
+          }
+        };
+    try {
+      reader.checkServing();
+      RowSet cached = reader.tryRead(position, TABLE, keys);
+      if (cached == null) {
+        dispatcher.submitRequest(request);
+      } else {
+        history.checkRead(node.machine.id, position, keys, cached);
+      }
+    } catch (TidemarkException e) {
+      checkError(e);
+    }
+  }
+
+  void waitForPosition(int position) {
+    dispatcher.submitRequest(
+        new GatedRequest.Wait(PRINCIPAL, position, TIMEOUT_MS) {
+          @Override
+          protected void onVisible(long visiblePosition) {
+            MysqlModel mysql = node.database.server;
+            boolean isStale =
+                mysql != null && mysql.process.isAlive() && mysql.data.getPosition() < position;
+            scheduler.checkInvariant(
+                Invariant.WAIT_ENDS_AFTER_VISIBILITY, !isStale, node.machine.id);
+          }
+
+          @Override
+          protected void onFailure(TidemarkException error) {
+            checkError(error);
+          }
+        });
+  }
+
+  private void checkError(TidemarkException error) {
+    history.incrementCount("refusals");
+    scheduler.checkInvariant(
+        Invariant.ERRORS_ARE_RETRYABLE, error instanceof RetryableException, error);
+  }
+
+  private @Nullable DecodedTransaction decodeTransaction(long position) {
+    Transaction transaction = node.consensus.getLog().findTransaction(position);
+    if (transaction == null || transaction.isDdl()) {
+      return null;
+    }
+    List<RowImage> images = new ArrayList<>();
+    for (int keyIndex : transaction.keys()) {
+      images.add(
+          new RowImage(
+              TableState.SCHEMA,
+              TableState.KEYS.get(keyIndex),
+              TableState.createRow(keyIndex, transaction.getVersion()),
+              TableState.CACHE_POLICY));
+    }
+    return new DecodedTransaction(position, images);
+  }
+
+  /** The query runs later, on whichever server process is there then. */
+  private CompletableFuture<RowSet> queryRows(List<Key> keys) {
+    history.incrementCount("queries");
+    CompletableFuture<RowSet> result = new CompletableFuture<>();
+    node.process.scheduleAction(
+        scheduler.drawLatencyUs(10_000),
+        () -> {
+          MysqlModel mysql = node.database.server;
+          if (mysql == null || !mysql.process.isRunning()) {
+            result.completeExceptionally(new IOException("the query failed"));
+            return;
+          }
+          TableState snapshot = mysql.data.getTable();
+          node.process.scheduleAction(
+              scheduler.drawLatencyUs(10_000),
+              () ->
+                  result.complete(
+                      new RowSet(
+                          TableState.SCHEMA,
+                          TableState.CACHE_POLICY,
+                          snapshot.selectRows(keys),
+                          node.watermarks.fed().get())));
+        });
+    return result;
+  }
+
+  /** The dispatcher calls only {@code execute} and {@code schedule}, and ignores their results. */
+  private static ScheduledExecutorService createExecutor(SimulatedProcess process) {
+    return (ScheduledExecutorService)
+        Proxy.newProxyInstance(
+            SimulatedReadPath.class.getClassLoader(),
+            new Class<?>[] {ScheduledExecutorService.class},
+            (proxy, method, arguments) -> {
+              long delayUs =
+                  arguments.length == 1
+                      ? 50
+                      : ((TimeUnit) arguments[2]).toMicros((long) arguments[1]);
+              process.scheduleAction(delayUs, (Runnable) arguments[0]);
+              return null;
+            });
+  }
+}

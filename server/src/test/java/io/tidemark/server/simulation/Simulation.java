@@ -1,0 +1,80 @@
+package io.tidemark.server.simulation;
+
+import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.role.DatabaseState;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** One schedule of one shard: genesis, faults under load, and recovery. A function of its seed. */
+final class Simulation {
+  private static final long FAULT_PHASE_US = 25_000_000;
+  private static final long RECOVERY_TIMEOUT_US = 20_000_000;
+
+  final Scheduler scheduler;
+  final History history;
+  private final List<Machine> machines;
+
+  Simulation(long seed) {
+    scheduler = new Scheduler(seed);
+    boolean isAdopted = scheduler.drawChance(0.3);
+    Transaction baseLoad =
+        new Transaction(-1, new Gtid(new UUID(0, 1), 1), List.of(1, 2), false, false);
+    TableState base = isAdopted ? TableState.EMPTY.applyTransaction(baseLoad) : TableState.EMPTY;
+    history = new History(scheduler, base);
+    machines =
+        Stream.of(Machine.SEED_ID, "b", "c")
+            .map(id -> new Machine(id, scheduler, history))
+            .toList();
+    for (Machine machine : machines) {
+      machines.stream()
+          .filter(peer -> !peer.equals(machine))
+          .forEach(peer -> machine.links.add(machine.new Link(peer)));
+    }
+    if (isAdopted) {
+      DatabaseState state = new DatabaseState(DatabaseState.Origin.ADOPTED, 0, 0);
+      machines.get(0).mysqlData = new MysqlData(scheduler, List.of(base), state);
+    }
+  }
+
+  /** Runs the schedule, and throws an {@link AssertionError} that names a violated invariant. */
+  void run() {
+    machines.forEach(Machine::startNode);
+    Workload workload = new Workload(scheduler, history, machines);
+    new FaultInjector(scheduler, machines, FAULT_PHASE_US).scheduleNextFault();
+    scheduler.runFor(FAULT_PHASE_US + FaultInjector.MAX_FAULT_DURATION_US);
+
+    int positionAfterFaults = history.getLastPosition();
+    waitUntil(() -> history.getLastPosition() > positionAfterFaults);
+    workload.isWriting = false;
+    waitUntil(
+        () ->
+            workload.consumedPosition == history.getLastPosition()
+                && countCurrentCopies(NodeRole.PRIMARY) == 1
+                && countCurrentCopies(NodeRole.REPLICA) == 2);
+  }
+
+  private long countCurrentCopies(NodeRole role) {
+    return machines.stream().filter(machine -> isCurrentCopy(machine, role)).count();
+  }
+
+  private boolean isCurrentCopy(Machine machine, NodeRole role) {
+    TableState expected = history.getLastState();
+    return machine.node != null
+        && machine.mysqlData != null
+        && machine.node.servingState.getRole() == role
+        && machine.node.watermarks.visible().get() == history.getLastPosition()
+        && machine.mysqlData.getTable().hasContentOf(expected);
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    long deadlineUs = scheduler.getTimeUs() + RECOVERY_TIMEOUT_US;
+    while (!condition.getAsBoolean()) {
+      scheduler.checkInvariant(
+          Invariant.SHARD_RECOVERS, scheduler.getTimeUs() < deadlineUs, machines);
+      scheduler.runFor(100_000);
+    }
+  }
+}
