@@ -23,7 +23,9 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <slf4j.version>2.0.20</slf4j.version>
-    <excludedGroups>long</excludedGroups>
+    <excludedGroups>${excluded.long.tag},${excluded.tools.tag}</excludedGroups>
+    <excluded.long.tag>long</excluded.long.tag>
+    <excluded.tools.tag>external-tools</excluded.tools.tag>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
   </properties>
@@ -247,7 +249,14 @@
       <!-- Also runs the tests tagged "long". -->
       <id>long</id>
       <properties>
-        <excludedGroups/>
+        <excluded.long.tag>no-tag</excluded.long.tag>
+      </properties>
+    </profile>
+    <profile>
+      <!-- Also runs the tests that need Chromium or HAProxy. CI always uses it. -->
+      <id>external-tools</id>
+      <properties>
+        <excluded.tools.tag>no-tag</excluded.tools.tag>
       </properties>
     </profile>
     <profile>

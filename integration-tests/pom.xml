@@ -22,6 +22,18 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>4.53.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -31,6 +43,7 @@
         <configuration>
           <systemPropertyVariables>
             <tidemark.launcher>${maven.multiModuleProjectDirectory}/bin/tidemark</tidemark.launcher>
+            <tidemark.version>${project.version}</tidemark.version>
           </systemPropertyVariables>
           <environmentVariables>
             <TIDEMARK_SKIP_BUILD>true</TIDEMARK_SKIP_BUILD>

@@ -11,7 +11,9 @@ import io.tidemark.cli.consumer.ReadCommand;
 import io.tidemark.cli.consumer.SqlCommand;
 import io.tidemark.cli.consumer.TailCommand;
 import io.tidemark.cli.operator.CertificatesCommand;
+import io.tidemark.cli.operator.CheckConfigCommand;
 import io.tidemark.cli.operator.ForceRecoverCommand;
+import io.tidemark.cli.operator.HaproxyConfigCommand;
 import io.tidemark.cli.operator.KeysCommand;
 import io.tidemark.cli.operator.NodeCommand;
 import io.tidemark.cli.operator.ReplaceNodeCommand;
@@ -55,6 +57,8 @@ import picocli.CommandLine.TypeConversionException;
       ForceRecoverCommand.class,
       KeysCommand.class,
       CertificatesCommand.class,
+      CheckConfigCommand.class,
+      HaproxyConfigCommand.class,
       BenchCommand.class,
       BenchWorkerCommand.class,
       VerifyCommand.class,

@@ -30,6 +30,15 @@ public final class Launcher {
     return runProcess(createProcessBuilder(arguments));
   }
 
+  /** Returns the path of a program on PATH or in {@code /usr/sbin}, or fails the test. */
+  public static Path findProgram(String name) {
+    return Arrays.stream((System.getenv("PATH") + ":/usr/sbin").split(":"))
+        .map(directory -> Path.of(directory, name))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseThrow(() -> new AssertionError(name + " is not on PATH; .ci/run installs it"));
+  }
+
   /** Runs a process to its end, with an empty stdin unless {@code builder} redirects it. */
   public static CommandResult runProcess(ProcessBuilder builder)
       throws IOException, InterruptedException {

@@ -283,6 +283,11 @@ public final class TestCluster implements AutoCloseable {
       return this;
     }
 
+    /** Makes the HTTP and binary listeners use TLS, which requires binding all interfaces. */
+    public Builder clientTls() {
+      return configure(config -> config.mapNodes(node -> node.withHosts(node.host(), "0.0.0.0")));
+    }
+
     /** Writes the cluster's files and starts no node. */
     public TestCluster create() throws IOException {
       Path directory = Files.createTempDirectory("tidemark-it-");

@@ -3,6 +3,8 @@ package io.tidemark.server.admin;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigException;
 import io.tidemark.server.config.HostPort;
@@ -12,6 +14,7 @@ import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * Applies changed certificates, and changed addresses and generations of peers, without a restart.
  * An invalid file is reported, and the previous content stays in effect. Thread-safe.
  */
-public final class ConfigReloader implements AutoCloseable {
+final class ConfigReloader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigReloader.class);
   private static final long INTERVAL_SECONDS = 1;
 
@@ -40,14 +43,8 @@ public final class ConfigReloader implements AutoCloseable {
   private byte[] appliedConfigBytes = new byte[0];
   private boolean isMysqlReloadPending;
 
-  /** Makes the local MySQL server load its certificate files again. */
-  @FunctionalInterface
-  public interface MysqlTls {
-    void reloadCertificates() throws SQLException;
-  }
-
   /** Restricts {@code tls} to the peers of {@code config}. Starts no thread. */
-  public ConfigReloader(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
+  ConfigReloader(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
     this.adminClient = new AdminClient(config.createClientConfig());
 
     this.config = config;
@@ -64,13 +61,13 @@ public final class ConfigReloader implements AutoCloseable {
   }
 
   /** Checks the files every second from now on. */
-  public void start(MysqlTls mysql) {
+  void start(MysqlEndpoint mysql) {
     executor.scheduleWithFixedDelay(
         () -> reloadFiles(mysql), INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Returns the address at which this node now dials the Raft listener of {@code peerId}. */
-  public HostPort getRaftAddress(String peerId) {
+  HostPort getRaftAddress(String peerId) {
     NodeConfig current = config;
     return current.self().getRaftAddressOf(current.cluster().getNode(peerId));
   }
@@ -80,7 +77,7 @@ public final class ConfigReloader implements AutoCloseable {
     return adminClient;
   }
 
-  private void reloadFiles(MysqlTls mysql) {
+  private void reloadFiles(MysqlEndpoint mysql) {
     List<String> problems = new ArrayList<>();
     try {
       if (tls.reloadIfChanged()) {
@@ -98,8 +95,8 @@ public final class ConfigReloader implements AutoCloseable {
     }
     reportProblems(String.join("; ", problems));
     if (isMysqlReloadPending) {
-      try {
-        mysql.reloadCertificates();
+      try (AdminSession session = new AdminSession(mysql)) {
+        session.execute(Duration.ofSeconds(5), "ALTER INSTANCE RELOAD TLS");
         isMysqlReloadPending = false;
       } catch (SQLException e) {
         LOG.debug("MySQL has not reloaded its certificate yet", e);

@@ -50,7 +50,8 @@ public record NodeSpec(
     this(id, shard, host, bindHost, ports, dataDirectory, raftAddresses, FIRST_GENERATION);
   }
 
-  static String checkId(String id) {
+  /** Returns {@code id} if it is a valid node id, and throws otherwise. */
+  public static String checkId(String id) {
     if (!ID.matcher(id).matches()) {
       throw new IllegalArgumentException(
           "node id '" + id + "' must be 1 to 63 lower-case letters, digits and inner hyphens");

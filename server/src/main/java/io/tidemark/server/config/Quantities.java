@@ -2,6 +2,7 @@ package io.tidemark.server.config;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,16 @@ public final class Quantities {
   public static Duration parseDuration(String text) {
     return Duration.ofNanos(
         parseQuantity(text, NANOS_BY_UNIT, "a duration such as 250ms, 15s, 5m, 2h or 7d"));
+  }
+
+  /** Returns the shortest text that {@link #parseDuration} converts back to {@code duration}. */
+  public static String formatDuration(Duration duration) {
+    long nanos = duration.toNanos();
+    return NANOS_BY_UNIT.entrySet().stream()
+        .filter(unit -> nanos % unit.getValue() == 0)
+        .map(unit -> nanos / unit.getValue() + unit.getKey())
+        .min(Comparator.comparingInt(String::length).thenComparing(Comparator.reverseOrder()))
+        .orElseThrow();
   }
 
   /** Parses text such as {@code 4096}, {@code 64MiB} or, as MySQL spells it, {@code 64M}. */

@@ -46,7 +46,10 @@ public final class SettingsBinder {
     }
   }
 
-  /** Returns every value of {@code settings} by its dotted key, in declaration order. */
+  /**
+   * Returns every value of {@code settings} by its dotted key, in declaration order. Durations are
+   * converted to text.
+   */
   public static Map<String, Object> flatten(Record settings) {
     Map<String, Object> values = new LinkedHashMap<>();
     for (RecordComponent component : settings.getClass().getRecordComponents()) {
@@ -55,7 +58,8 @@ public final class SettingsBinder {
       if (value instanceof Record nested) {
         flatten(nested).forEach((childKey, child) -> values.put(key + "." + childKey, child));
       } else {
-        values.put(key, value);
+        values.put(
+            key, value instanceof Duration duration ? Quantities.formatDuration(duration) : value);
       }
     }
     return values;

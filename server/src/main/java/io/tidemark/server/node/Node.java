@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.server.admin.AdminServices;
+import io.tidemark.server.admin.ServiceKeyStore;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
@@ -53,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final NodeConfig config;
   private final NodeSettings settings;
   private final NodeTls tls;
+  private final AdminServices admin;
   private final Watermarks watermarks = new Watermarks();
   private final GroupStore groupStore = new GroupStore();
   private final ServingState servingState = new ServingState();
@@ -64,7 +67,7 @@ public final class Node implements AutoCloseable {
     this.config = config;
     settings = config.bindSettings(NodeSettings.DEFAULTS);
     tls = NodeTls.load(CertificateFiles.of(config));
-    tls.setPeers(config.getPeers());
+    admin = addComponent(new AdminServices(config, tls, registry));
   }
 
   /** Returns once the listeners are bound. The node then finds its role in the background. */
@@ -81,14 +84,19 @@ public final class Node implements AutoCloseable {
 
   private void startComponents() throws IOException {
     lockDataDirectory();
-    ConsensusConfig consensusConfig = ConsensusConfig.of(config, settings.consensus());
+    ConsensusConfig consensusConfig =
+        ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
     Consensus consensus =
         addComponent(
             RaftConsensus.start(
                 consensusConfig,
                 tls,
                 watermarks,
-                Map.of(GroupStore.STATE_NAME, groupStore),
+                Map.of(
+                    GroupStore.STATE_NAME,
+                    groupStore,
+                    ServiceKeyStore.STATE_NAME,
+                    admin.getKeyStore()),
                 registry));
     SupervisedMysql mysql =
         new SupervisedMysql(config, settings.role(), consensus.getLog(), watermarks, registry);
@@ -107,7 +115,7 @@ public final class Node implements AutoCloseable {
     mysql.setChangeListener(roles::wakeUp);
     LocalNodeControl control =
         new LocalNodeControl(config.self(), consensus, mysql, roles, watermarks, servingState);
-    NodeMetrics.register(registry, control);
+    addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
     startListeners(consensus, mysql.getEndpoint(), control);
     addComponent(roles).start();
   }
@@ -116,7 +124,7 @@ public final class Node implements AutoCloseable {
       throws IOException {
     NodeSpec self = config.self();
     CommittedLog log = consensus.getLog();
-    ApiKeys apiKeys = new ApiKeys(config.credentials());
+    ApiKeys apiKeys = admin.getApiKeys();
     SnapshotService snapshots =
         addComponent(new SnapshotService(mysql, log, watermarks, settings.snapshot(), registry));
     EventPipeline events =
@@ -149,6 +157,7 @@ public final class Node implements AutoCloseable {
             apiKeys, servingState, events, reads, control, config.createClientConfig(), registry);
     HttpServer httpServer = addComponent(new HttpServer(self, tls, backend, settings.http()));
     GroupEndpoints.addRoutes(httpServer);
+    admin.start(consensus, control, mysql, httpServer.getRouter());
     httpServer.start();
   }
 

@@ -3,10 +3,15 @@ package io.tidemark.server.node;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class NodeMetrics {
   private NodeMetrics() {}
 
-  /** The registry holds {@code node} weakly, so the caller must keep it reachable. */
-  static void register(MeterRegistry registry, LocalNodeControl node) {
+  /**
+   * Registers the metrics until the result is closed. The registry holds {@code node} weakly, so
+   * the caller must keep it reachable.
+   */
+  static AutoCloseable register(MeterRegistry registry, LocalNodeControl node, Path dataDirectory) {
     Watermarks watermarks = node.watermarks();
     Map.of(
             "durable", watermarks.durable(),
@@ -44,6 +52,12 @@ final class NodeMetrics {
         .baseUnit("seconds")
         .register(registry);
     new JvmMemoryMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
+    JvmGcMetrics gcMetrics = new JvmGcMetrics();
+    gcMetrics.bindTo(registry);
+    return gcMetrics;
   }
 
   private static double readCpuSeconds(@Nullable Long pid) {

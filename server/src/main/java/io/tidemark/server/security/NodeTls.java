@@ -84,6 +84,11 @@ public final class NodeTls {
     peerFilter = identities::contains;
   }
 
+  /** Returns the DNS name by which a certificate identifies {@code nodeId}. */
+  public static String getCertificateName(String nodeId) {
+    return PeerIdentity.getNodeName(nodeId);
+  }
+
   /** Returns when the certificate in use expires. */
   public Instant getExpiryTime() {
     return contexts.expiryTime;

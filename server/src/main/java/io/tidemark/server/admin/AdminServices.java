@@ -1,0 +1,57 @@
+package io.tidemark.server.admin;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.server.config.HostPort;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.http.HttpRouter;
+import io.tidemark.server.role.NodeControl;
+import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.NodeTls;
+import java.io.IOException;
+
+/** One node's service keys, console and reloading of its configuration. Thread-safe. */
+public final class AdminServices implements AutoCloseable {
+  private final ApiKeys apiKeys;
+  private final ServiceKeyStore keyStore;
+  private final ConfigReloader reloader;
+  private final MeterRegistry registry;
+
+  /** Creates the parts that the consensus layer needs. Starts no thread. */
+  public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
+    this.apiKeys = new ApiKeys(config.credentials());
+    this.keyStore = new ServiceKeyStore(apiKeys);
+    this.reloader = new ConfigReloader(config, tls, registry);
+    this.registry = registry;
+    apiKeys.setLoadedCondition(() -> false);
+  }
+
+  public ApiKeys getApiKeys() {
+    return apiKeys;
+  }
+
+  public ServiceKeyStore getKeyStore() {
+    return keyStore;
+  }
+
+  /** Returns the address at which this node now dials the Raft listener of {@code peerId}. */
+  public HostPort getRaftAddress(String peerId) {
+    return reloader.getRaftAddress(peerId);
+  }
+
+  /** Adds the HTTP routes and starts to watch the configuration files. */
+  public void start(
+      Consensus consensus, NodeControl control, MysqlEndpoint mysql, HttpRouter router)
+      throws IOException {
+    apiKeys.setLoadedCondition(() -> consensus.getState().isCaughtUp());
+    new ServiceKeyRoutes(keyStore, consensus).addTo(router);
+    new ConsoleRoutes(control, registry, reloader::getAdminClient).addTo(router);
+    reloader.start(mysql);
+  }
+
+  @Override
+  public void close() {
+    reloader.close();
+  }
+}
