@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,8 @@ final class NetworkClient extends TidemarkClient {
   private final List<Router> routers = new ArrayList<>();
   private final List<Router> shardRouters = new ArrayList<>();
   private final @Nullable Router gatewayRouter;
+  // Per shard, so that a stalled shard cannot exhaust a gateway connection's limit.
+  private final List<Semaphore> requestPermits = new ArrayList<>();
   private final @Nullable EventLoops ownedEventLoops;
   private final EventLoop eventLoop;
   private final TickClock clock;
@@ -57,6 +60,7 @@ final class NetworkClient extends TidemarkClient {
     clock = new TickClock(MILLISECONDS.toNanos(2 * MAX_TICK_MS), System.nanoTime());
     Connector connector = new Connector(eventLoop, config, options.clientName());
     for (ClientConfig.Shard shard : config.shards()) {
+      requestPermits.add(new Semaphore(options.maxPendingRequests()));
       shardRouters.add(new Router(listEndpoints(shard), connector, clock, options));
     }
     routers.addAll(shardRouters);
@@ -125,7 +129,9 @@ final class NetworkClient extends TidemarkClient {
     try {
       ClientConfig.checkShard(request.shard(), shardCount);
       checkTextLength("the group request", request.toString().length());
-      return shardRouters.get(request.shard()).submitRequest(new Request.Group(request), timeout);
+      return shardRouters
+          .get(request.shard())
+          .submitRequest(new Request.Group(request), timeout, requestPermits.get(request.shard()));
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -155,7 +161,7 @@ final class NetworkClient extends TidemarkClient {
   }
 
   private <T> CompletableFuture<T> submitRequest(int shard, Request<T> request, Duration timeout) {
-    return getRouter(shard).submitRequest(request, timeout);
+    return getRouter(shard).submitRequest(request, timeout, requestPermits.get(shard));
   }
 
   private Router getRouter(int shard) {

@@ -10,6 +10,7 @@ import io.tidemark.protocol.Token;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +31,19 @@ final class RequestDispatcher {
 
   private final NodeSet nodes;
   private final long hedgeDelayNs;
-  private final Runnable onCallFinished;
   private final Queue<Call<?>> calls = new ArrayDeque<>();
   private int hedgeBudget = MAX_HEDGE_BUDGET;
 
-  RequestDispatcher(NodeSet nodes, long hedgeDelayNs, Runnable onCallFinished) {
+  RequestDispatcher(NodeSet nodes, long hedgeDelayNs) {
     this.nodes = nodes;
     this.hedgeDelayNs = hedgeDelayNs;
-    this.onCallFinished = onCallFinished;
   }
 
-  <T> void startCall(Request<T> request, long timeoutNs, CompletableFuture<T> future) {
+  /** Starts a request that holds one of {@code permits} until it finishes. */
+  <T> void startCall(
+      Request<T> request, long timeoutNs, CompletableFuture<T> future, Semaphore permits) {
     long nowNs = System.nanoTime();
-    Call<T> call = new Call<>(request, future, nowNs, timeoutNs);
+    Call<T> call = new Call<>(request, future, permits, nowNs, timeoutNs);
     calls.add(call);
     hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + 1);
     call.startAttempt(nowNs);
@@ -72,6 +73,7 @@ final class RequestDispatcher {
   private final class Call<T> implements Connection.Exchange {
     private final Request<T> request;
     private final RetryState retryState = new RetryState();
+    private final Semaphore permits;
     private final long deadlineNs;
     private @Nullable CompletableFuture<T> pendingFuture;
     private @Nullable TidemarkException lastError;
@@ -79,7 +81,13 @@ final class RequestDispatcher {
     private int inFlightMask;
     private int servingNode = NodeSelector.NO_NODE;
 
-    Call(Request<T> request, CompletableFuture<T> future, long nowNs, long timeoutNs) {
+    Call(
+        Request<T> request,
+        CompletableFuture<T> future,
+        Semaphore permits,
+        long nowNs,
+        long timeoutNs) {
+      this.permits = permits;
       this.request = request;
       pendingFuture = future;
       deadlineNs = nowNs + timeoutNs;
@@ -143,7 +151,7 @@ final class RequestDispatcher {
         nextActionNs = System.nanoTime() + LAG_THRESHOLD_NS;
       }
       pendingFuture = null;
-      onCallFinished.run();
+      permits.release();
       future.complete(result);
     }
 
@@ -164,7 +172,7 @@ final class RequestDispatcher {
       CompletableFuture<T> future = pendingFuture;
       if (future != null) {
         pendingFuture = null;
-        onCallFinished.run();
+        permits.release();
         future.completeExceptionally(error);
       }
     }

@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,6 @@ final class Router {
   private final NodeSet nodes;
   private final RequestDispatcher dispatcher;
   private final List<ShardStream> streams = new ArrayList<>();
-  private final AtomicInteger pendingRequestCount = new AtomicInteger();
-  private final int maxPendingRequests;
   private @Nullable PrimaryListener primaryListener;
   private boolean started;
   private boolean closed;
@@ -40,26 +38,23 @@ final class Router {
   Router(List<Endpoint> endpoints, Connector connector, TickClock clock, ClientOptions options) {
     this.clock = clock;
     eventLoop = connector.getEventLoop();
-    maxPendingRequests = options.maxPendingRequests();
     // A state change is handled in a task of its own, because it can occur inside onTick.
     nodes = new NodeSet(endpoints, connector, clock, () -> tryExecute(this::onStateChange));
     long hedgeDelayNs = TimeUnit.NANOSECONDS.convert(options.hedgeDelay());
-    dispatcher = new RequestDispatcher(nodes, hedgeDelayNs, pendingRequestCount::decrementAndGet);
+    dispatcher = new RequestDispatcher(nodes, hedgeDelayNs);
   }
 
-  <T> CompletableFuture<T> submitRequest(Request<T> request, Duration timeout) {
+  <T> CompletableFuture<T> submitRequest(Request<T> request, Duration timeout, Semaphore permits) {
     long timeoutNs = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
     CompletableFuture<T> future = new CompletableFuture<>();
-    if (pendingRequestCount.incrementAndGet() > maxPendingRequests) {
-      rejectRequest(
-          future,
+    if (!permits.tryAcquire()) {
+      future.completeExceptionally(
           TidemarkException.of(
-              ErrorCode.OVERLOADED,
-              "the client has reached maxPendingRequests=" + maxPendingRequests));
+              ErrorCode.OVERLOADED, "the client has reached maxPendingRequests for the shard"));
     } else if (eventLoop.inEventLoop()) {
-      startCall(request, timeoutNs, future);
-    } else if (!tryExecute(() -> startCall(request, timeoutNs, future))) {
-      rejectRequest(future, TidemarkClient.createClosedError());
+      startCall(request, timeoutNs, future, permits);
+    } else if (!tryExecute(() -> startCall(request, timeoutNs, future, permits))) {
+      future.completeExceptionally(TidemarkClient.createClosedError());
     }
     return future;
   }
@@ -128,13 +123,14 @@ final class Router {
     }
   }
 
-  private <T> void startCall(Request<T> request, long timeoutNs, CompletableFuture<T> future) {
+  private <T> void startCall(
+      Request<T> request, long timeoutNs, CompletableFuture<T> future, Semaphore permits) {
     if (closed) {
-      rejectRequest(future, TidemarkClient.createClosedError());
+      future.completeExceptionally(TidemarkClient.createClosedError());
       return;
     }
     connectOnce();
-    dispatcher.startCall(request, timeoutNs, future);
+    dispatcher.startCall(request, timeoutNs, future, permits);
   }
 
   private void addStream(ShardStream stream) {
@@ -157,11 +153,6 @@ final class Router {
       started = true;
       nodes.onTick(0);
     }
-  }
-
-  private void rejectRequest(CompletableFuture<?> future, TidemarkException error) {
-    pendingRequestCount.decrementAndGet();
-    future.completeExceptionally(error);
   }
 
   private void failAll(TidemarkException error) {

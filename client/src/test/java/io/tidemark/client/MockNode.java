@@ -41,6 +41,7 @@ final class MockNode implements AutoCloseable {
   volatile ErrorCode subscribeError;
   volatile int redeliveryCount;
   volatile int resultLag;
+  volatile int maxBatchEventCount = 1;
   volatile String status = "NEW";
 
   private final ServerSocket listener = new ServerSocket(0, 512, InetAddress.getLoopbackAddress());
@@ -115,8 +116,7 @@ final class MockNode implements AutoCloseable {
         sendMessage(new Message.Pong(role));
       }
       while (subscription != null && creditBytes > 0 && sentPosition < logPosition) {
-        sentPosition++;
-        sendBatch(true);
+        sendBatch(Math.min(maxBatchEventCount, logPosition - sentPosition));
       }
       output.readBytes(socket.getOutputStream(), output.readableBytes()).clear();
       return true;
@@ -140,7 +140,7 @@ final class MockNode implements AutoCloseable {
         sentPosition = token == null ? namedPosition : token.position() - redeliveryCount;
         subscription = subscribe;
         creditBytes = subscribe.creditBytes();
-        sendBatch(false);
+        sendBatch(0);
       } else if (message instanceof Message.Credit credit) {
         creditBytes += credit.creditBytes();
       } else if (message instanceof Message.Cancel) {
@@ -171,11 +171,12 @@ final class MockNode implements AutoCloseable {
       }
     }
 
-    private void sendBatch(boolean hasEvent) {
+    private void sendBatch(long eventCount) {
       int shard = subscription.shard();
-      Token resumeToken = Token.endOf(1, shard, sentPosition);
+      Token resumeToken = Token.endOf(1, shard, sentPosition + eventCount);
       int frameIndex = EventCodec.beginBatch(output, subscription.id(), resumeToken, null);
-      if (hasEvent) {
+      while (sentPosition < resumeToken.position()) {
+        sentPosition++;
         EventCodec.writeEvent(output, Orders.createEvent(shard, sentPosition, sentPosition));
         sentEventCount.incrementAndGet();
       }

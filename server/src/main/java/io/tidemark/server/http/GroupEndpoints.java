@@ -60,7 +60,7 @@ public final class GroupEndpoints {
   private CompletableFuture<ApiResponse> commitOffset(ApiRequest request, Action action) {
     JsonBody body = request.parseBody(List.of("group", "member", "shard", "epoch", "offset"));
     Integer shard = body.findInteger("shard");
-    Integer epoch = body.findInteger("epoch");
+    Long epoch = body.findLong("epoch");
     if (shard == null || epoch == null) {
       throw ApiRequest.createInvalidError("fields 'shard' and 'epoch' are required");
     }
