@@ -93,14 +93,18 @@ class BinaryServerTest {
 
   @BeforeEach
   void startServer() throws IOException {
+    server =
+        startListener(shard, new ListenerSettings(1, 40, 8, 24 << 20, 0.5, Duration.ofMillis(5)));
+  }
+
+  static BinaryServer startListener(TestShard shard, ListenerSettings settings) throws IOException {
     var served = new ServedShard(shard.reader, new BacklogSource(), null, null);
     var principals = Map.of("key", PRINCIPAL, "other-key", OTHER);
-    server =
-        BinaryServer.start(
-            new InetSocketAddress("127.0.0.1", 0),
-            new ListenerContext("s0-a", shard.servingState, List.of(served), principals::get, null),
-            new ListenerSettings(1, 40, 8, 24 << 20, 0.5, Duration.ofMillis(5)),
-            shard.registry);
+    return BinaryServer.start(
+        new InetSocketAddress("127.0.0.1", 0),
+        new ListenerContext("s0-a", shard.servingState, List.of(served), principals::get, null),
+        settings,
+        shard.registry);
   }
 
   @AfterEach
