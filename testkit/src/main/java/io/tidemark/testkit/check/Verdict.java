@@ -37,10 +37,10 @@ public record Verdict(
     examples.forEach(example -> text.append("  ").append(example).append('\n'));
     return text.append(wrongCount == 0 ? "PASS: " : "FAIL: ")
         .append(wrongCount)
-        .append(" violations in ")
+        .append(" violations. Records: ")
         .append(
             recordCounts.entrySet().stream()
-                .map(entry -> entry.getValue() + " " + entry.getKey().replace('_', ' '))
+                .map(entry -> entry.getKey().replace('_', ' ') + " " + entry.getValue())
                 .collect(Collectors.joining(", ")))
         .append('\n')
         .toString();

@@ -110,7 +110,7 @@ public final class LoadRun implements AutoCloseable {
     LOGGER.info("Draining the consumers and comparing the copies");
     List<Token> endTokens =
         Tasks.mapInParallel(
-            shards, shard -> database.writeMarker(shard, RunDatabase.END_MARKER_ID));
+            shards, shard -> database.writeMarker(shard, BenchSchema.END_MARKER_ID));
     WorkerResult total = WorkerResult.createEmpty();
     Tasks.runInParallel(
         workers,

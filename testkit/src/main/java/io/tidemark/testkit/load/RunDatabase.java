@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
 
 /** Creates, marks, compares and drops a run's database on each shard. Thread-safe. */
 final class RunDatabase implements AutoCloseable {
-  static final long START_MARKER_ID = 1;
-  static final long END_MARKER_ID = 2;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RunDatabase.class);
   private static final Duration MARKER_TIMEOUT = Duration.ofMinutes(2);
@@ -70,7 +68,7 @@ final class RunDatabase implements AutoCloseable {
       createdShards.add(shard);
       schema.createTables(connection, initialRowCounts);
     }
-    Token token = writeMarker(shard, START_MARKER_ID);
+    Token token = writeMarker(shard, BenchSchema.START_MARKER_ID);
     for (ClientConfig.Node node : config.getNodes(shard)) {
       try (TidemarkClient nodeClient =
           TidemarkClient.connect(restrictToNode(shard, node), COPY_OPTIONS)) {

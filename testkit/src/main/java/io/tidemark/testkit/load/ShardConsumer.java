@@ -93,7 +93,7 @@ final class ShardConsumer {
       if (!rowId.table().equals(BenchSchema.MARKERS)) {
         readBack(event, rowId, receivedUs);
         checkSequence(event, rowId, receivedUs);
-      } else if (rowId.id() == RunDatabase.END_MARKER_ID) {
+      } else if (rowId.id() == BenchSchema.END_MARKER_ID) {
         hasEnded = true;
         appendRecord(new HistoryRecord.StreamEnd(name, shard));
       }

@@ -5,6 +5,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.ValueReader;
 import io.tidemark.testkit.history.RowDigest;
+import io.tidemark.testkit.history.RowId;
 import io.tidemark.testkit.history.RowImage;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -38,6 +39,12 @@ public record BenchSchema(String database) {
 
   /** Rows whose events delimit the run in each shard's stream. */
   public static final String MARKERS = "markers";
+
+  /** The marker that precedes the run's first write. */
+  public static final long START_MARKER_ID = 1;
+
+  /** The marker that follows the run's last write. */
+  public static final long END_MARKER_ID = 2;
 
   private static final int LOAD_BATCH_ROW_COUNT = 1000;
   private static final List<String> COMMON_COLUMNS =
@@ -113,13 +120,9 @@ public record BenchSchema(String database) {
   public RowDigest queryDigest(Connection connection, long minWriteId) throws SQLException {
     RowDigest digest = RowDigest.EMPTY;
     for (String table : List.of(ORDERS, PAYMENTS, SHIPMENTS)) {
-      String columnNames =
-          streamColumns(table)
-              .map(column -> column.substring(0, column.indexOf(' ')))
-              .collect(Collectors.joining(", "));
       String sql =
-          "SELECT COUNT(*), SUM(CRC32(CONCAT_WS('|', %s))) FROM %s WHERE write_id >= %d"
-              .formatted(columnNames, getTable(table).toSql(), minWriteId);
+          "SELECT COUNT(*), SUM(%s) FROM %s WHERE write_id >= %d"
+              .formatted(formatChecksum(table), getTable(table).toSql(), minWriteId);
       try (Statement statement = connection.createStatement();
           ResultSet result = statement.executeQuery(sql)) {
         result.next();
@@ -127,6 +130,17 @@ public record BenchSchema(String database) {
       }
     }
     return digest;
+  }
+
+  /** Lets MySQL compute the image of {@code row}. Returns null if the row is absent. */
+  public @Nullable RowImage queryImage(Connection connection, RowId row) throws SQLException {
+    String sql =
+        "SELECT write_id, %s FROM %s WHERE id = %d"
+            .formatted(formatChecksum(row.table()), getTable(row.table()).toSql(), row.id());
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      return result.next() ? new RowImage(result.getLong(1), result.getLong(2)) : null;
+    }
   }
 
   /** Returns the qualified name of {@code table}. */
@@ -175,6 +189,12 @@ public record BenchSchema(String database) {
                   firstId,
                   Math.min(rowCount, firstId + LOAD_BATCH_ROW_COUNT - 1)));
     }
+  }
+
+  private static String formatChecksum(String table) {
+    return streamColumns(table)
+        .map(column -> column.substring(0, column.indexOf(' ')))
+        .collect(Collectors.joining(", ", "CRC32(CONCAT_WS('|', ", "))"));
   }
 
   private static Stream<String> streamColumns(String table) {

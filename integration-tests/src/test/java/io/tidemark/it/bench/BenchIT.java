@@ -1,0 +1,102 @@
+package io.tidemark.it.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.it.support.CommandResult;
+import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.testkit.load.Tasks;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code bench}, {@code bench-worker} and {@code verify} against a cluster of two shards. */
+class BenchIT {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(2);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void recordsHistoryThatVerifyAcceptsUntilItIsAltered(@TempDir Path directory) throws Exception {
+    Path historyFile = directory.resolve("history.ndjson");
+    JsonNode report = runBench("--history", historyFile, "--cold-reads", "shared");
+    assertThat(report.at("/cold_read_ms/count")).isEqualTo(report.at("/read_back_ms/count"));
+
+    JsonNode verdict = Launcher.runCommand("verify", historyFile, "--json").parseJson();
+    assertThat(verdict.at("/record_counts/reads")).isEqualTo(report.at("/counts/events"));
+
+    List<String> lines = new ArrayList<>(Files.readAllLines(historyFile));
+    lines.remove(
+        lines.stream().filter(line -> line.contains("\"event\"")).findFirst().orElseThrow());
+    CommandResult rejection = Launcher.runCommand("verify", Files.write(historyFile, lines));
+    assertThat(rejection.exitStatus()).isEqualTo(1);
+    assertThat(rejection.stdout()).contains("VIOLATED", "skips");
+  }
+
+  @Test
+  void mergesResultsOfRemoteWorkers() throws Exception {
+    String address = "127.0.0.1:" + TestPorts.reserveRange(1);
+    Future<List<CommandResult>> workers =
+        Tasks.startTask(
+            "workers",
+            () ->
+                Tasks.mapInParallel(
+                    List.of("writer", "consumer", "both"),
+                    role ->
+                        cluster.runCommand(
+                            "bench-worker", "--coordinator", address, "--role", role)));
+
+    JsonNode report = runBench("--listen", address, "--workers", 3, "--watch-shards", 1);
+
+    workers.get().forEach(CommandResult::assertSuccess);
+    assertThat(report.at("/clock/max_error_ms").asDouble()).isPositive();
+    assertThat(report.at("/details/watched_read_back_ms_by_second")).hasSize(2);
+  }
+
+  @Test
+  void rejectsInvalidOptions() throws Exception {
+    for (String option : List.of("--rate=NaN", "--shards=3", "--duration=0s", "--workers=2")) {
+      assertThat(cluster.runCommand("bench", option).exitStatus()).as(option).isEqualTo(2);
+    }
+  }
+
+  private static JsonNode runBench(Object... options) throws Exception {
+    Stream<Object> common =
+        Stream.of(
+            "bench",
+            "--json",
+            "--rate=100",
+            "--consumers=3",
+            "--duration=2s",
+            "--warmup=0s",
+            "--orders=1000",
+            "--seed=1");
+    JsonNode report =
+        cluster.runCommand(Stream.concat(common, Stream.of(options)).toArray()).parseJson();
+    assertThat(report.get("wrong_count").asLong()).isZero();
+    assertThat(report.at("/counts/acknowledged_writes").asLong()).isBetween(300L, 500L);
+    assertThat(report.at("/read_back_ms/count").asLong())
+        .isGreaterThan(900)
+        .isEqualTo(report.at("/counts/events").asLong());
+    assertThat(report.at("/counts/compared_copies").asInt()).isEqualTo(6);
+    assertThat(report.get("server_cores").asDouble()).isPositive();
+    return report;
+  }
+}
