@@ -33,7 +33,7 @@ public record MysqlInstallation(Path serverProgram) {
           .orElseThrow(
               () ->
                   new IOException(
-                      HOME_VARIABLE + "=" + home.get() + " has no bin/mysqld of version 8.4"));
+                      HOME_VARIABLE + "=" + home.get() + " lacks mysqld 8.4 or the mysql client"));
     }
     Optional<MysqlInstallation> onPath = findServer(listPathDirectories());
     return onPath.isPresent() ? onPath.get() : installIntoCache();
@@ -53,7 +53,10 @@ public record MysqlInstallation(Path serverProgram) {
     for (Path program : findPrograms(directories, "mysqld").toList()) {
       Process process = new ProcessBuilder(program.toString(), "--version").start();
       if (new String(process.getInputStream().readAllBytes(), UTF_8).contains("Ver 8.4.")) {
-        return Optional.of(new MysqlInstallation(program.toRealPath()));
+        MysqlInstallation installation = new MysqlInstallation(program.toRealPath());
+        if (Files.isExecutable(installation.getProgram("mysql"))) {
+          return Optional.of(installation);
+        }
       }
     }
     return Optional.empty();

@@ -72,7 +72,8 @@ public final class MysqlProcess {
       MysqlInstallation installation, Path dataDirectory, Map<String, String> options)
       throws IOException, InterruptedException {
     Path optionFile =
-        Files.writeString(appendSuffix(dataDirectory, ".cnf"), formatOptionFile(options));
+        Files.writeString(
+            appendSuffix(dataDirectory, ".cnf"), MysqlOptions.formatOptionFile("mysqld", options));
     Path logFile = appendSuffix(dataDirectory, ".log");
     long logOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
     String program = installation.serverProgram().toString();
@@ -146,16 +147,6 @@ public final class MysqlProcess {
               .collect(Collectors.joining(" "));
       return "mysqld exited with status " + process.exitValue() + " (" + logFile + ") " + errors;
     }
-  }
-
-  private static String formatOptionFile(Map<String, String> options) {
-    StringBuilder text = new StringBuilder("# Generated at each start.\n[mysqld]\n");
-    options.forEach(
-        (name, value) -> {
-          String escaped = value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
-          text.append(name).append("=\"").append(escaped).append("\"\n");
-        });
-    return text.toString();
   }
 
   private static Path appendSuffix(Path path, String suffix) {

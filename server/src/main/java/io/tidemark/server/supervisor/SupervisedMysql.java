@@ -14,6 +14,7 @@ import io.tidemark.mysql.control.MysqlInstallation;
 import io.tidemark.mysql.control.MysqlProcess;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.SafetySettingsCheck;
+import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.HostPort;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,7 @@ public final class SupervisedMysql implements Database {
   private @Nullable VisibilityTracker tracker;
   private @Nullable ReplicaFeed feed;
   private @Nullable BinlogCapture capture;
+  private @Nullable ShutdownWatchdog watchdog;
 
   public SupervisedMysql(
       NodeConfig node,
@@ -215,6 +218,7 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public void kill() {
+    stopWatchdog();
     // An operation ends when its process does. An interrupt would close the log's file channels.
     while (!operation.isDone()) {
       killProcess();
@@ -227,6 +231,13 @@ public final class SupervisedMysql implements Database {
     feed = null;
     capture = null;
     session.close();
+  }
+
+  private void stopWatchdog() {
+    if (watchdog != null) {
+      watchdog.close();
+      watchdog = null;
+    }
   }
 
   private void killProcess() {
@@ -318,14 +329,24 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public void detachAcknowledger() throws DatabaseException {
-    closeTask(capture);
+    stopWatchdog();
+    // The statement waits for MySQL's acknowledgment receiver, which polls with a timeout of 1 s.
+    // Closing the acknowledger's socket while it waits ends that poll.
+    BinlogCapture attached = capture;
+    CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS).execute(() -> closeTask(attached));
     run("disabling semi-sync", admin::disableSemiSync);
+    closeTask(attached);
     capture = null;
   }
 
   @Override
   public void allowWrites() throws DatabaseException {
-    run("allowing writes", admin::allowWrites);
+    run(
+        "allowing writes",
+        () -> {
+          watchdog = ShutdownWatchdog.start(config, Objects.requireNonNull(process, "process"));
+          admin.allowWrites();
+        });
   }
 
   @Override

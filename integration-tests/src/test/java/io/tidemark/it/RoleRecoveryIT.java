@@ -1,0 +1,250 @@
+package io.tidemark.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.config.Credentials;
+import io.tidemark.server.supervisor.MysqlDataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Drives a node through each recovery path of the role state machine, one fault at a time. */
+class RoleRecoveryIT {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        TestCluster.builder()
+            .setting("consensus.segment_bytes", "256KiB")
+            .setting("consensus.retention_bytes", "1MiB")
+            .start();
+    cluster.executeSql(
+        0,
+        "CREATE DATABASE shop",
+        "CREATE TABLE shop.orders (id INT PRIMARY KEY, note MEDIUMTEXT)");
+    compareCopies();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @AfterEach
+  void checkRecovery() throws Exception {
+    compareCopies();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO shop.orders VALUES (1, 'a')", "CREATE DATABASE archive"})
+  void rewindsUnacknowledgedTransaction(String sql) throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    Future<Boolean> commit = startUnacknowledgedCommit(primary, sql);
+    cluster.killNode(primary.id());
+    assertThatThrownBy(commit::get).hasCauseInstanceOf(SQLException.class);
+
+    int logOffset = readLog(primary).length();
+    cluster.executeSql(0, sql);
+    cluster.startNode(primary.id());
+    compareCopies();
+    assertThat(readLog(primary).substring(logOffset))
+        .containsPattern("Rewind removed [1-9]")
+        .doesNotContain("cloning");
+  }
+
+  @Test
+  void confirmsNothingWhenMysqlShutsDownWhileItsNodeIsFrozen() throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    Future<Boolean> commit =
+        startUnacknowledgedCommit(primary, "INSERT INTO shop.orders VALUES (2, 'b')");
+    try {
+      ProcessHandle.of(primary.mysqlPid()).orElseThrow().destroy();
+      assertThatThrownBy(commit::get).hasCauseInstanceOf(SQLException.class);
+    } finally {
+      cluster.signalNode(primary.id(), "CONT");
+    }
+  }
+
+  @Test
+  void clonesReplicaWithErrantTransaction() throws Exception {
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    cluster.signalNode(replica.id(), "STOP");
+    try {
+      executeAsAdministrator(
+          replica, "SET GLOBAL read_only = OFF", "INSERT INTO shop.orders VALUES (3, 'errant')");
+    } finally {
+      cluster.signalNode(replica.id(), "CONT");
+    }
+    waitUntilRestarted(replica);
+  }
+
+  @Test
+  void clonesReplicaBehindRetainedLog() throws Exception {
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    cluster.killNode(replica.id());
+    int logOffset = readLog(replica).length();
+    cluster.executeSql(0, "INSERT INTO shop.orders VALUES (4, '')");
+    String token;
+    String primaryId = cluster.waitForPrimary(0).id();
+    try (HttpEventStream stream = HttpEventStream.open(cluster, primaryId, "shard=0&from=latest")) {
+      token = stream.readObject().get("token").asText();
+    }
+    cluster.waitUntil(
+        "the replica's position has expired",
+        () -> {
+          try (HttpEventStream stream =
+              HttpEventStream.open(cluster, primaryId, "shard=0&from=earliest")) {
+            cluster.executeSql(
+                0, "UPDATE shop.orders SET note = REPEAT(UUID(), 2000) WHERE id = 4");
+            return stream.readObject().get("token").asText().compareTo(token) > 0;
+          } catch (SQLException e) {
+            throw new IOException(e);
+          }
+        });
+    cluster.startNode(replica.id());
+    compareCopies();
+    assertThat(readLog(replica).substring(logOffset)).contains("cloning");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM shop.orders",
+        "SELECT * FROM shop.orders FOR SHARE",
+        "LOCK TABLES shop.orders READ"
+      })
+  void killsConnectionThatBlocksApplier(String blockingSql) throws Exception {
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    try (Connection blocker = cluster.openConnection(replica.mysqlAddress())) {
+      blocker.setAutoCommit(false);
+      blocker.createStatement().execute(blockingSql);
+      cluster.executeSql(
+          0, "REPLACE INTO shop.orders VALUES (5, UUID())", "ALTER TABLE shop.orders COMMENT 'a'");
+      compareCopies();
+      assertThat(blocker.isValid(10)).isFalse();
+    }
+    assertThat(cluster.getStatus(replica.id()).mysqlPid()).isEqualTo(replica.mysqlPid());
+  }
+
+  @Test
+  void keepsDataOfAnotherHistory() throws Exception {
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    cluster.killNode(replica.id());
+    Path stateFile = Path.of(replica.dataDirectory(), "mysql", MysqlDataDirectory.STATE_FILE_NAME);
+    String ownState = Files.readString(stateFile);
+    String foreignState = ownState.replaceAll("history_id=.*", "history_id=42");
+    Files.writeString(stateFile, foreignState);
+    cluster.startNode(replica.id());
+    cluster.waitUntil(
+        "the node refuses the data",
+        () -> cluster.getStatus(replica.id()).detail().contains("another history"));
+    assertThat(stateFile).hasContent(foreignState);
+
+    cluster.killNode(replica.id());
+    Files.writeString(stateFile, ownState);
+    cluster.startNode(replica.id());
+  }
+
+  @Test
+  void savesCommitsConfirmedAfterSafetySettingChanged() throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    executeAsAdministrator(primary, "SET GLOBAL rpl_semi_sync_source_timeout = 0");
+    int confirmedCount = 0;
+    try (Connection connection = cluster.openConnection(primary.mysqlAddress())) {
+      while (true) {
+        connection
+            .createStatement()
+            .execute("INSERT INTO shop.orders VALUES (100 + " + confirmedCount + ", '')");
+        confirmedCount++;
+      }
+    } catch (SQLException fenced) {
+      waitUntilRestarted(primary);
+    }
+    compareCopies();
+    assertThat(executeAsAdministrator(primary, "SELECT id FROM shop.orders WHERE id >= 100"))
+        .hasSizeGreaterThanOrEqualTo(confirmedCount);
+  }
+
+  /** Freezes the node and returns once {@code sql} waits for an acknowledgment. */
+  private static Future<Boolean> startUnacknowledgedCommit(NodeStatus primary, String sql)
+      throws Exception {
+    cluster.signalNode(primary.id(), "STOP");
+    FutureTask<Boolean> commit =
+        new FutureTask<>(
+            () -> {
+              try (Connection connection = cluster.openConnection(primary.mysqlAddress())) {
+                return connection.createStatement().execute(sql);
+              }
+            });
+    new Thread(commit).start();
+    String query =
+        "SELECT id FROM information_schema.processlist WHERE state LIKE '%semi-sync ACK%'";
+    cluster.waitUntil("the commit waits", () -> !executeAsAdministrator(primary, query).isEmpty());
+    return commit;
+  }
+
+  private static void waitUntilRestarted(NodeStatus node) throws Exception {
+    cluster.waitUntil(
+        "MySQL has restarted",
+        () -> !node.mysqlPid().equals(cluster.getStatus(node.id()).mysqlPid()));
+  }
+
+  private static void compareCopies() throws Exception {
+    cluster.waitUntilHealthy();
+    long position = cluster.waitForPrimary(0).durablePosition();
+    Set<String> checksums = new HashSet<>();
+    for (NodeStatus node : cluster.getStatuses()) {
+      cluster.waitUntil(
+          node.id() + " has applied the log",
+          () -> Long.valueOf(position).equals(cluster.getStatus(node.id()).visiblePosition()));
+      checksums.add(
+          executeAsAdministrator(node, "CHECKSUM TABLE shop.orders").get(0).get("Checksum"));
+    }
+    assertThat(checksums).hasSize(1);
+  }
+
+  /** Returns the rows of the last statement. */
+  private static List<AdminSession.ResultRow> executeAsAdministrator(
+      NodeStatus node, String... statements) throws IOException {
+    MysqlEndpoint endpoint =
+        new MysqlEndpoint(
+            MysqlAccounts.LOOPBACK_HOST,
+            cluster.getConfig().getNode(node.id()).ports().mysql(),
+            MysqlAccounts.NODE_USER,
+            Credentials.load(cluster.getConfig().credentialsDirectory()).nodePassword());
+    List<AdminSession.ResultRow> rows = List.of();
+    try (AdminSession session = new AdminSession(endpoint)) {
+      for (String sql : statements) {
+        rows = session.execute(TestCluster.TIMEOUT, sql);
+      }
+    } catch (SQLException e) {
+      throw new IOException(e);
+    }
+    return rows;
+  }
+
+  private static String readLog(NodeStatus node) throws IOException {
+    return Files.readString(cluster.getLogFile(node.id()));
+  }
+}
