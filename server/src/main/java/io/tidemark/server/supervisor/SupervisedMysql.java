@@ -164,6 +164,7 @@ public final class SupervisedMysql implements Database {
           directory.deleteStagingDirectory();
           healthCheck.checkFreeSpace();
           startProcess(directory.getPath());
+          directory.removeOrphanSchemaDirectories(admin.readSchemaNames());
         });
   }
 
