@@ -1,14 +1,14 @@
 package io.tidemark.server.log.store;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes an entry as a segment record: CRC-32C, payload length, term, index and payload. */
 final class RecordCodec {
   static final int HEADER_BYTES = 24;
+
+  private static final int TERM_OFFSET = 8;
+  private static final int INDEX_OFFSET = 16;
 
   private RecordCodec() {}
 
@@ -21,38 +21,35 @@ final class RecordCodec {
     int start = output.position();
     output.putInt(0).putInt(entry.payload().length).putLong(entry.term()).putLong(entry.index());
     output.put(entry.payload());
-    int checksum =
-        LogFiles.computeChecksum(
-            output.array(),
-            output.arrayOffset() + start + Integer.BYTES,
-            getRecordBytes(entry) - Integer.BYTES);
-    output.putInt(start, checksum);
+    output.putInt(start, computeChecksum(output, start, getRecordBytes(entry)));
+  }
+
+  /** Returns the size that the next header declares, or -1 if it is not {@code expectedIndex}'s. */
+  static int peekRecordBytes(ByteBuffer input, long expectedIndex) {
+    if (input.remaining() < HEADER_BYTES
+        || input.getLong(input.position() + INDEX_OFFSET) != expectedIndex) {
+      return -1;
+    }
+    int length = input.getInt(input.position() + Integer.BYTES);
+    return length < 0 || length > SegmentStore.MAX_PAYLOAD_BYTES ? -1 : HEADER_BYTES + length;
   }
 
   /** Returns the next entry, or null if no intact record with {@code expectedIndex} follows. */
-  static @Nullable StoredEntry readRecord(InputStream input, long expectedIndex)
-      throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    if (input.readNBytes(header.array(), 0, HEADER_BYTES) < HEADER_BYTES) {
+  static @Nullable StoredEntry readRecord(ByteBuffer input, long expectedIndex) {
+    int start = input.position();
+    int recordBytes = peekRecordBytes(input, expectedIndex);
+    if (recordBytes < 0
+        || recordBytes > input.remaining()
+        || input.getInt(start) != computeChecksum(input, start, recordBytes)) {
       return null;
     }
-    int expectedChecksum = header.getInt();
-    int length = header.getInt();
-    long term = header.getLong();
-    if (header.getLong() != expectedIndex
-        || length < 0
-        || length > SegmentStore.MAX_PAYLOAD_BYTES) {
-      return null;
-    }
-    byte[] payload = new byte[length];
-    if (input.readNBytes(payload, 0, length) < length) {
-      return null;
-    }
-    CRC32C checksum = new CRC32C();
-    checksum.update(header.array(), Integer.BYTES, HEADER_BYTES - Integer.BYTES);
-    checksum.update(payload);
-    return (int) checksum.getValue() == expectedChecksum
-        ? new StoredEntry(term, expectedIndex, payload)
-        : null;
+    byte[] payload = new byte[recordBytes - HEADER_BYTES];
+    input.position(start + HEADER_BYTES).get(payload);
+    return new StoredEntry(input.getLong(start + TERM_OFFSET), expectedIndex, payload);
+  }
+
+  private static int computeChecksum(ByteBuffer buffer, int start, int recordBytes) {
+    return LogFiles.computeChecksum(
+        buffer.array(), buffer.arrayOffset() + start + Integer.BYTES, recordBytes - Integer.BYTES);
   }
 }

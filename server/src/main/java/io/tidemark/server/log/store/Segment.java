@@ -1,10 +1,9 @@
 package io.tidemark.server.log.store;
 
-import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One file of consecutive entries, with a sparse index of their offsets that is built on first use.
  *
- * <p>Thread-safe. Each read opens the file as a stream, because interrupting a reader of a shared
- * {@code FileChannel} would close that channel for everyone.
+ * <p>Thread-safe. Each read opens the file anew, because interrupting a reader of a shared {@code
+ * FileChannel} would close that channel for everyone.
  */
 final class Segment {
   static final String SUFFIX = ".segment";
@@ -72,19 +71,36 @@ final class Segment {
     }
   }
 
-  /** Indexes and visits the records up to {@code lastIndex} or the first one that is not intact. */
-  synchronized void scanRecords(long lastIndex, Consumer<StoredEntry> visitor) throws IOException {
+  /**
+   * Indexes the records up to {@code lastIndex} or the first damaged one. With a {@code visitor} it
+   * also verifies and visits them; without one it examines only their headers.
+   */
+  synchronized void scanRecords(long lastIndex, @Nullable Consumer<StoredEntry> visitor)
+      throws IOException {
     resetIndex();
-    try (InputStream input =
-        new BufferedInputStream(new FileInputStream(file.toFile()), BLOCK_BYTES)) {
-      input.skipNBytes(HEADER_BYTES);
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      ByteBuffer buffer = ByteBuffer.allocate(BLOCK_BYTES).limit(0);
       for (long index = firstIndex; index <= lastIndex; index++) {
-        StoredEntry entry = RecordCodec.readRecord(input, index);
-        if (entry == null) {
+        if (buffer.remaining() < RecordCodec.HEADER_BYTES) {
+          readInto(buffer, input, endOffset);
+        }
+        int recordBytes = RecordCodec.peekRecordBytes(buffer, index);
+        if (recordBytes < 0) {
           return;
         }
-        indexRecord(entry);
-        visitor.accept(entry);
+        if (visitor != null) {
+          ByteBuffer content =
+              recordBytes <= buffer.remaining()
+                  ? buffer.duplicate()
+                  : readInto(ByteBuffer.allocate(recordBytes), input, endOffset);
+          StoredEntry entry = RecordCodec.readRecord(content, index);
+          if (entry == null) {
+            return;
+          }
+          visitor.accept(entry);
+        }
+        buffer.position(Math.min(buffer.limit(), buffer.position() + recordBytes));
+        indexRecord(index, recordBytes);
       }
     } catch (IOException e) {
       releaseIndex();
@@ -106,12 +122,12 @@ final class Segment {
   }
 
   /** Makes a record that was written at the end offset readable. */
-  synchronized void indexRecord(StoredEntry entry) {
+  synchronized void indexRecord(long index, int recordBytes) {
     if (endOffset - lastBlockOffset >= BLOCK_BYTES) {
-      blockOffsets.put(entry.index(), endOffset);
+      blockOffsets.put(index, endOffset);
       lastBlockOffset = endOffset;
     }
-    endOffset += RecordCodec.getRecordBytes(entry);
+    endOffset += recordBytes;
   }
 
   /** Returns the intact entries from {@code fromIndex} to the end of its block, possibly none. */
@@ -126,10 +142,13 @@ final class Segment {
       Map.Entry<Long, Long> nextBlock = blockOffsets.higherEntry(fromIndex);
       blockEndOffset = nextBlock == null ? endOffset : nextBlock.getValue();
     }
-    InputStream input = readRange(block.getValue(), blockEndOffset);
+    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(blockEndOffset - block.getValue()));
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      readInto(buffer, input, block.getValue());
+    }
     List<StoredEntry> entries = new ArrayList<>();
     for (long index = block.getKey(); ; index++) {
-      StoredEntry entry = RecordCodec.readRecord(input, index);
+      StoredEntry entry = RecordCodec.readRecord(buffer, index);
       if (entry == null) {
         return entries;
       }
@@ -139,11 +158,12 @@ final class Segment {
     }
   }
 
-  private InputStream readRange(long startOffset, long limitOffset) throws IOException {
-    byte[] bytes = new byte[Math.toIntExact(limitOffset - startOffset)];
-    try (InputStream input = new FileInputStream(file.toFile())) {
-      input.skipNBytes(startOffset);
-      return new ByteArrayInputStream(bytes, 0, input.readNBytes(bytes, 0, bytes.length));
-    }
+  /** Fills {@code buffer} from {@code offset} on, as far as the file reaches. */
+  private static ByteBuffer readInto(ByteBuffer buffer, RandomAccessFile input, long offset)
+      throws IOException {
+    int length = (int) Math.max(0, Math.min(buffer.capacity(), input.length() - offset));
+    input.seek(offset);
+    input.readFully(buffer.array(), buffer.arrayOffset(), length);
+    return buffer.clear().limit(length);
   }
 }

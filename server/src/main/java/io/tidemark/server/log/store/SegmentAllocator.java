@@ -21,7 +21,8 @@ final class SegmentAllocator {
   /** Zeros are synced in steps, so that an append never queues behind a long write. */
   private static final int ZERO_STEP_BYTES = 1 << 20;
 
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ZERO_STEP_BYTES);
+  /** Larger writes create large page cache folios, which make each later append cost more. */
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(16 << 10);
 
   private final Path spareFile;
   private final long segmentBytes;
@@ -61,8 +62,11 @@ final class SegmentAllocator {
   /** Durably overwrites the range from {@code startOffset} to {@code endOffset} with zeros. */
   static void writeZeros(FileChannel channel, long startOffset, long endOffset) throws IOException {
     for (long offset = startOffset; offset < endOffset; offset += ZERO_STEP_BYTES) {
-      int length = (int) Math.min(ZERO_STEP_BYTES, endOffset - offset);
-      LogFiles.writeFully(channel, ZEROS.slice(0, length), offset);
+      long stepEndOffset = Math.min(offset + ZERO_STEP_BYTES, endOffset);
+      for (long writeOffset = offset; writeOffset < stepEndOffset; ) {
+        int length = (int) Math.min(ZEROS.capacity(), stepEndOffset - writeOffset);
+        writeOffset += channel.write(ZEROS.slice(0, length), writeOffset);
+      }
       channel.force(false);
     }
   }

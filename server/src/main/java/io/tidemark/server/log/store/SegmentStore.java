@@ -295,7 +295,7 @@ public final class SegmentStore implements Closeable {
     LogFiles.writeFully(getActiveChannel(), buffer.flip(), offset);
     getActiveChannel().force(false);
     for (StoredEntry entry : entries) {
-      segment.indexRecord(entry);
+      segment.indexRecord(entry.index(), RecordCodec.getRecordBytes(entry));
       publishEntry(entry);
     }
   }

@@ -16,6 +16,7 @@ import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.watermark.Watermark;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -49,7 +50,16 @@ public final class RaftBenchmark {
 
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createTempDirectory("tidemark-raft");
-    try (TestRaftGroup group = new TestRaftGroup(directory, ConsensusSettings.DEFAULTS)) {
+    ConsensusSettings defaults = ConsensusSettings.DEFAULTS;
+    // The transactions have commit times near the epoch, which must not expire.
+    ConsensusSettings settings =
+        new ConsensusSettings(
+            defaults.electionTimeout(),
+            defaults.segmentBytes(),
+            defaults.retentionBytes(),
+            Duration.ofDays(100_000),
+            defaults.tailBytes());
+    try (TestRaftGroup group = new TestRaftGroup(directory, settings)) {
       RaftBenchmark benchmark = new RaftBenchmark(group);
       appendInClosedLoop(30_000, 8, index -> benchmark.appendTransaction());
       benchmark.measureLatency("warm-up", 3);

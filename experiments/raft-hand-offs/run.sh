@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Runs RaftBenchmark with one optimization removed at a time; see journal/raft-hand-offs.md.
+# Usage: run.sh build, and then run.sh VARIANT... The variant "all" is the full default benchmark.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+source_directory=server/src/main/java/io/tidemark/server/consensus/raft
+output_directory=server/target/raft-variants
+
+get_classpath() {
+  echo "server/target/test-classes:server/target/classes:$(cat server/target/test.classpath)"
+}
+
+# Compiles the class $2, edited by the sed script $3, as the variant $1.
+build_variant() {
+  local directory=$output_directory/$1
+  mkdir -p "$directory"
+  sed "$3" "$source_directory/$2.java" >"$directory/$2.java"
+  if cmp -s "$source_directory/$2.java" "$directory/$2.java"; then
+    echo "variant $1 no longer changes $2.java" >&2
+    exit 1
+  fi
+  javac -nowarn -proc:none -cp "$(get_classpath)" -d "$directory" "$directory/$2.java"
+  cp -r "$directory/io" "$output_directory/stock/"
+}
+
+if [[ $1 == build ]]; then
+  mvn -B -q -Dquick -pl server -am test-compile dependency:build-classpath \
+    -Dmdep.outputFile=target/test.classpath
+  rm -rf "$output_directory"
+  mkdir -p "$output_directory/stock"
+  build_variant wheel-timers JraftTimerFactory 's/new DefaultTimer(1, name)/super.createTimer(name)/'
+  build_variant pooled-send JraftThreads 's/task.run();/super.execute(task);/'
+  build_variant pooled-acknowledgment JraftRpcClient 's/(call.isInline())/(false)/'
+  build_variant no-entry-cache EntryCache 's/CAPACITY_BYTES = .*;/CAPACITY_BYTES = 0;/'
+  build_variant no-commit-notice CommitNotifier '/durable().addListener/d'
+  exit
+fi
+
+for variant in "$@"; do
+  mode=$([[ $variant == all ]] && echo all || echo latency)
+  java -Xmx1g -XX:MaxGCPauseMillis=10 -Dorg.slf4j.simpleLogger.defaultLogLevel=error \
+    -cp "$output_directory/$variant:$(get_classpath)" \
+    io.tidemark.server.consensus.raft.RaftBenchmark "$mode" | sed "/^warm-up/d; s/^/$variant /"
+done
