@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,15 @@ public final class StreamOutput extends OutputStream {
 
   private static final int MAX_CHUNK_BYTES = 2 * TARGET_POLL_BYTES;
 
+  /** How long a client may leave a large event unread, which blocks the decoding of others. */
+  private static final long LARGE_EVENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final int LARGE_EVENT_BYTES = 2 << 20;
+
   private final Channel channel;
   private final Queue<ByteBuf> pendingBuffers = new ArrayDeque<>();
   private @Nullable ByteBuf openBuffer;
+  private long lastSendTimeNs = System.nanoTime();
 
   StreamOutput(Channel channel) {
     this.channel = channel;
@@ -63,6 +70,12 @@ public final class StreamOutput extends OutputStream {
               ? buffer.readRetainedSlice(MAX_CHUNK_BYTES)
               : pendingBuffers.remove();
       channel.writeAndFlush(new DefaultHttpContent(chunk), channel.voidPromise());
+      lastSendTimeNs = System.nanoTime();
+    }
+    if (!pendingBuffers.isEmpty()
+        && System.nanoTime() - lastSendTimeNs > LARGE_EVENT_TIMEOUT_NS
+        && pendingBuffers.stream().anyMatch(buffer -> buffer.capacity() >= LARGE_EVENT_BYTES)) {
+      channel.close();
     }
     return pendingBuffers.isEmpty() && channel.isWritable();
   }

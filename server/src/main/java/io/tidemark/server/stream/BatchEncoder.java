@@ -128,7 +128,7 @@ public final class BatchEncoder {
     buffer.capacity(Math.toIntExact(buffer.writerIndex() + byteCount));
   }
 
-  private static long countValueBytes(ChangeEvent event) {
+  static long countValueBytes(ChangeEvent event) {
     return (long) getLength(event.key()) + getLength(event.before()) + getLength(event.after());
   }
 

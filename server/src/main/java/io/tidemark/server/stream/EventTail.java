@@ -130,13 +130,13 @@ final class EventTail implements DecodedTransactionSource {
       return;
     }
     long historyId = Objects.requireNonNull(log.getGenesis()).historyId();
-    Token endToken = Token.endOf(historyId, shard, entry.position);
-    var reader = TransactionEventReader.wrap(transaction, endToken, changes);
+    Token afterToken = Token.endOf(historyId, shard, entry.position - 1);
+    var reader = TransactionEventReader.wrap(transaction, afterToken, changes);
     List<ChangeEvent> events = new ArrayList<>(changes.size());
     while (reader.hasNext()) {
       events.add(reader.next());
     }
-    EncodedBatch batch = BatchEncoder.encode(events, endToken, EventFormat.BINARY);
+    EncodedBatch batch = BatchEncoder.encode(events, reader.getEndToken(), EventFormat.BINARY);
     entry.batchesByFormat.set(Entry.getIndex(EventFormat.BINARY), batch);
     if (transaction.getKind() != TransactionKind.DDL) {
       entry.decoded = new DecodedTransaction(entry.position, collectRowImages(changes));

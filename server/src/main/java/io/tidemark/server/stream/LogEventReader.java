@@ -111,7 +111,9 @@ public final class LogEventReader implements EventReader {
     }
     EncodedBatch batch = Failures.getResult(load);
     pendingLoad = null;
-    replayCache.prefetch(batch.getEndToken(), format);
+    if (!LargeEventLimiter.isLarge(batch)) {
+      replayCache.prefetch(batch.getEndToken(), format);
+    }
     return batch;
   }
 

@@ -1,12 +1,16 @@
 package io.tidemark.server.stream;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.watermark.Watermark;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -19,9 +23,13 @@ import java.util.concurrent.Executor;
 final class ReplayCache {
   static final int RANGE_POSITIONS = 256;
 
-  /** Each suspended decoder holds one log chunk or one buffered transaction. */
-  private static final int MAX_SUSPENDED_DECODERS =
-      (int) Math.max(4, Math.min(256, Runtime.getRuntime().maxMemory() >> 25));
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long MAX_SUSPENDED_BYTES = HEAP_BYTES / 8;
+
+  /** A suspended decoder holds one log chunk, in addition to its current binlog event. */
+  private static final long DECODER_OVERHEAD_BYTES = 1 << 20;
+
+  private record SuspendedDecoder(ReplayDecoder decoder, long retainedBytes) {}
 
   private record BatchKey(Token afterToken, EventFormat format) {}
 
@@ -31,9 +39,15 @@ final class ReplayCache {
   private final StreamSettings settings;
   // Bounded by one load per subscription and by hasPrefetchCapacity().
   private final Map<BatchKey, CompletableFuture<EncodedBatch>> pendingLoads = new HashMap<>();
-  private final Map<BatchKey, EncodedBatch> batches = new LinkedHashMap<>();
-  private final Map<BatchKey, ReplayDecoder> suspendedDecoders = new LinkedHashMap<>();
+  // Weak, so that a batch stays shared after its eviction for as long as a subscriber holds it.
+  private final Cache<BatchKey, EncodedBatch> reachableBatches =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+  private final Queue<EncodedBatch> retainedBatches = new ArrayDeque<>();
+  private final LargeEventLimiter limiter =
+      new LargeEventLimiter(HEAP_BYTES / 4, Duration.ofSeconds(10));
+  private final Map<BatchKey, SuspendedDecoder> suspendedDecoders = new LinkedHashMap<>();
   private long retainedBytes;
+  private long suspendedBytes;
   private long decodedEventCount;
 
   ReplayCache(CommittedLog log, Watermark emittable, Executor executor, StreamSettings settings) {
@@ -48,7 +62,7 @@ final class ReplayCache {
     var key = new BatchKey(afterToken, format);
     var load = new CompletableFuture<EncodedBatch>();
     synchronized (this) {
-      EncodedBatch cached = batches.get(key);
+      EncodedBatch cached = reachableBatches.getIfPresent(key);
       if (cached != null) {
         return CompletableFuture.completedFuture(cached);
       }
@@ -93,7 +107,7 @@ final class ReplayCache {
     ReplayDecoder decoder = takeDecoder(key);
     try {
       long rangeEnd = getRangeEnd(LogEventReader.getNextPosition(key.afterToken()));
-      EncodedBatch batch = decoder.readBatch(Math.min(rangeEnd, emittable.get()));
+      EncodedBatch batch = decoder.readBatch(Math.min(rangeEnd, emittable.get()), limiter);
       storeBatch(key, batch, decoder);
       load.complete(batch);
     } catch (RuntimeException | OutOfMemoryError e) {
@@ -106,32 +120,34 @@ final class ReplayCache {
   }
 
   private synchronized ReplayDecoder takeDecoder(BatchKey key) {
-    ReplayDecoder decoder = suspendedDecoders.remove(key);
-    return decoder != null ? decoder : new ReplayDecoder(log, key.afterToken(), key.format());
+    SuspendedDecoder suspended = suspendedDecoders.remove(key);
+    if (suspended == null) {
+      return new ReplayDecoder(log, key.afterToken(), key.format());
+    }
+    suspendedBytes -= suspended.retainedBytes();
+    return suspended.decoder();
   }
 
   private synchronized void storeBatch(BatchKey key, EncodedBatch batch, ReplayDecoder decoder) {
     pendingLoads.remove(key);
-    batches.put(key, batch);
+    reachableBatches.put(key, batch);
+    retainedBatches.add(batch);
     retainedBytes += batch.getRetainedBytes();
     decodedEventCount += batch.getEventCount();
     while (retainedBytes > settings.replayCacheBytes()) {
-      retainedBytes -= removeOldest(batches).getRetainedBytes();
+      retainedBytes -= retainedBatches.remove().getRetainedBytes();
     }
     var nextKey = new BatchKey(batch.getEndToken(), key.format());
-    if (!decoder.isInTransaction() || suspendedDecoders.putIfAbsent(nextKey, decoder) != null) {
+    var suspended =
+        new SuspendedDecoder(decoder, DECODER_OVERHEAD_BYTES + decoder.getLastRowBytes());
+    if (decoder.isInTransaction() && suspendedDecoders.putIfAbsent(nextKey, suspended) == null) {
+      suspendedBytes += suspended.retainedBytes();
+    } else {
       decoder.close();
     }
-    if (suspendedDecoders.size() > MAX_SUSPENDED_DECODERS) {
-      removeOldest(suspendedDecoders).close();
+    while (suspendedBytes > MAX_SUSPENDED_BYTES && suspendedDecoders.size() > 1) {
+      takeDecoder(suspendedDecoders.keySet().iterator().next()).close();
     }
-  }
-
-  private static <V> V removeOldest(Map<BatchKey, V> map) {
-    Iterator<V> values = map.values().iterator();
-    V oldest = values.next();
-    values.remove();
-    return oldest;
   }
 
   private static long getRangeEnd(long position) {

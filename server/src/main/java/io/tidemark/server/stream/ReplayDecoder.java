@@ -1,6 +1,8 @@
 package io.tidemark.server.stream;
 
+import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.TransactionDecoder;
+import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
@@ -9,6 +11,7 @@ import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.log.PositionExpiredException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +22,10 @@ final class ReplayDecoder implements AutoCloseable {
   private final CommittedLog log;
   private final EventFormat format;
   private final TransactionDecoder decoder = new TransactionDecoder();
-  private @Nullable LogCursor cursor;
-  private @Nullable TransactionEventReader transactionEvents;
+  private @Nullable LoggedTransaction largeTransaction;
+  private @Nullable TransactionEventReader streamedEvents;
   private Token resumeToken;
+  private long lastRowBytes;
 
   ReplayDecoder(CommittedLog log, Token afterToken, EventFormat format) {
     this.log = log;
@@ -31,17 +35,21 @@ final class ReplayDecoder implements AutoCloseable {
 
   /**
    * Returns the next batch, which ends at {@code lastPosition}, at the target size, or before an
-   * event that cannot be read.
+   * event that cannot be read. A large transaction shares no batch with another one, so all of its
+   * subscribers request the same batches.
    *
    * @throws TidemarkException if the first event cannot be read
    */
-  EncodedBatch readBatch(long lastPosition) {
+  EncodedBatch readBatch(long lastPosition, LargeEventLimiter limiter) {
     var encoder = new BatchEncoder(format, TARGET_BATCH_BYTES / 4);
     Token startToken = resumeToken;
     try {
-      while (encoder.getByteCount() < TARGET_BATCH_BYTES
-          && LogEventReader.getNextPosition(resumeToken) <= lastPosition) {
-        readTransaction(encoder);
+      if (largeTransaction == null) {
+        readSmallTransactions(encoder, lastPosition);
+      }
+      LoggedTransaction transaction = largeTransaction;
+      if (transaction != null && resumeToken.equals(startToken)) {
+        return limiter.decodeBatch(() -> readLargeTransaction(transaction, encoder));
       }
     } catch (RuntimeException e) {
       close();
@@ -52,50 +60,65 @@ final class ReplayDecoder implements AutoCloseable {
     return encoder.build(resumeToken);
   }
 
-  /** Returns whether the last batch ended inside a transaction, which is costly to reopen. */
+  /** Returns whether the last batch ended inside a large transaction, which is costly to reopen. */
   boolean isInTransaction() {
-    return transactionEvents != null;
+    return streamedEvents != null;
+  }
+
+  /** Returns the size of the last row, whose binlog event this decoder can still hold. */
+  long getLastRowBytes() {
+    return lastRowBytes;
   }
 
   @Override
   public void close() {
-    if (transactionEvents != null) {
-      transactionEvents.close();
-      transactionEvents = null;
+    if (streamedEvents != null) {
+      streamedEvents.close();
+      streamedEvents = null;
     }
   }
 
-  private void readTransaction(BatchEncoder encoder) {
-    TransactionEventReader events =
-        transactionEvents != null ? transactionEvents : openTransaction();
+  private void readSmallTransactions(BatchEncoder encoder, long lastPosition) {
+    LogCursor cursor = log.openCursor(LogEventReader.getNextPosition(resumeToken) - 1);
+    while (encoder.getByteCount() < TARGET_BATCH_BYTES && cursor.getPosition() < lastPosition) {
+      LoggedTransaction transaction =
+          Objects.requireNonNull(cursor.poll(), "the position is not committed");
+      List<Change> changes = TransactionEventReader.bufferChanges(transaction, decoder);
+      if (changes == null) {
+        largeTransaction = transaction;
+        return;
+      }
+      encodeEvents(TransactionEventReader.wrap(transaction, resumeToken, changes), encoder);
+    }
+  }
+
+  private EncodedBatch readLargeTransaction(LoggedTransaction transaction, BatchEncoder encoder) {
+    if (streamedEvents == null) {
+      streamedEvents = TransactionEventReader.open(transaction, resumeToken, decoder);
+    }
+    encodeEvents(streamedEvents, encoder);
+    if (resumeToken.isEndOfPosition()) {
+      close();
+    }
+    return encoder.build(resumeToken);
+  }
+
+  private void encodeEvents(TransactionEventReader events, BatchEncoder encoder) {
     while (events.hasNext() && encoder.getByteCount() < TARGET_BATCH_BYTES) {
-      var event = events.next();
+      ChangeEvent event = events.next();
       encoder.addEvent(event);
       resumeToken = event.token();
+      lastRowBytes = BatchEncoder.countValueBytes(event);
     }
     if (!events.hasNext()) {
       resumeToken = events.getEndToken();
-      close();
     }
-  }
-
-  private TransactionEventReader openTransaction() {
-    long position = LogEventReader.getNextPosition(resumeToken);
-    if (cursor == null) {
-      cursor = log.openCursor(position - 1);
-    }
-    LoggedTransaction transaction =
-        Objects.requireNonNull(cursor.poll(), "the position is not committed");
-    Token endToken = Token.endOf(resumeToken.historyId(), resumeToken.shard(), position);
-    TransactionEventReader events = TransactionEventReader.open(transaction, endToken, decoder);
-    transactionEvents = events;
-    if (!resumeToken.isEndOfPosition()) {
-      events.skipFirstEvents(resumeToken.index() + 1);
-    }
-    return events;
   }
 
   private static TidemarkException translateError(RuntimeException error, long position) {
+    if (error instanceof TidemarkException refusal) {
+      return refusal;
+    }
     if (error instanceof PositionExpiredException) {
       return TidemarkException.of(ErrorCode.POSITION_EXPIRED, String.valueOf(error.getMessage()));
     }

@@ -34,34 +34,41 @@ final class TransactionEventReader implements AutoCloseable {
 
   private TransactionEventReader(
       LoggedTransaction transaction,
-      Token endToken,
+      Token afterToken,
       int eventCount,
       List<Change> bufferedChanges,
       @Nullable ChangeReader streamedChanges) {
-    this.endToken = endToken;
+    this.endToken =
+        Token.endOf(afterToken.historyId(), afterToken.shard(), transaction.getPosition());
     this.transactionInfo =
         new TransactionInfo(
             transaction.getGtid().toString(), transaction.getCommitTimeMicros() / 1000, eventCount);
     this.bufferedChanges = bufferedChanges;
     this.streamedChanges = streamedChanges;
+    if (afterToken.position() == transaction.getPosition()) {
+      nextIndex = Math.min(afterToken.index(), eventCount - 1) + 1;
+    }
+    if (streamedChanges != null && nextIndex < eventCount) {
+      streamedChanges.skipChanges(nextIndex);
+    }
   }
 
-  /** Opens a reader of a transaction of any size. {@code endToken} is the end of its position. */
+  /** Opens a reader of the events after {@code afterToken} in a transaction of any size. */
   static TransactionEventReader open(
-      LoggedTransaction transaction, Token endToken, TransactionDecoder decoder) {
-    List<Change> changes = bufferChanges(transaction, decoder);
-    if (changes != null) {
-      return wrap(transaction, endToken, changes);
-    }
+      LoggedTransaction transaction, Token afterToken, TransactionDecoder decoder) {
     int eventCount = Math.toIntExact(CommittedChanges.count(transaction, decoder));
     return new TransactionEventReader(
-        transaction, endToken, eventCount, List.of(), CommittedChanges.open(transaction, decoder));
+        transaction,
+        afterToken,
+        eventCount,
+        List.of(),
+        CommittedChanges.open(transaction, decoder));
   }
 
   /** Returns a reader of the result of {@link #bufferChanges}, which holds no resource. */
   static TransactionEventReader wrap(
-      LoggedTransaction transaction, Token endToken, List<Change> changes) {
-    return new TransactionEventReader(transaction, endToken, changes.size(), changes, null);
+      LoggedTransaction transaction, Token afterToken, List<Change> changes) {
+    return new TransactionEventReader(transaction, afterToken, changes.size(), changes, null);
   }
 
   /** Returns all changes of {@code transaction}, or null if they are too large to buffer. */
@@ -109,14 +116,6 @@ final class TransactionEventReader implements AutoCloseable {
         change.after(),
         change.ddl(),
         transactionInfo);
-  }
-
-  /** Skips the first {@code eventCount} events, or all if there are fewer. */
-  void skipFirstEvents(int eventCount) {
-    nextIndex = Math.min(eventCount, transactionInfo.eventCount());
-    if (streamedChanges != null && hasNext()) {
-      streamedChanges.skipChanges(nextIndex);
-    }
   }
 
   Token getEndToken() {

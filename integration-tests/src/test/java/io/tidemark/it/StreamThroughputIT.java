@@ -1,0 +1,190 @@
+package io.tidemark.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.StartPosition;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/**
+ * Replays and snapshots a million rows through each interface, alone and beside live traffic. It
+ * checks that no row is missing, and prints the rates and the live consumers' latency.
+ */
+@Tag("long")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class StreamThroughputIT {
+  private static final int ROW_COUNT = 1_000_000;
+  private static final int WRITER_COUNT = 50;
+  private static final int ROWS_PER_CALL = 2500;
+  private static final List<StartPosition> STARTS =
+      List.of(StartPosition.earliest(), StartPosition.snapshot());
+  private static final ExecutorService EXECUTOR = Executors.newFixedThreadPool(WRITER_COUNT);
+  private static TestCluster cluster;
+
+  private interface RowConsumer {
+    void consumeAllRows(StartPosition from) throws Exception;
+  }
+
+  /** Commits the rows in transactions of two. */
+  @BeforeAll
+  static void loadRows() throws Exception {
+    cluster =
+        TestCluster.builder()
+            .nodeJavaOptions("-Xmx2g", "-XX:ActiveProcessorCount=8")
+            .mysqlOption("innodb_buffer_pool_size", "1G")
+            .start();
+    cluster.executeSql(
+        0,
+        "CREATE DATABASE archive",
+        "CREATE TABLE archive.orders (id INT PRIMARY KEY, customer_id BIGINT, total DECIMAL(12,2),"
+            + " status VARCHAR(16) DEFAULT 'PAID', created_at DATETIME(3) DEFAULT NOW(3), note VARCHAR(100))",
+        "CREATE PROCEDURE archive.insert_orders(n INT, end_id INT) WHILE n < end_id DO"
+            + " INSERT INTO archive.orders (id, customer_id, total, note)"
+            + " VALUES (n, n * 7, n / 100, SHA2(n, 256)), (n + 1, n * 9, n / 10, SHA2(-n, 256));"
+            + " SET n = n + 2; END WHILE");
+    List<Callable<Void>> writers = new ArrayList<>();
+    for (int firstId = 0; firstId < ROW_COUNT; firstId += ROWS_PER_CALL) {
+      String sql = "CALL archive.insert_orders(%d, %d)".formatted(firstId, firstId + ROWS_PER_CALL);
+      writers.add(
+          () -> {
+            cluster.executeSql(0, sql);
+            return null;
+          });
+    }
+    for (Future<Void> writer : EXECUTOR.invokeAll(writers)) {
+      writer.get();
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    EXECUTOR.shutdownNow();
+    cluster.close();
+  }
+
+  @Test
+  @Order(1)
+  void deliversAllRowsThroughEachInterface() throws Exception {
+    for (StartPosition from : STARTS) {
+      printRates("java", from, StreamThroughputIT::consumeWithClient);
+      printRates("http", from, StreamThroughputIT::consumeWithHttp);
+      printRates("tail", from, StreamThroughputIT::consumeWithCommand);
+    }
+  }
+
+  @Test
+  @Order(2)
+  void deliversAllRowsBesideLiveTraffic() throws Exception {
+    printLatency("nothing", runLiveTraffic(), 0);
+    for (StartPosition from : STARTS) {
+      Future<JsonNode> report = EXECUTOR.submit(StreamThroughputIT::runLiveTraffic);
+      long startNs = System.nanoTime();
+      int passCount = 0;
+      for (; !report.isDone(); passCount++) {
+        consumeWithClient(from);
+      }
+      printLatency("from=" + from, report.get(), passCount * computeRowsPerSecond(startNs));
+    }
+    printLatency("nothing", runLiveTraffic(), 0);
+  }
+
+  private static JsonNode runLiveTraffic() throws Exception {
+    return cluster
+        .runCommand(
+            "bench",
+            "--workload=single-row",
+            "--consumers=30",
+            "--orders=20000",
+            "--warmup=6s",
+            "--duration=8s",
+            "--json")
+        .assertSuccess()
+        .parseJson();
+  }
+
+  private static void printLatency(String background, JsonNode report, long rowsPerSecond) {
+    System.out.printf(
+        "result: live read_back_ms=%s beside %s at %d rows/s%n",
+        report.get("read_back_ms"), background, rowsPerSecond);
+  }
+
+  private static void printRates(String name, StartPosition from, RowConsumer consumer)
+      throws Exception {
+    List<Long> rates = new ArrayList<>();
+    while (rates.size() < 3) {
+      long startNs = System.nanoTime();
+      consumer.consumeAllRows(from);
+      rates.add(computeRowsPerSecond(startNs));
+    }
+    System.out.printf("result: %s from=%s %s rows/s%n", name, from, rates);
+  }
+
+  private static long computeRowsPerSecond(long startNs) {
+    return ROW_COUNT * 1_000_000_000L / (System.nanoTime() - startNs);
+  }
+
+  private static void consumeWithClient(StartPosition from) throws InterruptedException {
+    BitSet receivedIds = new BitSet();
+    try (TidemarkClient client = cluster.connectClient();
+        Subscription subscription =
+            client.subscribe(
+                SubscriptionRequest.builder().table("archive.orders").from(from).build())) {
+      for (int rowCount = 0; rowCount < ROW_COUNT; ) {
+        List<ChangeEvent> events = subscription.poll(TestCluster.TIMEOUT);
+        assertThat(events).isNotEmpty();
+        for (ChangeEvent event : events) {
+          if (event.after() != null) {
+            receivedIds.set(event.after().getInt(0));
+            rowCount++;
+          }
+        }
+      }
+    }
+    assertThat(receivedIds.nextClearBit(0)).isEqualTo(ROW_COUNT);
+  }
+
+  private static void consumeWithHttp(StartPosition from) throws Exception {
+    String replicaId = cluster.getReplicas(0).get(0).id();
+    try (var stream =
+        HttpEventStream.open(cluster, replicaId, "table=archive.orders&from=" + from)) {
+      for (int rowCount = 0; rowCount < ROW_COUNT; ) {
+        if (stream.readLine().contains("\"key\":{")) {
+          rowCount++;
+        }
+      }
+    }
+  }
+
+  private static void consumeWithCommand(StartPosition from) throws Exception {
+    Process process =
+        Launcher.createProcessBuilder(
+                "tail",
+                "--table=archive.orders",
+                "--from=" + from,
+                "--limit=" + ROW_COUNT,
+                "--client-config=" + cluster.getClientConfigFile())
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    assertThat(process.waitFor()).isZero();
+  }
+}

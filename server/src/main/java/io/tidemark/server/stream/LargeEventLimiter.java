@@ -1,0 +1,69 @@
+package io.tidemark.server.stream;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the memory of events with very large rows. Decoding one takes several times its size, so
+ * only one batch of a large transaction is decoded at a time, and only while the large batches that
+ * sockets still hold are below a limit. Thread-safe.
+ */
+final class LargeEventLimiter {
+  private static final long LARGE_BATCH_BYTES = 4L * ReplayDecoder.TARGET_BATCH_BYTES;
+  private static final Duration COLLECTION_INTERVAL = Duration.ofMillis(500);
+
+  private final Lock lock = new ReentrantLock(true);
+  private final long maxBytes;
+  private final Duration timeout;
+  private final Set<byte[]> reachableArrays = Collections.newSetFromMap(new WeakHashMap<>());
+  private long nextCollectionTimeNs = System.nanoTime();
+
+  LargeEventLimiter(long maxBytes, Duration timeout) {
+    this.maxBytes = maxBytes;
+    this.timeout = timeout;
+  }
+
+  static boolean isLarge(EncodedBatch batch) {
+    return batch.getData().length >= LARGE_BATCH_BYTES;
+  }
+
+  /** Runs {@code decoder} once there is memory, or throws {@code OVERLOADED} after the timeout. */
+  EncodedBatch decodeBatch(Supplier<EncodedBatch> decoder) {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    lock.lock();
+    try {
+      awaitMemory(deadlineNs);
+      EncodedBatch batch = decoder.get();
+      if (isLarge(batch)) {
+        reachableArrays.add(batch.getData());
+      }
+      return batch;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void awaitMemory(long deadlineNs) {
+    boolean hasCollected = false;
+    while (reachableArrays.stream().mapToLong(array -> array.length).sum() > maxBytes) {
+      if (hasCollected && System.nanoTime() - deadlineNs > 0) {
+        throw TidemarkException.of(
+            ErrorCode.OVERLOADED,
+            "slower subscribers hold more than " + maxBytes + " bytes of large events");
+      }
+      LockSupport.parkNanos(nextCollectionTimeNs - System.nanoTime());
+      // Batches have no reference counts, so only a collection shows which ones have been sent.
+      System.gc();
+      hasCollected = true;
+      nextCollectionTimeNs = System.nanoTime() + COLLECTION_INTERVAL.toNanos();
+    }
+  }
+}
