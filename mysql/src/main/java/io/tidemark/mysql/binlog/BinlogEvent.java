@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.function.Function;
 import java.util.zip.CRC32;
 
@@ -65,6 +66,16 @@ public final class BinlogEvent {
   /** Returns an {@link EventType} code. */
   public int getType() {
     return Byte.toUnsignedInt(array[offset + TYPE_OFFSET]);
+  }
+
+  /** Returns the low byte of the header's flags. */
+  int getFlags() {
+    return Byte.toUnsignedInt(array[offset + FLAGS_OFFSET]);
+  }
+
+  /** Returns a copy of the common header. */
+  public byte[] copyHeader() {
+    return Arrays.copyOfRange(array, offset, offset + HEADER_BYTES);
   }
 
   /** Returns the backing array, which the caller must not modify. */

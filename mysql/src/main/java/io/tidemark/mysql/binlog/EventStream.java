@@ -20,10 +20,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventStream implements Closeable {
   /** Covers the metadata of any event: a table has at most 4,096 columns. */
-  private static final int MAX_PREFIX_BYTES = 16 * 1024;
+  static final int MAX_PREFIX_BYTES = 16 * 1024;
 
   /** A length field is unverified until the checksum, so larger arrays wait for this much data. */
   private static final int MAX_UNCONFIRMED_BYTES = 1 << 20;
+
+  /** Delivering an event takes copies of it: the event, its row images and their encoding. */
+  private static final long HEAP_BYTES_PER_EVENT_BYTE = 6;
+
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** MySQL sets this flag in an open file's format description without updating the checksum. */
   static final int BINLOG_IN_USE_FLAG = 1;
@@ -107,6 +112,7 @@ public final class EventStream implements Closeable {
 
   /** Reads the current event into a new array and verifies its checksum. */
   public BinlogEvent readEvent() throws IOException {
+    checkFitsInHeap();
     int firstLength = Math.min(bodyLength, MAX_UNCONFIRMED_BYTES);
     byte[] array = Arrays.copyOf(header, HEADER_BYTES + firstLength);
     checkComplete(body.readNBytes(array, HEADER_BYTES, firstLength), firstLength);
@@ -152,6 +158,15 @@ public final class EventStream implements Closeable {
   @Override
   public void close() throws IOException {
     input.close();
+  }
+
+  private void checkFitsInHeap() {
+    long requiredBytes = HEAP_BYTES_PER_EVENT_BYTE * bodyLength;
+    if (requiredBytes > MAX_HEAP_BYTES) {
+      throw new BinlogFormatException(
+          "A binlog event of %d bytes needs a larger heap; restart with at least -Xmx%dm"
+              .formatted(bodyLength, (requiredBytes >> 20) + 1));
+    }
   }
 
   private void copyBytes(byte[] bytes, int offset, int length) throws IOException {

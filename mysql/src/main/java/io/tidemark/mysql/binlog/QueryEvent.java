@@ -1,12 +1,15 @@
 package io.tidemark.mysql.binlog;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 
 /** A statement in the binlog: DDL or transaction control. Immutable. */
 public final class QueryEvent {
   private static final int THREAD_ID_AND_DURATION_BYTES = 8;
+  private static final int USES_TEMPORARY_TABLE_FLAG = 4;
+  private static final short UTF8MB4_COLLATION_ID = 255;
 
   // The status variables that MySQL writes up to and including the character set.
   private static final int FLAGS2_CODE = 0;
@@ -19,32 +22,42 @@ public final class QueryEvent {
   private final int errorCode;
   private final long sqlMode;
   private final int clientCollationId;
+  private final int clientCollationOffset;
+  private final boolean isGeneratedCreateTable;
   private final ByteBuffer statement;
 
-  private QueryEvent(ByteBuffer body) {
+  private QueryEvent(ByteBuffer body, boolean usesTemporaryTable) {
     body.position(THREAD_ID_AND_DURATION_BYTES);
     byte[] databaseBytes = new byte[Byte.toUnsignedInt(body.get())];
     errorCode = Short.toUnsignedInt(body.getShort());
     int statusEnd = Short.toUnsignedInt(body.getShort()) + body.position();
     long mode = 0;
     int collationId = 0;
+    int collationOffset = 0;
     while (collationId == 0 && body.position() < statusEnd) {
       int code = Byte.toUnsignedInt(body.get());
       switch (code) {
         case FLAGS2_CODE, AUTO_INCREMENT_CODE -> body.position(body.position() + Integer.BYTES);
         case SQL_MODE_CODE -> mode = body.getLong();
         case CATALOG_CODE -> body.position(Byte.toUnsignedInt(body.get()) + body.position());
-        case CHARSET_CODE -> collationId = Short.toUnsignedInt(body.getShort());
+        case CHARSET_CODE -> {
+          collationOffset = body.position();
+          collationId = Short.toUnsignedInt(body.getShort());
+        }
         default ->
             throw new BinlogFormatException(
                 "Query event has status variable " + code + " before its character set");
       }
     }
     sqlMode = mode;
-    clientCollationId = collationId;
+    clientCollationOffset = collationOffset;
     body.position(statusEnd).get(databaseBytes);
     database = new String(databaseBytes, StandardCharsets.UTF_8);
     statement = body.position(body.position() + 1).slice();
+    isGeneratedCreateTable =
+        startsWith("CREATE TABLE ")
+            && isGenerated(getStatement(StandardCharsets.UTF_8), usesTemporaryTable);
+    clientCollationId = isGeneratedCreateTable ? UTF8MB4_COLLATION_ID : collationId;
   }
 
   /**
@@ -53,7 +66,19 @@ public final class QueryEvent {
    * @throws BinlogFormatException if the event is malformed
    */
   public static QueryEvent parse(BinlogEvent event) {
-    return event.parseBody(QueryEvent::new);
+    boolean usesTemporaryTable = (event.getFlags() & USES_TEMPORARY_TABLE_FLAG) != 0;
+    return event.parseBody(body -> new QueryEvent(body, usesTemporaryTable));
+  }
+
+  /** Returns the body of {@code event} with the character set that its statement really has. */
+  public static byte[] correctCharacterSet(BinlogEvent event) {
+    QueryEvent query = parse(event);
+    ByteBuffer body = ByteBuffer.allocate(event.getBodyLength());
+    body.order(ByteOrder.LITTLE_ENDIAN).put(event.getBody());
+    if (query.isGeneratedCreateTable) {
+      body.putShort(query.clientCollationOffset, UTF8MB4_COLLATION_ID);
+    }
+    return body.array();
   }
 
   /** Returns the session's default database, or the empty string. */
@@ -93,6 +118,14 @@ public final class QueryEvent {
     return getControl() != Control.NONE;
   }
 
+  /**
+   * Returns whether MySQL generated the statement, for {@code CREATE TABLE ... SELECT} or for
+   * {@code LIKE} a temporary table. It then writes UTF-8, but logs the client's character set.
+   */
+  boolean isGeneratedCreateTable() {
+    return isGeneratedCreateTable;
+  }
+
   Control getControl() {
     for (Control control : Control.ALL) {
       if (startsWith(control.prefix)) {
@@ -105,6 +138,11 @@ public final class QueryEvent {
   /** Returns the text after the keywords of a transaction control statement. */
   String getControlArgument() {
     return getStatement(StandardCharsets.UTF_8).substring(getControl().prefix.length());
+  }
+
+  private static boolean isGenerated(String createTable, boolean usesTemporaryTable) {
+    return createTable.contains(" (\n  ")
+        && (usesTemporaryTable || createTable.endsWith(" START TRANSACTION"));
   }
 
   private boolean startsWith(String prefix) {

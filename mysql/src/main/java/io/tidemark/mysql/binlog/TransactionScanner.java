@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,10 @@ public final class TransactionScanner {
   private static final long CHECKSUM_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int TABLE_ID_AND_FLAGS_BYTES = 8;
   private static final int COLUMN_NAME_METADATA = 4;
+  private static final Pattern CREATE_KEYWORD =
+      Pattern.compile("CREATE\\b", Pattern.CASE_INSENSITIVE);
+  private static final Pattern LABEL_WITH_QUESTION_MARK =
+      Pattern.compile(" (?:enum|set)\\((?:'[^'?]*+',?)*+'[^'?]*+\\?");
   private static final String STATEMENT_FORMAT =
       "it logs a change as a statement; binlog_format must be ROW";
   private static final String NON_TRANSACTIONAL = "it changes a table whose engine is not InnoDB";
@@ -25,6 +30,7 @@ public final class TransactionScanner {
   private boolean hasBegun;
   private boolean hasRows;
   private boolean isComplete;
+  private boolean mayHaveLostLabels;
   private long sizeBytes;
   private long checksum;
 
@@ -57,6 +63,9 @@ public final class TransactionScanner {
       }
       finishEvent(events);
     }
+    checkSupported(
+        !mayHaveLostLabels,
+        "MySQL logs '?' for a character above U+FFFF in an ENUM or SET label of a copied table; create the table with its own CREATE TABLE statement");
     return new TransactionInfo(
         gtidEvent.gtid(), kind, xid, gtidEvent.commitTimeMicros(), sizeBytes, checksum);
   }
@@ -78,10 +87,7 @@ public final class TransactionScanner {
   private void inspectEvent(BinlogEvent event) {
     switch (event.getType()) {
       case EventType.QUERY -> inspectQuery(QueryEvent.parse(event));
-      case EventType.TABLE_MAP ->
-          checkSupported(
-              event.parseBody(TransactionScanner::hasColumnNames),
-              "it lacks column names; binlog_row_metadata must be FULL");
+      case EventType.TABLE_MAP -> inspectTableMap(event);
       case EventType.WRITE_ROWS, EventType.DELETE_ROWS -> inspectRows(event, 1);
       case EventType.UPDATE_ROWS, EventType.PARTIAL_UPDATE_ROWS -> inspectRows(event, 2);
       case EventType.ROWS_QUERY -> {}
@@ -91,7 +97,9 @@ public final class TransactionScanner {
         completeAs(isOnePhase ? kind : TransactionKind.XA_PREPARE, isOnePhase ? null : xid);
       }
       case EventType.INTVAR, EventType.RAND, EventType.USER_VAR ->
-          throw createUnsupportedError(STATEMENT_FORMAT);
+          throw createUnsupportedError(
+              STATEMENT_FORMAT
+                  + ", and the schedule of an event cannot use RAND() or a user variable");
       case EventType.INCIDENT ->
           throw createUnsupportedError("MySQL reports changes that are missing from the binlog");
       default -> throw createUnsupportedError("it has an unexpected " + event);
@@ -116,15 +124,35 @@ public final class TransactionScanner {
       case XA_ROLLBACK -> completeAs(TransactionKind.XA_ROLLBACK, query.getControlArgument());
       case NONE -> {
         checkSupported(!hasBegun || isCreateTableSelect(query), STATEMENT_FORMAT);
+        mayHaveLostLabels =
+            query.isGeneratedCreateTable()
+                && LABEL_WITH_QUESTION_MARK
+                    .matcher(query.getStatement(StandardCharsets.UTF_8))
+                    .find();
         kind = TransactionKind.DDL;
         isComplete = !hasBegun;
       }
     }
   }
 
-  /** MySQL generates this statement's text, and logs it between BEGIN and the selected rows. */
+  /** MySQL logs CREATE TABLE ... SELECT as BEGIN, CREATE TABLE ... START TRANSACTION, and rows. */
   private boolean isCreateTableSelect(QueryEvent query) {
-    return !hasRows && query.getStatement(StandardCharsets.ISO_8859_1).startsWith("CREATE TABLE ");
+    return !hasRows
+        && CREATE_KEYWORD.matcher(query.getStatement(StandardCharsets.ISO_8859_1)).find();
+  }
+
+  private void inspectTableMap(BinlogEvent event) {
+    checkSupported(
+        event.parseBody(TransactionScanner::hasColumnNames),
+        "it lacks column names; binlog_row_metadata must be FULL");
+    if (mayHaveLostLabels) {
+      mayHaveLostLabels =
+          event.getBodyLength() == EventStream.MAX_PREFIX_BYTES
+              || StandardCharsets.UTF_8
+                  .decode(event.getBody())
+                  .codePoints()
+                  .anyMatch(Character::isSupplementaryCodePoint);
+    }
   }
 
   private void inspectRows(BinlogEvent event, int imageCount) {

@@ -16,6 +16,11 @@ final class DependencyMapper {
   /** The position before the current run of consecutively numbered transactions. */
   private long barrierPosition;
 
+  /** Makes every later transaction depend on the one at {@code position}. */
+  void setBarrier(long position) {
+    barrierPosition = position;
+  }
+
   /** Returns the last position that must commit before the one at {@code position} may start. */
   long mapLastCommitted(GtidEvent event, long position) {
     boolean continuesRun =

@@ -107,13 +107,13 @@ final class FeedEventWriter {
     writer.writePayload(bytes, 0, length);
   }
 
-  private static byte[] createHeader(int type) {
+  static byte[] createHeader(int type) {
     byte[] bytes = new byte[HEADER_BYTES];
     bytes[BinlogEvent.TYPE_OFFSET] = (byte) type;
     return bytes;
   }
 
-  private static byte[] encodeFormatDescription() {
+  static byte[] encodeFormatDescription() {
     return PacketWriter.allocatePayload(POST_HEADER_LENGTHS[EventType.FORMAT_DESCRIPTION - 1] + 1)
         .putShort(BINLOG_FORMAT_VERSION)
         .put(Arrays.copyOf(SERVER_VERSION.getBytes(US_ASCII), SERVER_VERSION_BYTES))

@@ -1,13 +1,17 @@
 package io.tidemark.mysql.replication;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.EventStream;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.GtidEvent;
+import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.gtid.GtidSet;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Acts as the replication source of an unmodified MySQL replica on one accepted connection. Not
@@ -21,6 +25,9 @@ public final class ReplicaSession implements AutoCloseable {
   public static final int SERVER_ID = 0xFFFF_FFFE;
 
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
+
+  /** The zeros before the statement of a query event without a database or status variables. */
+  private static final int QUERY_PREFIX_BYTES = 14;
 
   private final Socket socket;
   private final PacketWriter packets;
@@ -68,19 +75,49 @@ public final class ReplicaSession implements AutoCloseable {
    * @param position the transaction's log position, higher than in any earlier call
    */
   public void sendTransaction(long position, InputStream input) throws IOException {
-    writer.rotateIfNeeded();
-    EventStream events = new EventStream(input);
+    EventStream events = sendGtidEvent(position, input);
     while (events.readHeader()) {
-      if (EventType.isGtid(events.getType())) {
-        BinlogEvent event = events.readEvent();
-        long lastCommitted = dependencies.mapLastCommitted(GtidEvent.parse(event), position);
-        writer.writeEvent(
-            events.getHeader(), GtidEvent.rewriteBody(event, lastCommitted, position));
-      } else {
-        writer.writeEvent(events.getHeader(), events.getBody(), events.getBodyLength());
-        events.finishEvent();
+      writer.writeEvent(events.getHeader(), events.getBody(), events.getBodyLength());
+      events.finishEvent();
+    }
+  }
+
+  /** Sends a DDL transaction uncompressed, with its statement's true character set. */
+  public void sendDdl(long position, InputStream input) throws IOException {
+    sendGtidEvent(position, input);
+    try (BinlogEventReader events = BinlogEventReader.of(input)) {
+      for (BinlogEvent event = events.next(); event != null; event = events.next()) {
+        if (event.getType() == EventType.QUERY) {
+          writer.writeEvent(event.copyHeader(), QueryEvent.correctCharacterSet(event));
+        } else {
+          sendEvent(event);
+        }
       }
     }
+  }
+
+  /** Sends a transaction without changes under the GTID of the one in {@code input}. */
+  public void sendEmptyInstead(long position, InputStream input) throws IOException {
+    byte[] header = sendGtidEvent(position, input).getHeader();
+    sendQuery(header, "BEGIN");
+    sendQuery(header, "COMMIT");
+  }
+
+  /** Sends the row changes in {@code rows} under the GTID of the transaction in {@code input}. */
+  public void sendRowsInstead(long position, InputStream input, BinlogEventReader rows)
+      throws IOException {
+    // The primary computed no dependencies for these rows at this position.
+    dependencies.setBarrier(position - 1);
+    byte[] header = sendGtidEvent(position, input).getHeader();
+    dependencies.setBarrier(position);
+    sendQuery(header, "BEGIN");
+    for (BinlogEvent event = rows.next(); event != null; event = rows.next()) {
+      if (event.getType() == EventType.TABLE_MAP || EventType.isRows(event.getType())) {
+        sendEvent(event);
+      }
+    }
+    header[BinlogEvent.TYPE_OFFSET] = EventType.XID;
+    writer.writeEvent(header, new byte[Long.BYTES]);
   }
 
   /** Prevents an idle replica from reconnecting, and detects a closed connection. */
@@ -98,5 +135,28 @@ public final class ReplicaSession implements AutoCloseable {
   @Override
   public void close() throws IOException {
     socket.close();
+  }
+
+  /** Sends the first event of {@code input}, and returns the stream of its remaining events. */
+  private EventStream sendGtidEvent(long position, InputStream input) throws IOException {
+    EventStream events = new EventStream(input);
+    events.readHeader();
+    BinlogEvent event = events.readEvent();
+    long lastCommitted = dependencies.mapLastCommitted(GtidEvent.parse(event), position);
+    writer.rotateIfNeeded();
+    writer.writeEvent(events.getHeader(), GtidEvent.rewriteBody(event, lastCommitted, position));
+    return events;
+  }
+
+  private void sendEvent(BinlogEvent event) throws IOException {
+    int length = event.getBodyLength();
+    InputStream body = new ByteArrayInputStream(event.getArray(), event.getBodyOffset(), length);
+    writer.writeEvent(event.copyHeader(), body, length);
+  }
+
+  private void sendQuery(byte[] header, String statement) throws IOException {
+    header[BinlogEvent.TYPE_OFFSET] = EventType.QUERY;
+    writer.writeEvent(
+        header, ("\0".repeat(QUERY_PREFIX_BYTES) + statement).getBytes(StandardCharsets.US_ASCII));
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.StoredEntry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +105,15 @@ final class AppliedLog implements CommittedLog {
   public long findPositionBeforeTime(long timeMicros) {
     long position = findLastPosition(prefix -> prefix.maxCommitTimeMicros() < timeMicros);
     return Math.max(position, getFirstPosition() - 1);
+  }
+
+  @Override
+  public List<LoggedTransaction> listPreparedTransactions() {
+    return state.prepared().values().stream()
+        .sorted(Comparator.comparingLong(TransactionLocation::position))
+        .<LoggedTransaction>map(
+            location -> new StoredTransaction(location, null, null, entryReader))
+        .toList();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,4 +62,7 @@ public interface CommittedLog {
    * @throws PositionExpiredException if {@code afterPosition + 1} is no longer retained
    */
   LogCursor openCursor(long afterPosition);
+
+  /** Returns the XA prepares that the committed log has not resolved, in log order. */
+  List<LoggedTransaction> listPreparedTransactions();
 }

@@ -71,7 +71,7 @@ public final class BinlogRewinder {
       }
       LOG.info("Rewinding {} to offset {}: {}", file, retainedBytes, reason);
     } catch (BinlogFormatException | EOFException | NoSuchFileException e) {
-      throw new RebuildRequiredException("Cannot read the header of " + file + ": " + e, e);
+      throw new RebuildRequiredException("Cannot read " + file + ": " + e, e);
     }
     return truncateFile(file, retainedBytes);
   }
@@ -88,12 +88,19 @@ public final class BinlogRewinder {
   }
 
   /** Reads up to the first transaction to remove and describes it, or returns null at the end. */
-  private @Nullable String findUncommitted(BinlogFileReader reader) throws IOException {
+  private @Nullable String findUncommitted(BinlogFileReader reader)
+      throws IOException, RebuildRequiredException {
+    TransactionInfo info = null;
     while (true) {
-      TransactionInfo info;
       try {
         info = reader.readTransaction();
-      } catch (EOFException | BinlogFormatException | UnsupportedTransactionException e) {
+      } catch (EOFException | UnsupportedTransactionException e) {
+        return e.toString();
+      } catch (BinlogFormatException e) {
+        // Corrupt bytes are a torn write only if no committed transaction can follow them.
+        if (info == null || !isLastCommittedOfServer(info)) {
+          throw e;
+        }
         return e.toString();
       }
       if (info == null) {
@@ -105,18 +112,39 @@ public final class BinlogRewinder {
     }
   }
 
-  private boolean isCommitted(TransactionInfo info) {
+  private boolean isCommitted(TransactionInfo info) throws RebuildRequiredException {
     LoggedTransaction logged = cursor == null ? null : cursor.poll();
     if (logged == null || !logged.getGtid().equals(info.gtid())) {
       long position = log.findPosition(info.gtid());
       if (position < log.getFirstPosition()) {
-        // Only the GTID of a transaction before the retained log is left to compare.
+        checkNotSuperseded(info);
         return position != CommittedLog.NO_POSITION;
       }
       cursor = log.openCursor(position - 1);
       logged = cursor.poll();
     }
     return logged != null && logged.getChecksum() == info.checksum();
+  }
+
+  /**
+   * Detects an old disk whose last GTID was rewound and then reused. A server that ends before the
+   * last expired transaction needs no check, because it is behind the log and is cloned.
+   */
+  private void checkNotSuperseded(TransactionInfo info) throws RebuildRequiredException {
+    TransactionInfo expired = log.getLastExpiredInfo();
+    if (expired != null
+        && expired.gtid().equals(info.gtid())
+        && expired.checksum() != info.checksum()) {
+      throw new RebuildRequiredException("The log committed other content as " + info.gtid());
+    }
+  }
+
+  private boolean isLastCommittedOfServer(TransactionInfo info) {
+    if (cursor == null) {
+      return false;
+    }
+    LoggedTransaction next = cursor.poll();
+    return next == null || !next.getGtid().uuid().equals(info.gtid().uuid());
   }
 
   private static long truncateFile(Path file, long retainedBytes) throws IOException {

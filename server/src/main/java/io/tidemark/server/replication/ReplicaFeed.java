@@ -8,12 +8,9 @@ import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
-import java.io.InputStream;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,19 +23,16 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaFeed extends ReplicationTask {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaFeed.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(10);
 
+  private final MysqlEndpoint endpoint;
   private final CommittedLog log;
   private final Watermarks watermarks;
   private final AtomicReference<@Nullable ReplicaSession> currentSession = new AtomicReference<>();
 
-  /** Held while a transaction is partly written to the socket. */
-  private final Lock sendLock = new ReentrantLock();
-
-  private volatile boolean isPaused;
-
-  private ReplicaFeed(CommittedLog log, Watermarks watermarks, Runnable failureListener) {
+  private ReplicaFeed(
+      MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Runnable failureListener) {
     super("replica-feed", failureListener);
+    this.endpoint = endpoint;
     this.log = log;
     this.watermarks = watermarks;
   }
@@ -46,12 +40,17 @@ public final class ReplicaFeed extends ReplicationTask {
   /**
    * Starts listening.
    *
+   * @param endpoint the local MySQL server
    * @param feedEndpoint the loopback address to bind and the credentials that the replica presents
    */
   public static ReplicaFeed start(
-      MysqlEndpoint feedEndpoint, CommittedLog log, Watermarks watermarks, Runnable failureListener)
+      MysqlEndpoint endpoint,
+      MysqlEndpoint feedEndpoint,
+      CommittedLog log,
+      Watermarks watermarks,
+      Runnable failureListener)
       throws IOException {
-    ReplicaFeed feed = new ReplicaFeed(log, watermarks, failureListener);
+    ReplicaFeed feed = new ReplicaFeed(endpoint, log, watermarks, failureListener);
     FeedServer server = feed.addResource(new FeedServer(feedEndpoint));
     feed.addResource(() -> feed.replaceSession(null));
     feed.wakeThreadOn(watermarks.durable());
@@ -60,27 +59,8 @@ public final class ReplicaFeed extends ReplicationTask {
     return feed;
   }
 
-  /**
-   * Starts no further transaction until {@link #resume()}, and waits until the current one is
-   * written to the socket. Returns false if that takes more than 10 s.
-   */
-  public boolean pause() throws InterruptedException {
-    isPaused = true;
-    if (!sendLock.tryLock(PAUSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-      return false;
-    }
-    sendLock.unlock();
-    return true;
-  }
-
-  /** Continues after {@link #pause()}. */
-  public void resume() {
-    isPaused = false;
-    wakeThread();
-  }
-
   @Override
-  void run() throws RebuildRequiredException {
+  void run() throws SQLException, RebuildRequiredException {
     while (isRunning()) {
       ReplicaSession session = currentSession.get();
       if (session == null) {
@@ -107,12 +87,15 @@ public final class ReplicaFeed extends ReplicationTask {
     wakeThread();
   }
 
-  private void serveSession(ReplicaSession session) throws IOException, RebuildRequiredException {
+  private void serveSession(ReplicaSession session)
+      throws IOException, SQLException, RebuildRequiredException {
     LogCursor cursor = openCursorAfter(log, session.getReplicaGtidSet());
+    XaTranslator translator = new XaTranslator(endpoint, session);
     long heartbeatTimeNs = System.nanoTime();
     while (session.equals(currentSession.get())) {
-      if (!isPaused && cursor.getPosition() < watermarks.durable().get()) {
-        sendCommitted(session, cursor);
+      if (cursor.getPosition() < watermarks.durable().get()) {
+        sendCommitted(translator, cursor);
+        session.flush();
       } else if (System.nanoTime() - heartbeatTimeNs >= 0) {
         session.sendHeartbeat();
         heartbeatTimeNs = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
@@ -122,24 +105,10 @@ public final class ReplicaFeed extends ReplicationTask {
     }
   }
 
-  private void sendCommitted(ReplicaSession session, LogCursor cursor) throws IOException {
-    sendLock.lock();
-    try {
-      while (!isPaused) {
-        LoggedTransaction transaction = cursor.poll();
-        if (transaction == null) {
-          break;
-        }
-        watermarks.fed().advance(transaction.getPosition());
-        if (!session.getReplicaGtidSet().contains(transaction.getGtid())) {
-          try (InputStream events = transaction.openStream()) {
-            session.sendTransaction(transaction.getPosition(), events);
-          }
-        }
-      }
-      session.flush();
-    } finally {
-      sendLock.unlock();
+  private void sendCommitted(XaTranslator translator, LogCursor cursor) throws IOException {
+    for (LoggedTransaction next = cursor.poll(); next != null; next = cursor.poll()) {
+      watermarks.fed().advance(next.getPosition());
+      translator.sendTransaction(next);
     }
   }
 }

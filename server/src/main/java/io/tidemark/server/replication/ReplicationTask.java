@@ -80,14 +80,19 @@ public abstract class ReplicationTask implements AutoCloseable {
     return resource;
   }
 
-  /** Opens a connection with a network timeout, which is aborted when the task stops. */
+  /** Opens a connection that is aborted when the task stops. */
   final Connection openConnection(MysqlEndpoint endpoint) throws SQLException {
+    Connection connection = openTimedConnection(endpoint);
+    addResource(() -> connection.abort(Runnable::run));
+    return connection;
+  }
+
+  /** Opens a connection on which no call blocks indefinitely. */
+  static Connection openTimedConnection(MysqlEndpoint endpoint) throws SQLException {
     Properties properties = endpoint.createProperties();
     properties.setProperty("socketTimeout", Long.toString(NETWORK_TIMEOUT.toMillis()));
     properties.setProperty("useLocalSessionState", "true");
-    Connection connection = DriverManager.getConnection(endpoint.getJdbcUrl(), properties);
-    addResource(() -> connection.abort(Runnable::run));
-    return connection;
+    return DriverManager.getConnection(endpoint.getJdbcUrl(), properties);
   }
 
   final void wakeThread() {

@@ -26,6 +26,7 @@ import io.tidemark.server.replication.BinlogRewinder;
 import io.tidemark.server.replication.ReplicaFeed;
 import io.tidemark.server.replication.ReplicationTask;
 import io.tidemark.server.replication.VisibilityTracker;
+import io.tidemark.server.replication.XaTranslator;
 import io.tidemark.server.role.Database;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.role.DatabaseState;
@@ -299,7 +300,7 @@ public final class SupervisedMysql implements Database {
     run(
         "starting the applier",
         () -> {
-          feed = ReplicaFeed.start(source, log, watermarks, changeListener);
+          feed = ReplicaFeed.start(getEndpoint(), source, log, watermarks, changeListener);
           admin.startReplica(source);
         });
   }
@@ -325,6 +326,7 @@ public final class SupervisedMysql implements Database {
           admin.enableSemiSync();
           capture =
               BinlogCapture.start(getEndpoint(), writer, log, watermarks, registry, changeListener);
+          XaTranslator.restorePreparedTransactions(getEndpoint(), log);
         });
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.Genesis;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LogPrefix;
+import io.tidemark.server.log.LoggedTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -118,5 +119,10 @@ final class SimulatedLog implements CommittedLog {
   @Override
   public LogCursor openCursor(long afterPosition) {
     throw new AssertionError("binlog bytes are not modelled");
+  }
+
+  @Override
+  public List<LoggedTransaction> listPreparedTransactions() {
+    return List.of();
   }
 }
