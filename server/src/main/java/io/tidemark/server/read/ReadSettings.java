@@ -30,7 +30,7 @@ public record ReadSettings(
   /** The defaults. The memory limits are fractions of the maximum heap. */
   public static final ReadSettings DEFAULTS =
       new ReadSettings(
-          Runtime.getRuntime().maxMemory() / 8,
+          Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8),
           10_000,
           16 << 20,
           Runtime.getRuntime().maxMemory() / 8,

@@ -27,7 +27,7 @@ public final class RowCache implements VisibilityObserver {
   private final DecodedTransactionSource transactions;
   private final StampedLock positionLock = new StampedLock();
   private final List<CacheFill> fills = new ArrayList<>();
-  private volatile RowStore store;
+  private final RowStore store;
   private volatile long position = Watermark.VOID;
   private long schemaEpoch;
   private long serverEpoch;
@@ -143,9 +143,9 @@ public final class RowCache implements VisibilityObserver {
   }
 
   private synchronized void clearAt(long newPosition) {
-    RowStore emptyStore = new RowStore(capacityBytes);
+
     long stamp = positionLock.writeLock();
-    store = emptyStore;
+    store.clear();
     position = newPosition;
     positionLock.unlockWrite(stamp);
     fills.clear();

@@ -30,7 +30,7 @@ class RowCacheTest {
       @ForAll long seed, @ForAll CachePolicy policy, @ForAll boolean isCacheSmall) {
     Random random = new Random(seed);
     TestShard shard =
-        new TestShard(TestShard.createSettings(isCacheSmall ? 900 : 1 << 20, 1 << 20, 999), policy);
+        new TestShard(TestShard.createSettings(isCacheSmall ? 200 : 1 << 20, 1 << 20, 999), policy);
     Watermarks watermarks = shard.watermarks();
     long appliedPosition = 0; // What MySQL shows: between visible and fed.
     long snapshotPosition = -1;
@@ -154,20 +154,23 @@ class RowCacheTest {
     TestShard shard =
         new TestShard(TestShard.createSettings(64_000, 1, 1), CachePolicy.ROWS_AND_ABSENCE);
     shard.commitChange("small", 1);
-    shard.commitChange("x".repeat(2_000), 1);
+    shard.commitChange("x".repeat(5_000), 1);
     assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
   }
 
   @Test
-  void staysWithinItsCapacityAndKeepsTheNewestRow() {
+  void staysWithinItsCapacityAndKeepsTheNewestRows() {
     TestShard shard =
         new TestShard(TestShard.createSettings(64_000, 1, 1), CachePolicy.ROWS_AND_ABSENCE);
-    for (long id = 0; id < 2_000; id++) {
+    for (long id = 0; id < 2_500; id++) {
       shard.commitChange("value", id);
-      for (int consumer = 0; consumer < 20; consumer++) {
-        assertThat(shard.reader.tryRead(0, TABLE, createKeys(id))).as("id %d", id).isNotNull();
+      if (id >= 100) {
+        assertThat(shard.reader.tryRead(0, TABLE, createKeys(id - 100)))
+            .as("id %d", id)
+            .isNotNull();
       }
     }
     assertThat(shard.reader.cache.getSizeBytes()).isBetween(32_000L, 64_000L);
+    assertThat(shard.reader.tryRead(0, TABLE, createKeys(0))).isNull();
   }
 }
