@@ -34,6 +34,12 @@ final class RequestDispatcher {
   private final Queue<Call<?>> calls = new ArrayDeque<>();
   private int hedgeBudget = MAX_HEDGE_BUDGET;
 
+  /**
+   * The last call whose hedge won. Until its first node answers too, new requests avoid that node,
+   * so the rest of a stall costs neither the hedge delay nor duplicate requests.
+   */
+  private @Nullable Call<?> lastHedgedCall;
+
   RequestDispatcher(NodeSet nodes, long hedgeDelayNs) {
     this.nodes = nodes;
     this.hedgeDelayNs = hedgeDelayNs;
@@ -69,6 +75,10 @@ final class RequestDispatcher {
     }
   }
 
+  private int getStalledMask() {
+    return lastHedgedCall == null ? 0 : lastHedgedCall.inFlightMask;
+  }
+
   /** A request and the state of its attempts. */
   private final class Call<T> implements Connection.Exchange {
     private final Request<T> request;
@@ -79,6 +89,7 @@ final class RequestDispatcher {
     private @Nullable TidemarkException lastError;
     private long nextActionNs;
     private int inFlightMask;
+    private int lastAttemptNode = NodeSelector.NO_NODE;
     private int servingNode = NodeSelector.NO_NODE;
 
     Call(
@@ -114,10 +125,7 @@ final class RequestDispatcher {
       if (isHedge && hedgeBudget < HEDGE_COST) {
         return;
       }
-      int node =
-          request.requiresPrimary()
-              ? retryState.selectPrimary(nodes.getSelector(), inFlightMask)
-              : retryState.selectNode(nodes.getSelector(), inFlightMask);
+      int node = selectNode();
       if (node == NodeSelector.NO_NODE) {
         if (!isHedge && retryState.hasFailures()) {
           nextActionNs = nowNs + retryState.endRound();
@@ -126,6 +134,7 @@ final class RequestDispatcher {
       }
       hedgeBudget -= isHedge ? HEDGE_COST : 0;
       inFlightMask |= 1 << node;
+      lastAttemptNode = node;
       nextActionNs = nowNs + hedgeDelayNs;
       long remainingMs = Math.max(1, NANOSECONDS.toMillis(deadlineNs - nowNs));
       Connection connection = nodes.getConnection(node);
@@ -149,6 +158,9 @@ final class RequestDispatcher {
       }
       if (inFlightMask != 0) {
         nextActionNs = System.nanoTime() + LAG_THRESHOLD_NS;
+        if (servingNode == lastAttemptNode && getStalledMask() == 0) {
+          lastHedgedCall = this;
+        }
       }
       pendingFuture = null;
       permits.release();
@@ -175,6 +187,17 @@ final class RequestDispatcher {
         permits.release();
         future.completeExceptionally(error);
       }
+    }
+
+    private int selectNode() {
+      NodeSelector selector = nodes.getSelector();
+      if (request.requiresPrimary()) {
+        return retryState.selectPrimary(selector, inFlightMask);
+      }
+      int node = retryState.selectNode(selector, inFlightMask | getStalledMask());
+      return node == NodeSelector.NO_NODE || selector.isLagging(node)
+          ? retryState.selectNode(selector, inFlightMask)
+          : node;
     }
 
     private boolean hasHealthyAttempt() {
