@@ -259,7 +259,7 @@
       </properties>
     </profile>
     <profile>
-      <!-- Also runs the tests that need Chromium or HAProxy. CI always uses it. -->
+      <!-- Also runs the tests that need Chromium, HAProxy or Prometheus. CI always uses it. -->
       <id>external-tools</id>
       <properties>
         <excluded.tools.tag>no-tag</excluded.tools.tag>

@@ -16,6 +16,7 @@ import io.tidemark.cli.operator.ForceRecoverCommand;
 import io.tidemark.cli.operator.HaproxyConfigCommand;
 import io.tidemark.cli.operator.KeysCommand;
 import io.tidemark.cli.operator.NodeCommand;
+import io.tidemark.cli.operator.PrometheusConfigCommand;
 import io.tidemark.cli.operator.ReplaceNodeCommand;
 import io.tidemark.cli.operator.RollingRestartCommand;
 import io.tidemark.cli.operator.StatusCommand;
@@ -28,6 +29,7 @@ import io.tidemark.server.config.Quantities;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,31 +42,32 @@ import picocli.CommandLine.TypeConversionException;
     name = "tidemark",
     description = "Change capture for sharded MySQL in which a read-back is never stale.",
     synopsisSubcommandLabel = "COMMAND",
-    footer = "%nExit status: 0 success, 1 failure, 2 usage error.",
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      StatusCommand.class,
-      TailCommand.class,
-      ReadCommand.class,
-      SqlCommand.class,
-      GroupsCommand.class,
-      ClasspathCommand.class,
-      SwitchoverCommand.class,
-      RollingRestartCommand.class,
-      ReplaceNodeCommand.class,
-      ForceRecoverCommand.class,
-      KeysCommand.class,
-      CertificatesCommand.class,
-      CheckConfigCommand.class,
-      HaproxyConfigCommand.class,
-      BenchCommand.class,
-      BenchWorkerCommand.class,
-      VerifyCommand.class,
-    })
+    footer = "%nExit status: 0 success, 1 failure, 2 usage error.")
 public final class Main {
   private static final int HELP_WIDTH = 100;
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          StatusCommand.class,
+          TailCommand.class,
+          ReadCommand.class,
+          SqlCommand.class,
+          GroupsCommand.class,
+          ClasspathCommand.class,
+          SwitchoverCommand.class,
+          RollingRestartCommand.class,
+          ReplaceNodeCommand.class,
+          ForceRecoverCommand.class,
+          KeysCommand.class,
+          CertificatesCommand.class,
+          CheckConfigCommand.class,
+          HaproxyConfigCommand.class,
+          PrometheusConfigCommand.class,
+          BenchCommand.class,
+          BenchWorkerCommand.class,
+          VerifyCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -82,12 +85,21 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  /** Returns the parser of all commands, which writes UTF-8 regardless of the locale. */
-  public static CommandLine createCommandLine() {
+  /**
+   * Returns a parser for {@code arguments}, which writes UTF-8 regardless of the locale. If they
+   * name a command, the other commands are not loaded, which shortens the start.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new Main());
+    String commandName = arguments.length == 0 ? "" : arguments[0];
+    SUBCOMMANDS.stream()
+        .filter(type -> type.getAnnotation(Command.class).name().equals(commandName))
+        .findFirst()
+        .ifPresentOrElse(
+            commandLine::addSubcommand, () -> SUBCOMMANDS.forEach(commandLine::addSubcommand));
     commandLine
         .getCommandSpec()
         .version("Tidemark " + Main.class.getPackage().getImplementationVersion());

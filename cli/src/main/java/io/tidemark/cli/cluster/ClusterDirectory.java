@@ -36,9 +36,9 @@ public record ClusterDirectory(Path path) {
   /** Returns the id of the node with {@code nodeIndex} in the list of all nodes, such as s0-a. */
   public static String getNodeId(int nodeIndex) {
     return "s"
-        + nodeIndex / ShardSpec.NODE_COUNT
+        + nodeIndex / ShardSpec.NODES_PER_SHARD
         + "-"
-        + (char) ('a' + nodeIndex % ShardSpec.NODE_COUNT);
+        + (char) ('a' + nodeIndex % ShardSpec.NODES_PER_SHARD);
   }
 
   public Path getConfigFile() {
@@ -92,8 +92,8 @@ public record ClusterDirectory(Path path) {
       authority.issueCertificate(node, CertificateAuthority.DEFAULT_NODE_VALIDITY);
     }
     List<ShardSpec> shards = new ArrayList<>();
-    for (int index = 0; index < nodes.size(); index += ShardSpec.NODE_COUNT) {
-      List<NodeSpec> shardNodes = nodes.subList(index, index + ShardSpec.NODE_COUNT);
+    for (int index = 0; index < nodes.size(); index += ShardSpec.NODES_PER_SHARD) {
+      List<NodeSpec> shardNodes = nodes.subList(index, index + ShardSpec.NODES_PER_SHARD);
       shards.add(new ShardSpec(shards.size(), shardNodes.get(0).id(), shardNodes));
     }
     Path markerDirectory = SHARED_MEMORY_DIRECTORY.resolve("tidemark-" + UUID.randomUUID());

@@ -79,7 +79,8 @@ final class ClusterInitCommand extends BaseCommand {
     }
     printResult(table.toString());
     for (ShardSpec shard : directory.loadConfig().shards()) {
-      if (shard.nodes().stream().map(NodeSpec::host).distinct().count() < ShardSpec.NODE_COUNT) {
+      if (shard.nodes().stream().map(NodeSpec::host).distinct().count()
+          < ShardSpec.NODES_PER_SHARD) {
         printProgress(
             "Warning: shard "
                 + shard.shard()
@@ -108,7 +109,7 @@ final class ClusterInitCommand extends BaseCommand {
       nodes.add(
           new NodeSpec(
               id,
-              index / ShardSpec.NODE_COUNT,
+              index / ShardSpec.NODES_PER_SHARD,
               host,
               NodeSpec.getDefaultBindHost(host),
               ports,

@@ -34,7 +34,7 @@ final class HostList {
       try {
         List<String> lineHosts = parseLine(lines.get(index));
         if (hosts.isEmpty()) {
-          hostsPerLine = lineHosts.size() == 1 ? 1 : ShardSpec.NODE_COUNT;
+          hostsPerLine = lineHosts.size() == 1 ? 1 : ShardSpec.NODES_PER_SHARD;
         }
         if (!lineHosts.isEmpty() && lineHosts.size() != hostsPerLine) {
           throw new IllegalArgumentException(
@@ -45,7 +45,7 @@ final class HostList {
         throw new CommandException(file + ":" + (index + 1) + ": " + e.getMessage(), e);
       }
     }
-    if (hosts.isEmpty() || hosts.size() % ShardSpec.NODE_COUNT != 0) {
+    if (hosts.isEmpty() || hosts.size() % ShardSpec.NODES_PER_SHARD != 0) {
       throw new CommandException(
           file
               + ": expected three hosts per shard and no header, found "

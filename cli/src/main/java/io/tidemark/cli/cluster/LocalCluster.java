@@ -67,7 +67,7 @@ public final class LocalCluster implements AutoCloseable {
     ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
     List<NodeSpec> nodes = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
-      for (int index = 0; index < ShardSpec.NODE_COUNT; index++) {
+      for (int index = 0; index < ShardSpec.NODES_PER_SHARD; index++) {
         String id = ClusterDirectory.getNodeId(nodes.size());
         Ports ports = Ports.startingAt(basePort + shard * PORTS_PER_SHARD + index * PORTS_PER_NODE);
         Path dataDirectory = clusterDirectory.path().resolve("data").resolve(id);

@@ -93,7 +93,9 @@ public final class SqlCommand extends BaseCommand {
     if (sql != null) {
       command.add("--execute=" + sql);
     }
-    int exitStatus = new ProcessBuilder(command).inheritIO().start().waitFor();
+    Process mysql = new ProcessBuilder(command).inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(mysql::destroy));
+    int exitStatus = mysql.waitFor();
     if (exitStatus != 0) {
       throw new CommandException("mysql exited with status " + exitStatus + " on " + address);
     }

@@ -42,7 +42,7 @@ public final class StatusReport {
     long replicaCount =
         statuses.stream().filter(status -> status.role() == NodeRole.REPLICA).count();
     return findShardsWithoutPrimary(statuses).isEmpty()
-        && replicaCount == statuses.size() - statuses.size() / ShardSpec.NODE_COUNT;
+        && replicaCount == statuses.size() - statuses.size() / ShardSpec.NODES_PER_SHARD;
   }
 
   public static String formatTable(List<NodeStatus> statuses) {

@@ -10,7 +10,6 @@ import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.testing.TestPorts;
-import io.tidemark.protocol.json.Json;
 import io.tidemark.server.config.HostPort;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,13 +71,8 @@ class LocalClusterCommandsIT {
             "CREATE TABLE orders (id BIGINT PRIMARY KEY, city TEXT); INSERT INTO orders VALUES (7, 'Lyon')")
         .assertSuccess();
 
-    List<String> lines =
-        runClientCommand("tail", "--from=earliest", "--table=shop.orders", "--limit=2")
-            .assertSuccess()
-            .stdout()
-            .lines()
-            .toList();
-    JsonNode event = Json.MAPPER.readTree(lines.get(1));
+    JsonNode event =
+        runClientCommand("tail", "--from=snapshot", "--table=shop.orders", "--limit=1").parseJson();
     String token = event.path("token").asText();
     JsonNode result =
         runClientCommand(
@@ -91,7 +85,7 @@ class LocalClusterCommandsIT {
                 "--key=8")
             .parseJson();
 
-    assertThat(event.path("op").asText()).isEqualTo("c");
+    assertThat(event.path("op").asText()).isEqualTo("r");
     assertThat(result.path("rows")).hasToString("[{\"id\":7,\"city\":\"Lyon\"},null]");
     assertThat(
             runClientCommand("sql", "--token", token, "SELECT city FROM shop.orders")

@@ -21,16 +21,21 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.security.CertificateFiles;
+import java.io.File;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -116,6 +121,7 @@ class OperatorCommandsIT {
   }
 
   @Test
+  @Tag("long")
   void replacesLostPrimary() throws Exception {
     try (ReadBackLoad load = new ReadBackLoad(cluster, "replaced")) {
       String lostId = cluster.waitForPrimary(0).id();
@@ -135,6 +141,7 @@ class OperatorCommandsIT {
   }
 
   @Test
+  @Tag("long")
   void forcesRecoveryOnlyWhenNeededAndConfirmed() throws Exception {
     assertThat(cluster.runCommand("force-recover", "--shard=0", "--accept-data-loss").stderr())
         .contains("has a primary");
@@ -195,7 +202,14 @@ class OperatorCommandsIT {
 
       cluster.killNode(stoppedId);
       cluster.runCommand("keys", "revoke", "search").assertSuccess();
-      assertThatThrownBy(() -> subscription.poll(TestCluster.TIMEOUT))
+      assertThatThrownBy(
+              () ->
+                  cluster.waitUntil(
+                      "the subscription fails",
+                      () -> {
+                        subscription.poll(Duration.ZERO);
+                        return false;
+                      }))
           .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
     }
 
@@ -209,11 +223,10 @@ class OperatorCommandsIT {
   @Tag("external-tools")
   void routesWritersToPrimaryThroughHaproxy() throws Exception {
     int port = TestPorts.reservePort();
-    Path authorityFile =
-        CertificateFiles.getAuthorityFile(cluster.getConfig().credentialsDirectory());
+
     String config =
         cluster
-            .runCommand("haproxy-config", "--base-port", port, "--ca-file", authorityFile)
+            .runCommand("haproxy-config", "--base-port", port, "--ca-file", getAuthorityFile())
             .assertSuccess()
             .stdout();
     Path configFile = Files.writeString(directory.resolve("haproxy.cfg"), config);
@@ -231,6 +244,62 @@ class OperatorCommandsIT {
       haproxy.destroyForcibly();
       cluster.start();
     }
+  }
+
+  @Test
+  @Tag("external-tools")
+  void exportsEveryAlertedMetricToPrometheus() throws Exception {
+    Path keyFile = Files.writeString(directory.resolve("key"), cluster.getClientConfig().apiKey());
+    String config =
+        cluster
+            .runCommand("prometheus-config", "--key-file", keyFile, "--ca-file", getAuthorityFile())
+            .assertSuccess()
+            .stdout();
+    Files.writeString(directory.resolve("prometheus.yml"), config.replace("15s", "2s"));
+    String rules =
+        Files.readString(Launcher.PROJECT_DIRECTORY.resolve("deploy/prometheus/alerts.yaml"));
+    // The lag of a consumer group exists only while the group does.
+    List<String> expectedNames =
+        Pattern.compile("(tidemark|disk)_(?!group_)\\w+")
+            .matcher(rules)
+            .results()
+            .map(match -> '"' + match.group() + '"')
+            .toList();
+    String address = "127.0.0.1:" + TestPorts.reservePort();
+    Process prometheus =
+        ChildProcesses.start(
+            new ProcessBuilder(
+                    Launcher.findProgram("prometheus").toString(),
+                    "--config.file=prometheus.yml",
+                    "--storage.tsdb.path=data",
+                    "--web.listen-address=" + address)
+                .directory(directory.toFile())
+                .redirectError(new File("target/prometheus.log")));
+    try {
+      cluster.waitUntil(
+          "Prometheus has scraped all nodes",
+          () ->
+              queryPrometheus(address, "query?query=count(tidemark_raft_term)").contains("\"3\""));
+      assertThat(queryPrometheus(address, "label/__name__/values")).contains(expectedNames);
+    } finally {
+      prometheus.destroyForcibly().waitFor();
+    }
+  }
+
+  private static String queryPrometheus(String address, String path)
+      throws IOException, InterruptedException {
+    try {
+      return cluster
+          .sendHttpRequest(
+              HttpRequest.newBuilder(URI.create("http://" + address + "/api/v1/" + path)))
+          .body();
+    } catch (ConnectException notListeningYet) {
+      return "";
+    }
+  }
+
+  private static Path getAuthorityFile() {
+    return CertificateFiles.getAuthorityFile(cluster.getConfig().credentialsDirectory());
   }
 
   /**

@@ -240,6 +240,8 @@ public final class TestCluster implements AutoCloseable {
         new ArrayList<>(
             List.of(
                 "-Xmx512m",
+                // The optimizing compiler nearly doubles the CPU time of a start.
+                "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount="
                     + Math.min(4, Runtime.getRuntime().availableProcessors())));
     private Function<ClusterConfig, ClusterConfig> configEditor = Function.identity();
@@ -252,7 +254,10 @@ public final class TestCluster implements AutoCloseable {
       return this;
     }
 
-    /** Adds JVM options of the nodes; they override the defaults of a 512 MiB heap and 4 cores. */
+    /**
+     * Adds JVM options of the nodes; they override the defaults of a 512 MiB heap, 4 cores and
+     * {@code -XX:TieredStopAtLevel=1}.
+     */
     public Builder nodeJavaOptions(String... options) {
       nodeJavaOptions.addAll(List.of(options));
       return this;

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +70,7 @@ public final class AdminClient {
 
   /**
    * Returns the status of every node, fetched concurrently. A node that does not answer within a
-   * second is {@link NodeRole#DOWN}.
-   *
-   * @throws TidemarkException if a node rejects the API key
+   * second or rejects the API key is {@link NodeRole#DOWN}, with the cause in its detail.
    */
   public List<NodeStatus> fetchStatuses() throws InterruptedException {
     return fetchStatuses(getNodes());
@@ -122,26 +121,33 @@ public final class AdminClient {
     } catch (IOException e) {
       return createDownStatus(nodeId, String.valueOf(e.getMessage()));
     } catch (TidemarkException e) {
-      if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
-        throw e;
-      }
-      return createDownStatus(nodeId, e.getMessage());
+      return createDownStatus(nodeId, e.getCode() + ": " + e.getMessage());
     }
   }
 
   /** Returns the primary of {@code shard} with the highest term, if the shard has a primary. */
   public Optional<NodeStatus> findPrimary(int shard) throws InterruptedException {
-    return fetchStatuses(shard).stream()
+    return selectPrimary(fetchStatuses(shard));
+  }
+
+  private static Optional<NodeStatus> selectPrimary(List<NodeStatus> statuses) {
+    return statuses.stream()
         .filter(status -> status.role() == NodeRole.PRIMARY)
         .max(Comparator.comparingLong(status -> Objects.requireNonNullElse(status.term(), 0L)));
   }
 
   /** Returns {@link #findPrimary}, or throws {@link ErrorCode#UNAVAILABLE}. */
   public NodeStatus getPrimary(int shard) throws InterruptedException {
-    return findPrimary(shard)
+    List<NodeStatus> statuses = fetchStatuses(shard);
+    String details =
+        statuses.stream()
+            .map(status -> "\n  " + status.id() + " is " + status.role() + ": " + status.detail())
+            .collect(Collectors.joining());
+    return selectPrimary(statuses)
         .orElseThrow(
             () ->
-                TidemarkException.of(ErrorCode.UNAVAILABLE, "shard " + shard + " has no primary"));
+                TidemarkException.of(
+                    ErrorCode.UNAVAILABLE, "found no primary of shard " + shard + details));
   }
 
   /**

@@ -64,7 +64,8 @@ public final class ConfigValue {
     return compose("configuration", new StringReader(formatYaml(entries)));
   }
 
-  static String formatYaml(Map<String, ?> entries) {
+  /** Returns nested maps, lists and scalars as block-style YAML. */
+  public static String formatYaml(Map<String, ?> entries) {
     DumperOptions options = new DumperOptions();
     options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
     options.setIndicatorIndent(2);

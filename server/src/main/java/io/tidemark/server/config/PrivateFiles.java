@@ -1,9 +1,9 @@
 package io.tidemark.server.config;
 
+import io.tidemark.mysql.control.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -28,7 +28,7 @@ public final class PrivateFiles {
     Path temporaryFile = Files.createTempFile(directory, ".tidemark", ".tmp");
     try {
       Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.rename(temporaryFile, file.toAbsolutePath());
     } finally {
       Files.deleteIfExists(temporaryFile);
     }

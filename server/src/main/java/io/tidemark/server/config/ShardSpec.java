@@ -9,13 +9,13 @@ import java.util.List;
  */
 public record ShardSpec(int shard, String seedNodeId, List<NodeSpec> nodes) {
   /** The recovery rule is proven for exactly this many copies. */
-  public static final int NODE_COUNT = 3;
+  public static final int NODES_PER_SHARD = 3;
 
   public ShardSpec {
     nodes = List.copyOf(nodes);
-    if (nodes.size() != NODE_COUNT) {
+    if (nodes.size() != NODES_PER_SHARD) {
       throw new IllegalArgumentException(
-          "a shard needs exactly " + NODE_COUNT + " nodes, found " + nodes.size());
+          "a shard needs exactly " + NODES_PER_SHARD + " nodes, found " + nodes.size());
     }
     if (nodes.stream().noneMatch(node -> node.id().equals(seedNodeId))) {
       throw new IllegalArgumentException(

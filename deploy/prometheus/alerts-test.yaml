@@ -1,0 +1,60 @@
+# Run with: promtool test rules alerts-test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 30s
+tests:
+  - name: a healthy node raises no alert
+    interval: 30s
+    input_series:
+      - {series: 'up{job="tidemark",shard="0",node="a"}', values: 1x40}
+      - {series: 'tidemark_node_role{shard="0",node="a",role="primary"}', values: 1x40}
+      - {series: 'tidemark_node_role{shard="0",node="a",role="recovering"}', values: 0x40}
+      - {series: 'tidemark_watermark_position{shard="0",node="a",watermark="durable"}', values: 5+1000x40}
+      - {series: 'tidemark_watermark_position{shard="0",node="a",watermark="visible"}', values: 0+1000x40}
+      - {series: 'tidemark_raft_term{shard="0",node="a"}', values: 2x20 3x20}
+      - {series: 'tidemark_reads_total{shard="0",node="a",result="hit"}', values: 0+1000x40}
+      - {series: 'tidemark_read_failures_total{shard="0",node="a",code="OVERLOADED"}', values: 0+1x40}
+      - {series: 'tidemark_read_failures_total{shard="0",node="a",code="UNKNOWN_TABLE"}', values: 0+500x40}
+      - {series: 'disk_free_bytes{job="tidemark",node="a"}', values: 50x40}
+      - {series: 'disk_total_bytes{job="tidemark",node="a"}', values: 100x40}
+      - {series: 'tidemark_certificate_expiry_timestamp_seconds{node="a"}', values: 9000000x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: each failure raises its alert
+    interval: 30s
+    input_series:
+      - {series: 'up{job="tidemark",shard="1",node="down"}', values: 0x40}
+      - {series: 'tidemark_node_role{shard="0",node="b",role="recovering"}', values: 1x40}
+      - {series: 'tidemark_watermark_position{shard="0",node="a",watermark="durable"}', values: 5+1000x40}
+      - {series: 'tidemark_watermark_position{shard="0",node="b",watermark="durable"}', values: 5x40}
+      - {series: 'tidemark_watermark_position{shard="0",node="b",watermark="visible"}', values: 5x40}
+      - {series: 'tidemark_raft_term{shard="0",node="a"}', values: 0+1x40}
+      - {series: 'tidemark_raft_failures_total{node="a"}', values: 0x30 1x10}
+      - {series: 'tidemark_stream_failed{node="a"}', values: 1x40}
+      - {series: 'tidemark_read_latency_seconds_bucket{node="a",le="0.025"}', values: 0+90x40}
+      - {series: 'tidemark_read_latency_seconds_bucket{node="a",le="0.05"}', values: 0+100x40}
+      - {series: 'tidemark_read_latency_seconds_bucket{node="a",le="+Inf"}', values: 0+100x40}
+      - {series: 'tidemark_reads_total{shard="0",node="a",result="hit"}', values: 0+1000x40}
+      - {series: 'tidemark_read_failures_total{shard="0",node="a",code="OVERLOADED"}', values: 0+50x40}
+      - {series: 'tidemark_group_lag_transactions{group="search"}', values: 200000x40}
+      - {series: 'disk_free_bytes{job="tidemark",node="a"}', values: 5x40}
+      - {series: 'disk_total_bytes{job="tidemark",node="a"}', values: 100x40}
+      - {series: 'tidemark_certificate_expiry_timestamp_seconds{node="a"}', values: 86400x40}
+      - {series: 'tidemark_config_reload_failing{node="a"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TidemarkShardHasNoPrimary"}', value: 1}
+          - {labels: '{alertname="TidemarkEventsStopped"}', value: 1}
+          - {labels: '{alertname="TidemarkDiskAlmostFull"}', value: 1}
+          - {labels: '{alertname="TidemarkNodeDown"}', value: 1}
+          - {labels: '{alertname="TidemarkNodeRecovering"}', value: 1}
+          - {labels: '{alertname="TidemarkReplicaLagging"}', value: 1}
+          - {labels: '{alertname="TidemarkFrequentElections"}', value: 1}
+          - {labels: '{alertname="TidemarkLogStorageFailing"}', value: 1}
+          - {labels: '{alertname="TidemarkReadsSlow"}', value: 1}
+          - {labels: '{alertname="TidemarkReadsRefused"}', value: 1}
+          - {labels: '{alertname="TidemarkConsumerGroupLagging"}', value: 1}
+          - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="TidemarkConfigReloadFailing"}', value: 1}

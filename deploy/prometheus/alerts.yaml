@@ -1,0 +1,100 @@
+# These rules need the job name and the shard and node labels that 'tidemark prometheus-config' sets.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkShardHasNoPrimary
+        expr: >-
+          count by (shard) (up{job="tidemark"})
+          unless on (shard) (tidemark_node_role{role="primary"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} accepts no writes.
+
+      - alert: TidemarkEventsStopped
+        expr: tidemark_stream_failed == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} cannot decode a transaction. Its log has the cause.
+
+      - alert: TidemarkDiskAlmostFull
+        expr: disk_free_bytes{job="tidemark"} / disk_total_bytes < 0.1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} has less than 10% free disk space.
+
+      - alert: TidemarkNodeDown
+        expr: up{job="tidemark"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is down, so its shard tolerates no further failure.
+
+      - alert: TidemarkNodeRecovering
+        expr: tidemark_node_role{role="recovering"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is still recovering. 'tidemark status' shows the step.
+
+      # Uses the shard's highest position, because a partitioned node's own has stopped too.
+      - alert: TidemarkReplicaLagging
+        expr: >-
+          (tidemark_watermark_position{watermark="visible"} >= 0)
+          < on (shard) group_left ()
+          max by (shard) (tidemark_watermark_position{watermark="durable"} offset 30s)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is more than 30 s behind its shard's log.
+
+      - alert: TidemarkFrequentElections
+        expr: max by (shard) (changes(tidemark_raft_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: Shard {{ $labels.shard }} changed its term more than 5 times in 15 minutes.
+
+      - alert: TidemarkLogStorageFailing
+        expr: increase(tidemark_raft_failures_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The log storage of node {{ $labels.node }} failed. Check its disk.
+
+      - alert: TidemarkReadsSlow
+        expr: histogram_quantile(0.99, rate(tidemark_read_latency_seconds_bucket[5m])) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The read p99 of node {{ $labels.node }} is above 25 ms.
+
+      - alert: TidemarkReadsRefused
+        expr: >-
+          sum by (shard, node) (rate(
+            tidemark_read_failures_total{code=~"OVERLOADED|NOT_VISIBLE_YET|UNAVAILABLE|INTERNAL"}[5m]))
+          > 0.01 * sum by (shard, node) (rate(tidemark_reads_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} refuses more than 1% of its reads.
+
+      - alert: TidemarkConsumerGroupLagging
+        expr: max by (group) (tidemark_group_lag_transactions) > 100000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Group {{ $labels.group }} is more than 100,000 transactions behind on a shard.
+
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of node {{ $labels.node }} expires within 30 days.
+
+      - alert: TidemarkConfigReloadFailing
+        expr: tidemark_config_reload_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} has an invalid configuration file and cannot restart.
