@@ -1,6 +1,7 @@
 package io.tidemark.it.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
@@ -15,9 +16,15 @@ import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -86,6 +93,47 @@ class SchemaVarietyIT {
       cluster.executeSql(0, "CREATE TABLE mixed.clears_the_cache (id INT)");
       assertCopiesEqualMirror(consumeToEnd(subscription));
     }
+  }
+
+  @Test
+  void addsAutoIncrementColumnOnlyIfAllCopiesNumberRowsEqually() throws Exception {
+    String addColumn = " ADD id INT AUTO_INCREMENT UNIQUE";
+    createEndMarkerTable();
+    cluster.executeSql(
+        0,
+        "CREATE DATABASE mixed",
+        "CREATE TABLE mixed.keyless (v INT)",
+        "CREATE TABLE mixed.keyed (v INT PRIMARY KEY)",
+        "CREATE TABLE mixed.sequential (v INT)",
+        "INSERT INTO mixed.sequential VALUES (2)",
+        "INSERT INTO mixed.sequential VALUES (1)");
+    try (Connection connection = cluster.openPrimaryConnection(0);
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      for (String table : List.of("mixed.keyless", "mixed.keyed")) {
+        statement.execute("INSERT INTO " + table + " VALUES (1)");
+        cluster.executeSql(0, "INSERT INTO " + table + " VALUES (2)");
+      }
+      connection.commit();
+    }
+    cluster.executeSql(
+        0, "ALTER TABLE mixed.keyed" + addColumn, "ALTER TABLE mixed.sequential" + addColumn);
+    Path logFile = cluster.getLogFile(cluster.waitForPrimary(0).id());
+    assertThatThrownBy(() -> cluster.executeSql(0, "ALTER TABLE mixed.keyless" + addColumn))
+        .isInstanceOf(SQLException.class);
+    cluster.waitUntil(
+        "the former primary logs the cause",
+        () -> Files.readString(logFile).contains("adds an AUTO_INCREMENT column to mixed.keyless"));
+    cluster.waitUntilHealthy();
+    try (Subscription subscription = subscribeFrom(StartPosition.snapshot())) {
+      EventBatch batch;
+      do {
+        batch = consumeBatch(subscription);
+      } while (batch.snapshot() != null);
+      assertCopiesEqualMirror(consumeToEnd(subscription));
+    }
+    assertThat(mirror.getTable(TableName.parse("mixed.keyless")).getRows())
+        .containsExactlyInAnyOrder(Map.of("v", 1L), Map.of("v", 2L));
   }
 
   @Test

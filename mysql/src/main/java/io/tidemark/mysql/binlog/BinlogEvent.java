@@ -78,6 +78,11 @@ public final class BinlogEvent {
     return Arrays.copyOfRange(array, offset, offset + HEADER_BYTES);
   }
 
+  /** Returns when the event's statement started, in seconds since the epoch. */
+  public long getStatementStartSeconds() {
+    return Integer.toUnsignedLong(readInt(array, offset));
+  }
+
   /** Returns the backing array, which the caller must not modify. */
   public byte[] getArray() {
     return array;

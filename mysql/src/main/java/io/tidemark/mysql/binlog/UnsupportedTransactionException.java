@@ -6,7 +6,7 @@ import io.tidemark.mysql.gtid.Gtid;
 public final class UnsupportedTransactionException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  UnsupportedTransactionException(Gtid gtid, String reason) {
+  public UnsupportedTransactionException(Gtid gtid, String reason) {
     super("Transaction " + gtid + " cannot be captured: " + reason);
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.mysql.catalog;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toUnmodifiableList;
 
+import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -67,6 +68,26 @@ public final class Catalog {
    */
   public boolean isCacheable(TableName table) {
     return !uncacheableTables.contains(table);
+  }
+
+  /**
+   * Returns a column of a cascading foreign key of {@code childTable}, if it has one of that name.
+   */
+  @Nullable Column findChildColumn(TableName parentTable, TableName childTable, String name) {
+    for (ForeignKey foreignKey : getReferencingKeys(parentTable)) {
+      int index =
+          foreignKey.getChildTable().equals(childTable)
+              ? foreignKey.childColumns().findColumnIndex(name)
+              : -1;
+      if (index >= 0) {
+        return foreignKey.childColumns().getColumn(index);
+      }
+    }
+    return null;
+  }
+
+  Set<TableName> getVirtualColumnTables() {
+    return Set.copyOf(virtualColumnTables);
   }
 
   /** Returns the name under which the server stores a table that SQL text calls {@code table}. */

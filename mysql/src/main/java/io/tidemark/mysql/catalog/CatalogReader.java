@@ -3,6 +3,7 @@ package io.tidemark.mysql.catalog;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -10,11 +11,17 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Reads a {@link Catalog} from {@code information_schema}. Thread-safe. */
+/**
+ * Reads a {@link Catalog} from {@code information_schema}. A full read examines every column on the
+ * server, and commits wait for it, so later reads examine only the tables that DDL has changed. Not
+ * thread-safe.
+ */
 public final class CatalogReader {
   private static final String CASCADING_CONSTRAINTS =
       " FROM information_schema.REFERENTIAL_CONSTRAINTS"
@@ -39,6 +46,8 @@ public final class CatalogReader {
       """
           .formatted(SystemDatabases.SQL_LIST);
 
+  private static final int MAX_CHANGED_TABLES = 100;
+
   private record ConstraintName(TableName table, String name) {}
 
   private record Constraint(
@@ -48,19 +57,51 @@ public final class CatalogReader {
       List<Column> childColumns,
       List<String> parentColumnNames) {}
 
-  private CatalogReader() {}
+  private final Set<TableName> changedTables = new HashSet<>();
+  private boolean needsFullRead = true;
+  private Catalog previous = Catalog.EMPTY;
 
   /**
    * Reads the server's current catalog. The result is consistent only if no DDL statement commits
    * during the call.
    */
   public static Catalog read(Connection connection) throws SQLException {
+    return new CatalogReader().readCatalog(connection);
+  }
+
+  /** Like {@link #read}, but reuses the previous result for the tables that are not marked. */
+  public Catalog readCatalog(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      return new Catalog(
-          readForeignKeys(statement),
-          readVirtualColumnTables(statement),
-          hasLowerCaseNames(statement));
+      previous =
+          new Catalog(
+              readForeignKeys(statement),
+              readVirtualColumnTables(statement),
+              hasLowerCaseNames(statement));
+      return previous;
     }
+  }
+
+  /** Marks the table of a DDL change, for all reads until {@link #clearChanges}. */
+  public void markChanged(
+      TableName
+          table) { // MySQL can store a non-ASCII name differently from its text in the statement.
+    boolean isAscii = StandardCharsets.US_ASCII.newEncoder().canEncode(table.toString());
+    if (table.table().isEmpty() || !isAscii || changedTables.size() >= MAX_CHANGED_TABLES) {
+      markAllChanged();
+    } else {
+      changedTables.add(table);
+    }
+  }
+
+  /** Marks every table, for a DDL statement whose tables are not known. */
+  public void markAllChanged() {
+    needsFullRead = true;
+  }
+
+  /** Removes the marks. Call it after a read that saw all marked DDL statements as committed. */
+  public void clearChanges() {
+    changedTables.clear();
+    needsFullRead = false;
   }
 
   /** Returns whether a foreign key cascade can change the rows of {@code table}. */
@@ -77,7 +118,7 @@ public final class CatalogReader {
     }
   }
 
-  private static List<ForeignKey> readForeignKeys(Statement statement) throws SQLException {
+  private List<ForeignKey> readForeignKeys(Statement statement) throws SQLException {
     Map<ConstraintName, Constraint> constraints = new LinkedHashMap<>();
     try (ResultSet result = statement.executeQuery(CONSTRAINTS_SQL)) {
       while (result.next()) {
@@ -107,7 +148,7 @@ public final class CatalogReader {
     return foreignKeys;
   }
 
-  private static void addConstraintColumns(
+  private void addConstraintColumns(
       Statement statement, Map<ConstraintName, Constraint> constraints) throws SQLException {
     Map<TableName, List<ColumnDefinition>> definitionsByTable = new HashMap<>();
     try (ResultSet result = statement.executeQuery(CONSTRAINT_COLUMNS_SQL)) {
@@ -117,6 +158,16 @@ public final class CatalogReader {
         if (constraint == null) {
           continue;
         }
+        constraint.parentColumnNames().add(result.getString(5));
+        Column knownColumn =
+            needsFullRead || changedTables.contains(name.table())
+                ? null
+                : previous.findChildColumn(
+                    constraint.parentTable(), name.table(), result.getString(4));
+        if (knownColumn != null) {
+          constraint.childColumns().add(knownColumn);
+          continue;
+        }
         List<ColumnDefinition> definitions = definitionsByTable.get(name.table());
         if (definitions == null) {
           definitions = ColumnDefinition.readColumns(statement.getConnection(), name.table());
@@ -124,13 +175,23 @@ public final class CatalogReader {
         }
         int index = ColumnDefinition.getColumnIndex(definitions, result.getString(4));
         constraint.childColumns().add(definitions.get(index).column());
-        constraint.parentColumnNames().add(result.getString(5));
       }
     }
   }
 
-  private static List<TableName> readVirtualColumnTables(Statement statement) throws SQLException {
-    List<TableName> tables = new ArrayList<>();
+  private Set<TableName> readVirtualColumnTables(Statement statement) throws SQLException {
+    Set<TableName> tables = new HashSet<>();
+    if (!needsFullRead) {
+      tables.addAll(previous.getVirtualColumnTables());
+      tables.removeAll(changedTables);
+      for (TableName table : changedTables) {
+        if (ColumnDefinition.readColumns(statement.getConnection(), table).stream()
+            .anyMatch(ColumnDefinition::isVirtual)) {
+          tables.add(table);
+        }
+      }
+      return tables;
+    }
     try (ResultSet result = statement.executeQuery(VIRTUAL_COLUMN_TABLES_SQL)) {
       while (result.next()) {
         tables.add(getTableName(result, 1));

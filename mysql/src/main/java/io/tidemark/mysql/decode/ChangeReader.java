@@ -56,6 +56,15 @@ public final class ChangeReader implements AutoCloseable {
     }
   }
 
+  /** Returns all remaining changes. The caller must know that the transaction is small. */
+  public List<Change> readAll() {
+    List<Change> changes = new ArrayList<>();
+    for (Change change = next(); change != null; change = next()) {
+      changes.add(change);
+    }
+    return changes;
+  }
+
   /**
    * Skips up to {@code maxCount} changes without converting their values.
    *

@@ -126,11 +126,8 @@ final class KeyLookup {
   }
 
   private static String formatCondition(ColumnDefinition definition, String value) {
-    String column = SqlText.formatColumn(definition);
-    if (definition.column().type().isFloatingPoint() && definition.sqlType().contains("(")) {
-      // An equality lookup misses a FLOAT(M,D) value that was rounded past the declared maximum.
-      return column + " >= " + value + " AND " + column + " <= " + value;
-    } else if (!definition.column().type().isCollated()) {
+    String column = SqlText.formatOperand(definition);
+    if (!definition.column().type().isCollated()) {
       return column + " = " + value;
     }
     String converted = SqlText.formatConversion(value, definition);

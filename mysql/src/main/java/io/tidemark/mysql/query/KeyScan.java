@@ -1,6 +1,8 @@
 package io.tidemark.mysql.query;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
@@ -13,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,15 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class KeyScan {
+  /** In these collations MySQL's sort order differs from its comparisons and its indexes. */
+  private static final Set<String> UNSORTABLE_COLLATIONS =
+      Set.of(
+          "cp1250_czech_cs",
+          "latin7_estonian_cs",
+          "latin7_general_ci",
+          "latin7_general_cs",
+          "tis620_thai_ci");
+
   private final TableDescription description;
   private final List<ColumnDefinition> keyColumns;
   private final TableSchema cursorSchema;
@@ -50,6 +62,7 @@ final class KeyScan {
   }
 
   ScanChunk scanRows(Statement statement, @Nullable Key cursor) throws SQLException {
+    checkSortable();
     for (String condition : cursor == null ? List.of("TRUE") : formatRanges(cursor)) {
       scanRange(statement, condition);
       if (isFull()) {
@@ -69,18 +82,18 @@ final class KeyScan {
     StringBuilder equalPrefix = new StringBuilder();
     for (ColumnDefinition definition : keyColumns) {
       ColumnType type = definition.column().type();
-      // MySQL would compare a SET with a number as DOUBLE, which has too few bits.
-      String column =
-          type == ColumnType.SET ? formatCursorValue(definition) : SqlText.formatColumn(definition);
+      String column = formatSortKey(definition);
       String value = SqlText.readLiteral(reader);
       if (type == ColumnType.CHAR || type == ColumnType.VARCHAR || type == ColumnType.TEXT) {
         value = SqlText.formatConversion(value, definition);
       }
       String operator = description.isDescending(definition) ? " < " : " > ";
       ranges.add(0, equalPrefix + column + operator + value);
-      // MySQL sorts the whole range if ORDER BY names an ENUM that is compared with "=".
+      // MySQL sorts the whole range if ORDER BY names an ENUM or TIME that is compared with "=".
       String equality =
-          type == ColumnType.ENUM ? " IN (" + value + ", " + value + ")" : " = " + value;
+          type == ColumnType.ENUM || type == ColumnType.TIME
+              ? " IN (" + value + ", " + value + ")"
+              : " = " + value;
       equalPrefix.append(column).append(equality).append(" AND ");
     }
     return ranges;
@@ -93,7 +106,10 @@ final class KeyScan {
     for (ColumnDefinition definition : keyColumns) {
       cursorValues.add(formatCursorValue(definition));
       order.add(
-          SqlText.formatColumn(definition) + (description.isDescending(definition) ? " DESC" : ""));
+          (description.hasKeyPrefix()
+                  ? formatSortKey(definition)
+                  : SqlText.formatColumn(definition))
+              + (description.isDescending(definition) ? " DESC" : ""));
     }
     String sql =
         "SELECT %s, %s FROM %s WHERE %s ORDER BY %s LIMIT %s"
@@ -117,6 +133,19 @@ final class KeyScan {
     }
   }
 
+  private void checkSortable() {
+    for (ColumnDefinition definition : keyColumns) {
+      if (description.hasKeyPrefix() && UNSORTABLE_COLLATIONS.contains(definition.collation())) {
+        throw TidemarkException.of(
+            ErrorCode.INVALID_REQUEST,
+            ("cannot scan %s: its primary key has a prefix, and MySQL does not sort collation %s"
+                    + " consistently; change the collation of column '%s'")
+                .formatted(
+                    cursorSchema.getTable(), definition.collation(), definition.column().name()));
+      }
+    }
+  }
+
   private boolean isFull() {
     return rows.size() >= maxRows || byteCount >= maxBytes;
   }
@@ -127,6 +156,13 @@ final class KeyScan {
       case ENUM, SET -> new Column(column.name(), ColumnType.BIGINT, true, false, 0, 0);
       default -> column;
     };
+  }
+
+  /** MySQL compares and sorts a SET of 64 members inconsistently unless it is cast. */
+  private static String formatSortKey(ColumnDefinition definition) {
+    return definition.column().type() == ColumnType.SET
+        ? formatCursorValue(definition)
+        : SqlText.formatOperand(definition);
   }
 
   private static String formatCursorValue(ColumnDefinition definition) {

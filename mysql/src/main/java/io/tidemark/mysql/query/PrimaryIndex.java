@@ -17,10 +17,13 @@ import java.util.Set;
  * index on whole, stored, NOT NULL columns. Without such an index, {@code columns} is empty.
  */
 record PrimaryIndex(
-    String name, List<ColumnDefinition> columns, Set<ColumnDefinition> descendingColumns) {
+    String name,
+    List<ColumnDefinition> columns,
+    Set<ColumnDefinition> descendingColumns,
+    Set<ColumnDefinition> prefixColumns) {
 
   private PrimaryIndex(String name) {
-    this(name, new ArrayList<>(), new HashSet<>());
+    this(name, new ArrayList<>(), new HashSet<>(), new HashSet<>());
   }
 
   static PrimaryIndex readIndex(
@@ -44,6 +47,9 @@ record PrimaryIndex(
         }
         PrimaryIndex candidate = candidates.computeIfAbsent(name, PrimaryIndex::new);
         candidate.columns.add(definition);
+        if (result.getString("Sub_part") != null) {
+          candidate.prefixColumns.add(definition);
+        }
         if ("D".equals(result.getString("Collation"))) {
           candidate.descendingColumns.add(definition);
         }

@@ -14,6 +14,19 @@ final class SqlText {
     return "t." + TableName.quoteIdentifier(definition.column().name());
   }
 
+  /**
+   * Returns a key column as an operand of exact comparisons. For FLOAT(M,D) and DOUBLE(M,D) this
+   * forgoes the index: MySQL compares them approximately, and its index ranges miss a value that
+   * was rounded past the declared maximum.
+   */
+  static String formatOperand(ColumnDefinition definition) {
+    boolean isRounded =
+        definition.column().type().isFloatingPoint() && definition.sqlType().contains("(");
+    return isRounded
+        ? "CAST(" + formatColumn(definition) + " AS DOUBLE)"
+        : formatColumn(definition);
+  }
+
   /** Returns {@code expression} converted to the character set and collation of a column. */
   static String formatConversion(String expression, ColumnDefinition definition) {
     return "CONVERT(%s USING `%s`) COLLATE `%s`"

@@ -87,6 +87,11 @@ public final class TableDescription {
     return primaryIndex.columns();
   }
 
+  /** Returns whether the primary index holds only a prefix of a column, so that scans must sort. */
+  boolean hasKeyPrefix() {
+    return !primaryIndex.prefixColumns().isEmpty();
+  }
+
   boolean isDescending(ColumnDefinition keyColumn) {
     return primaryIndex.descendingColumns().contains(keyColumn);
   }

@@ -3,6 +3,8 @@ package io.tidemark.mysql.decode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.catalog.Catalog;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +93,29 @@ class CascadeIT extends RecordingTest {
     assertCachePolicy("restricted", CachePolicy.ROWS_AND_ABSENCE);
     assertCachePolicy("cascading", CachePolicy.NONE);
     assertCachePolicy("computed", CachePolicy.NONE);
+  }
+
+  @Test
+  void tracksEachKindOfCatalogChangeIncrementally() throws Exception {
+    Catalog previous = session.refreshCatalog();
+    for (String ddl :
+        List.of(
+            "CREATE TABLE a (o INT, CONSTRAINT fk FOREIGN KEY (o) REFERENCES orders (id) ON DELETE CASCADE)",
+            "ALTER TABLE a MODIFY o INT NOT NULL",
+            "ALTER TABLE a RENAME COLUMN o TO p",
+            "ALTER TABLE orders RENAME COLUMN id TO number",
+            "RENAME TABLE orders TO purchases",
+            "ALTER TABLE a ADD v INT AS (1)",
+            "CREATE TABLE b LIKE a",
+            "ALTER TABLE a RENAME c",
+            "ALTER TABLE c DROP FOREIGN KEY fk",
+            "DROP TABLE b",
+            "DROP DATABASE shop")) {
+      session.recordChanges(ddl);
+      Catalog current = session.refreshCatalog();
+      assertThat(current).as(ddl).isNotEqualTo(previous);
+      previous = current;
+    }
   }
 
   private void assertCachePolicy(String table, CachePolicy expectedPolicy) throws Exception {

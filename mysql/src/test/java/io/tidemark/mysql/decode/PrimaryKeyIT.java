@@ -127,7 +127,7 @@ class PrimaryKeyIT extends RecordingTest {
           FLOAT | n | k
           DATETIME(3) | FROM_UNIXTIME(n) | g, k
           TIMESTAMP | FROM_UNIXTIME(n) | k
-          TIME | SEC_TO_TIME(n) | k
+          TIME | SEC_TO_TIME(n % 2) | k, id
           ENUM('b', 'a') | 1 + n % 2 | k, id
           """)
   void readsAndScansThroughThePrimaryIndex(String type, String expression, String primaryKey)
@@ -165,6 +165,9 @@ class PrimaryKeyIT extends RecordingTest {
     assertThat(session.scanRows("t", 9))
         .map(row -> row.getString("k").substring(2899))
         .containsExactly("a", "B", "c");
+    session.recordChanges("ALTER TABLE t CONVERT TO CHARACTER SET latin7");
+    assertThatThrownBy(() -> session.scanRows("t", 9))
+        .hasMessageContaining("does not sort collation latin7_general_ci");
   }
 
   @ParameterizedTest

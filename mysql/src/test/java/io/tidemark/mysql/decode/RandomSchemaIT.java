@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks on random schemas, rows and DDL that decoded changes, reads by key and scans all give what
@@ -36,6 +37,7 @@ class RandomSchemaIT extends RecordingTest {
 
   @ParameterizedTest
   @MethodSource("getSeeds")
+  @ValueSource(longs = {110, 361, 385, 1275, 1867}) // FLOAT(M,D), TIME and SET keys.
   void changesAndReadsEqualSelect(long seed) throws Exception {
     RandomValues random = new RandomValues(seed);
     RandomTable table =

@@ -34,11 +34,17 @@ final class RecordingSession implements AutoCloseable {
   private final Connection readerConnection;
   private final Statement statement;
   private final TransactionDecoder decoder = new TransactionDecoder();
+  private final CatalogReader catalogReader = new CatalogReader();
   private Catalog catalog = Catalog.EMPTY;
 
   RecordingSession(TestMysqlServer server) throws SQLException {
     this.server = server;
-    server.execute("DROP DATABASE IF EXISTS " + DATABASE, "CREATE DATABASE " + DATABASE);
+    // A new binlog file, so that no rotation falls within a recording.
+    server.execute(
+        "FLUSH BINARY LOGS",
+        "PURGE BINARY LOGS BEFORE NOW()",
+        "DROP DATABASE IF EXISTS " + DATABASE,
+        "CREATE DATABASE " + DATABASE);
     writerConnection = server.openConnection();
     writerConnection.setCatalog(DATABASE);
     statement = writerConnection.createStatement();
@@ -73,17 +79,16 @@ final class RecordingSession implements AutoCloseable {
     List<Change> changes = decodeChanges(events);
     assertThat(decoder.countChanges(BinlogEventReader.of(events), catalog))
         .isEqualTo(changes.size());
+    changes.stream()
+        .filter(change -> change.ddl() != null)
+        .forEach(change -> catalogReader.markChanged(change.table()));
     return changes;
   }
 
   List<Change> decodeChanges(byte[] events) {
-    List<Change> changes = new ArrayList<>();
     try (ChangeReader reader = openChanges(events)) {
-      for (Change change = reader.next(); change != null; change = reader.next()) {
-        changes.add(change);
-      }
+      return reader.readAll();
     }
-    return changes;
   }
 
   ChangeReader openChanges(byte[] events) {
@@ -92,9 +97,9 @@ final class RecordingSession implements AutoCloseable {
 
   /** Reads the catalog for later decoding, through its binary form as the log would carry it. */
   Catalog refreshCatalog() throws SQLException {
-    Catalog current = CatalogReader.read(readerConnection);
-    catalog = Catalog.fromByteArray(current.toByteArray());
-    assertThat(catalog).isEqualTo(current);
+    catalog = Catalog.fromByteArray(catalogReader.readCatalog(readerConnection).toByteArray());
+    catalogReader.clearChanges();
+    assertThat(catalog).as("incremental read").isEqualTo(CatalogReader.read(readerConnection));
     return catalog;
   }
 

@@ -4,11 +4,16 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.tidemark.mysql.binlog.AccountStatements;
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.decode.Change;
+import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.mysql.replication.BinlogOffset;
 import io.tidemark.mysql.replication.DumpClient;
 import io.tidemark.mysql.replication.ReplicaSession;
@@ -20,6 +25,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +48,7 @@ public final class BinlogCapture extends ReplicationTask {
   private static final int PENDING_DDL_CHECK_INTERVAL_MS = 1;
 
   private final LogWriter writer;
+  private final CommittedLog log;
   private final DumpClient dump;
   private final Acknowledger acknowledger;
   private final CatalogTracker catalogTracker;
@@ -66,6 +73,7 @@ public final class BinlogCapture extends ReplicationTask {
       throws SQLException, IOException {
     super("binlog-capture", failureListener);
     this.writer = writer;
+    this.log = log;
     acknowledgmentTimer =
         Timer.builder("tidemark.capture.acknowledgment")
             .description("Time from proposing a group commit to acknowledging it")
@@ -131,7 +139,7 @@ public final class BinlogCapture extends ReplicationTask {
     capturedBytes.increment((double) info.sizeBytes());
     if (bytes.length < info.sizeBytes()) {
       if (info.kind() == TransactionKind.DDL) {
-        catalogTracker.addDdl(info.gtid());
+        catalogTracker.addDdl(info.gtid(), null);
       }
       proposeAndAcknowledge(
           bytes.length, dump.getOffset(), () -> writer.appendLastChunk(info, bytes));
@@ -156,12 +164,36 @@ public final class BinlogCapture extends ReplicationTask {
     }
     for (BinlogTransaction transaction : transactions) {
       if (isDdl(transaction) && !AccountStatements.isAccountTransaction(transaction)) {
-        catalogTracker.addDdl(transaction.info().gtid());
+        addDdl(transaction);
       }
     }
     proposeAndAcknowledge(batchBytes, batchEnd, () -> writer.appendTransactions(transactions));
     batch = new ArrayList<>();
     batchBytes = 0;
+  }
+
+  private void addDdl(BinlogTransaction transaction) throws IOException {
+    List<Change> changes = decodeChanges(transaction);
+    if (changes != null && !changes.isEmpty()) {
+      try {
+        RowNumberingGuard.checkDdl(transaction, changes.get(0), catalogTracker, log);
+      } catch (SQLException e) {
+        throw new IOException("Cannot read the definition of " + changes.get(0).table(), e);
+      }
+    }
+    catalogTracker.addDdl(transaction.info().gtid(), changes);
+  }
+
+  /** Returns null on a decode error, which stops events but not commits. */
+  private @Nullable List<Change> decodeChanges(BinlogTransaction transaction) {
+    try (ChangeReader reader =
+        new TransactionDecoder()
+            .openChanges(
+                BinlogEventReader.of(transaction.bytes()), Objects.requireNonNull(loggedCatalog))) {
+      return reader.readAll();
+    } catch (BinlogFormatException e) {
+      return null;
+    }
   }
 
   private static boolean isDdl(BinlogTransaction transaction) {

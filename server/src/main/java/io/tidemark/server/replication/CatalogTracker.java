@@ -2,14 +2,18 @@ package io.tidemark.server.replication;
 
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
+import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.replication.ExecutedGtidReader;
+import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,7 @@ final class CatalogTracker {
   private final Connection readConnection;
   private final Connection lockConnection;
   private final ExecutedGtidReader gtidReader;
+  private final CatalogReader catalogReader = new CatalogReader();
 
   /** The DDL statements that no catalog read reflects yet. */
   private GtidSet pendingDdl = GtidSet.EMPTY;
@@ -62,11 +67,27 @@ final class CatalogTracker {
   /** Reads the catalog of a server that accepts no writes. */
   Catalog readInitialCatalog() throws SQLException {
     setReadTimeout(LOCKED_READ_TIMEOUT);
-    return CatalogReader.read(readConnection);
+    Catalog catalog = catalogReader.readCatalog(readConnection);
+    catalogReader.clearChanges();
+    return catalog;
   }
 
-  /** Records a DDL statement that has not been acknowledged yet. */
-  void addDdl(Gtid gtid) {
+  /** Returns whether the committed definition of {@code table} has a primary key. */
+  boolean hasPrimaryKey(TableName table) throws SQLException {
+    setReadTimeout(UNLOCKED_READ_TIMEOUT);
+    return ColumnDefinition.readColumns(readConnection, table).stream()
+        .anyMatch(ColumnDefinition::isInPrimaryKey);
+  }
+
+  /**
+   * Records a DDL statement that has not been acknowledged yet; {@code changes} is null if unknown.
+   */
+  void addDdl(Gtid gtid, @Nullable List<Change> changes) {
+    if (changes == null) {
+      catalogReader.markAllChanged();
+    } else {
+      changes.forEach(change -> catalogReader.markChanged(change.table()));
+    }
     if (pendingDdl.isEmpty()) {
       isLocked = CompletableFuture.supplyAsync(this::lockAccounts, CatalogTracker::startLockThread);
       acknowledgmentGate =
@@ -99,6 +120,7 @@ final class CatalogTracker {
     setReadTimeout(isLocked.join() ? LOCKED_READ_TIMEOUT : UNLOCKED_READ_TIMEOUT);
     Catalog catalog = readConsistentCatalog();
     if (pendingDdl.isEmpty()) {
+      catalogReader.clearChanges();
       executeSql(lockConnection, "UNLOCK TABLES");
     }
     return catalog;
@@ -109,7 +131,7 @@ final class CatalogTracker {
     for (int attempt = 1; attempt <= MAX_READ_ATTEMPTS; attempt++) {
       GtidSet invisibleDdl = findInvisibleDdl();
       try {
-        Catalog catalog = CatalogReader.read(readConnection);
+        Catalog catalog = catalogReader.readCatalog(readConnection);
         if (findInvisibleDdl().equals(invisibleDdl)) {
           pendingDdl = invisibleDdl;
           return catalog;

@@ -1,0 +1,160 @@
+package io.tidemark.server.replication;
+
+import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.mysql.decode.Change;
+import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.RowOrderEffect;
+import io.tidemark.mysql.decode.TransactionDecoder;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogCursor;
+import io.tidemark.server.log.LoggedTransaction;
+import java.sql.SQLException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses an ALTER TABLE that would give a row different AUTO_INCREMENT values on different copies.
+ *
+ * <p>MySQL numbers existing rows in physical order. Without a primary key, that is insert order on
+ * the primary and commit order on a replica. The orders are equal if no two inserting transactions
+ * overlapped, which the recent log can show for a recently created table. Not thread-safe.
+ */
+final class RowNumberingGuard {
+  /** Commits wait while the log is inspected, so both limits are small. */
+  private static final long MAX_INSPECTED_TRANSACTIONS = 100_000;
+
+  private static final long MAX_INSPECTED_BYTES = 128 << 20;
+
+  private enum RowOrder {
+    EQUAL,
+    UNKNOWN
+  }
+
+  private record Insert(int connectionId, long commitTimeMicros) {}
+
+  private final CommittedLog log;
+  private final TableName table;
+  private final TransactionDecoder decoder = new TransactionDecoder();
+  private RowOrder order = RowOrder.UNKNOWN;
+  private @Nullable Insert lastInsert;
+
+  private RowNumberingGuard(CommittedLog log, TableName table) {
+    this.log = log;
+    this.table = table;
+  }
+
+  /**
+   * Checks a DDL transaction that has not been acknowledged. It holds the table's metadata lock, so
+   * {@code log} has all earlier changes and the dictionary still has the old definition.
+   *
+   * @param firstChange the transaction's first change, which names the altered table
+   * @throws UnsupportedTransactionException if the copies could diverge
+   */
+  static void checkDdl(
+      BinlogTransaction transaction,
+      Change firstChange,
+      CatalogTracker catalogTracker,
+      CommittedLog log)
+      throws SQLException {
+    TableName table = firstChange.table();
+    if (getEffect(firstChange, BinlogEventReader.of(transaction.bytes()))
+            == RowOrderEffect.NUMBERS_ROWS
+        && !catalogTracker.hasPrimaryKey(table)
+        && !hasEqualOrder(log, table)) {
+      throw new UnsupportedTransactionException(
+          transaction.info().gtid(),
+          "it adds an AUTO_INCREMENT column to "
+              + table
+              + ", which has no primary key, so each copy could number the rows differently;"
+              + " create a new table with the column, fill it with INSERT ... SELECT, and swap the"
+              + " tables with RENAME TABLE");
+    }
+  }
+
+  private static boolean hasEqualOrder(CommittedLog log, TableName table) {
+    for (long count = 10; count <= MAX_INSPECTED_TRANSACTIONS; count *= 100) {
+      if (new RowNumberingGuard(log, table).inspectLog(count) == RowOrder.EQUAL) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private RowOrder inspectLog(long transactionCount) {
+    LogCursor cursor =
+        log.openCursor(
+            Math.max(log.getFirstPosition() - 1, log.getLastPosition() - transactionCount));
+    long inspectedBytes = 0;
+    for (LoggedTransaction next = cursor.poll(); next != null; next = cursor.poll()) {
+      inspectedBytes += next.getSizeBytes();
+      if (inspectedBytes > MAX_INSPECTED_BYTES) {
+        return RowOrder.UNKNOWN;
+      }
+      inspectTransaction(next);
+    }
+    return order;
+  }
+
+  private void inspectTransaction(LoggedTransaction transaction) {
+    Change tableDdl = null;
+    int ddlTableCount = 0;
+    boolean hasInsert = false;
+    try (ChangeReader changes =
+        decoder.openChanges(transaction.openEvents(), transaction.getCatalog())) {
+      for (Change change = changes.next(); change != null && !hasInsert; change = changes.next()) {
+        boolean isDdl =
+            change.operation() == Operation.DDL || change.operation() == Operation.TRUNCATE;
+        ddlTableCount += isDdl ? 1 : 0;
+        if (change.table().equals(table)
+            || change.table().equals(new TableName(table.database(), ""))) {
+          tableDdl = isDdl ? change : tableDdl;
+          hasInsert = change.operation() == Operation.CREATE;
+        }
+      }
+    }
+    if (tableDdl != null
+        && getEffect(tableDdl, transaction.openEvents()) == RowOrderEffect.RESETS_ORDER) {
+      order = RowOrder.EQUAL;
+      lastInsert = null;
+    } else if (tableDdl != null && ddlTableCount > 1) {
+      order = RowOrder.UNKNOWN; // RENAME or EXCHANGE PARTITION brought in another table's rows.
+    } else if (hasInsert) {
+      inspectInsert(transaction);
+    }
+  }
+
+  private void inspectInsert(LoggedTransaction transaction) {
+    BinlogEvent begin = readFirstQuery(transaction.openEvents());
+    int connectionId = begin.getBody().getInt(0);
+    if (lastInsert != null
+        && lastInsert.connectionId() != connectionId
+        && begin.getStatementStartSeconds() * 1_000_000 < lastInsert.commitTimeMicros()) {
+      order = RowOrder.UNKNOWN;
+    }
+    lastInsert = new Insert(connectionId, transaction.getCommitTimeMicros());
+  }
+
+  private static RowOrderEffect getEffect(Change change, BinlogEventReader events) {
+    long sqlMode = QueryEvent.parse(readFirstQuery(events)).getSqlMode();
+    return change.ddl() == null
+        ? RowOrderEffect.RESETS_ORDER
+        : RowOrderEffect.fromStatement(change.ddl(), sqlMode);
+  }
+
+  private static BinlogEvent readFirstQuery(BinlogEventReader events) {
+    try (events) {
+      BinlogEvent event;
+      do {
+        event = Objects.requireNonNull(events.next(), "the transaction has no query event");
+      } while (event.getType() != EventType.QUERY);
+      return event;
+    }
+  }
+}
