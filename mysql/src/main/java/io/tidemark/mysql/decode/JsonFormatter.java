@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Prints a binary JSON value as exactly the text that SELECT returns for it. */
 final class JsonFormatter {
-  /** Above MySQL's own limit of 100, which is only a bound against cyclic offsets. */
+  /** Stops the recursion on cyclic offsets. MySQL's own limit is 100. */
   private static final int MAX_DEPTH = 128;
 
   private static final int MAX_PLAIN_EXPONENT = 15;

@@ -40,13 +40,8 @@ final class StatementDecoder {
       }
       return;
     }
-    String sql = event.getStatement(StandardCharsets.UTF_8);
-    // For CREATE TABLE ... SELECT, MySQL generates UTF-8 text but logs the client's character set.
-    if (!(sql.startsWith("CREATE TABLE ") && sql.endsWith(" START TRANSACTION"))) {
-      sql =
-          CharacterSet.fromCollationId(event.getClientCollationId())
-              .decodeString(event.getStatementBytes());
-    }
+    CharacterSet characterSet = CharacterSet.fromCollationId(event.getClientCollationId());
+    String sql = characterSet.decodeString(event.getStatementBytes());
     changes.addAll(decodeStatement(sql, event.getSqlMode(), event.getDatabase(), catalog));
   }
 

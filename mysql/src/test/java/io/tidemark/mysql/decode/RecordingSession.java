@@ -26,7 +26,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Runs statements in an empty database and returns what they wrote to the binlog. */
-final class RecordingSession implements AutoCloseable {
+public final class RecordingSession implements AutoCloseable {
   static final String DATABASE = "shop";
 
   private final TestMysqlServer server;
@@ -37,7 +37,7 @@ final class RecordingSession implements AutoCloseable {
   private final CatalogReader catalogReader = new CatalogReader();
   private Catalog catalog = Catalog.EMPTY;
 
-  RecordingSession(TestMysqlServer server) throws SQLException {
+  public RecordingSession(TestMysqlServer server) throws SQLException {
     this.server = server;
     // A new binlog file, so that no rotation falls within a recording.
     server.execute(
@@ -56,7 +56,7 @@ final class RecordingSession implements AutoCloseable {
   }
 
   /** Returns the bytes of the events that {@code statements} log. */
-  byte[] recordEvents(String... statements) throws SQLException, IOException {
+  public byte[] recordEvents(String... statements) throws SQLException, IOException {
     String fileName;
     long offset;
     try (ResultSet status = statement.executeQuery("SHOW BINARY LOG STATUS")) {

@@ -1,0 +1,65 @@
+package io.tidemark.server.stream;
+
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.decode.Change;
+import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.RecordingSession;
+import io.tidemark.mysql.decode.TransactionDecoder;
+import io.tidemark.mysql.testing.TestMysqlServer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.Warmup;
+
+/**
+ * The time to verify and decode one transaction that updates {@code rowCount} rows of 280 bytes.
+ */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.NANOSECONDS)
+@Fork(value = 1, jvmArgs = "-Xmx512m")
+@Warmup(iterations = 3, time = 1)
+@Measurement(iterations = 3, time = 1)
+public class DecoderBenchmark {
+  @Param({"1", "1000"})
+  public int rowCount;
+
+  private final TransactionDecoder decoder = new TransactionDecoder();
+  private byte[] events;
+
+  @Setup
+  public void recordTransaction() throws Exception {
+    try (TestMysqlServer server = TestMysqlServer.start();
+        RecordingSession session = new RecordingSession(server)) {
+      session.recordEvents(
+          "CREATE TABLE orders (id BIGINT PRIMARY KEY, customer_id BIGINT, status ENUM('NEW', 'PAID'),"
+              + " total DECIMAL(12,2), created_at DATETIME(6), note VARCHAR(300))",
+          "INSERT INTO orders WITH RECURSIVE s (n) AS (SELECT 1 UNION SELECT n + 1 FROM s LIMIT "
+              + rowCount
+              + ") SELECT n, n * 7, 'NEW', n / 3, NOW(6), REPEAT('x', 230) FROM s");
+      events = session.recordEvents("UPDATE orders SET status = 'PAID'");
+    }
+  }
+
+  @Benchmark
+  public List<Change> decodeChanges() {
+    try (ChangeReader reader = decoder.openChanges(BinlogEventReader.of(events), Catalog.EMPTY)) {
+      return reader.readAll();
+    }
+  }
+
+  @Benchmark
+  public long countChanges() {
+    return decoder.countChanges(BinlogEventReader.of(events), Catalog.EMPTY);
+  }
+}
