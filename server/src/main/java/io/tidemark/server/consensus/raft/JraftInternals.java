@@ -5,9 +5,12 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.util.Utils;
 import io.tidemark.server.log.store.EntryId;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -28,6 +31,8 @@ final class JraftInternals {
   private final FSMCaller fsmCaller;
   private final Method stepDown;
   private final Method truncatePrefix;
+  private final Method updateLastLeaderTimestamp;
+  private final Method handleElectionTimeout;
 
   /** Accesses an initialized node. */
   JraftInternals(NodeImpl node) {
@@ -39,6 +44,8 @@ final class JraftInternals {
       ballotBox = readField(node, "ballotBox", BallotBox.class);
       fsmCaller = readField(node, "fsmCaller", FSMCaller.class);
       stepDown = findMethod(node, "stepDown", long.class, boolean.class, Status.class);
+      updateLastLeaderTimestamp = findMethod(node, "updateLastLeaderTimestamp", long.class);
+      handleElectionTimeout = findMethod(node, "handleElectionTimeout");
       truncatePrefix = findMethod(logManager, "truncatePrefix", long.class, Lock.class);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this JRaft version is not compatible with 1.4.1", e);
@@ -51,19 +58,25 @@ final class JraftInternals {
     return new EntryId(id.getTerm(), id.getIndex());
   }
 
-  /** Returns the term of an entry, synced or not, or 0 if the log lacks it. */
-  long getTerm(long index) {
-    return logManager.getTerm(index);
+  /** Returns the term that the entry at {@code index} starts, and throws for any other entry. */
+  long getStartedTerm(long index) {
+    LogEntry entry = logManager.getEntry(index);
+    if (entry == null || entry.getType() != EntryType.ENTRY_TYPE_CONFIGURATION) {
+      throw new IllegalStateException("entry " + index + " does not start a term: " + entry);
+    }
+    return entry.getId().getTerm();
   }
 
   /** Returns whether the log holds the committed entry {@code id}, or held it before retention. */
   boolean hasCommittedEntry(EntryId id) {
-    return getTerm(id.index()) == id.term() || id.index() < logManager.getFirstLogIndex();
+    return logManager.getTerm(id.index()) == id.term()
+        || id.index() < logManager.getFirstLogIndex();
   }
 
   /** Commits up to {@code id}, which a leader has committed, if the log already holds it. */
   void commitIfPresent(EntryId id) {
-    if (id.index() > ballotBox.getLastCommittedIndex() && getTerm(id.index()) == id.term()) {
+    if (id.index() > ballotBox.getLastCommittedIndex()
+        && logManager.getTerm(id.index()) == id.term()) {
       ballotBox.setLastCommittedIndex(id.index());
     }
   }
@@ -83,6 +96,15 @@ final class JraftInternals {
       }
     } finally {
       nodeLock.unlock();
+    }
+  }
+
+  /** Makes a follower grant pre-votes as if its timeout had passed, and optionally start one. */
+  void expireElectionTimeout(boolean startsPreVote) {
+    long expiredTimeMs = Utils.monotonicMs() - node.getOptions().getElectionTimeoutMs();
+    invokeMethod(updateLastLeaderTimestamp, node, expiredTimeMs);
+    if (startsPreVote) {
+      invokeMethod(handleElectionTimeout, node);
     }
   }
 

@@ -105,7 +105,7 @@ final class LogStateMachine extends StateMachineAdapter {
   /** Applies the entries without data up to {@code lastIndex}, which JRaft does not deliver. */
   private void applyTermStarts(long lastIndex) {
     for (long index = log.getAppliedId().index() + 1; index <= lastIndex; index++) {
-      log.applyEntry(new StoredEntry(node.getTerm(index), index, new byte[0]));
+      log.applyEntry(new StoredEntry(node.getStartedTerm(index), index, new byte[0]));
     }
   }
 

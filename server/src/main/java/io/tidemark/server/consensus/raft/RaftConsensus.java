@@ -41,12 +41,16 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private final RaftSupervisor supervisor;
   private final StatusExchange statusExchange;
   private final CommitNotifier commitNotifier;
+  private final LeaderWatchdog watchdog;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   private RaftConsensus(RaftContext context) {
     this.context = context;
     this.supervisor = new RaftSupervisor(context);
     this.statusExchange = new StatusExchange(context, supervisor);
+    ConsensusConfig config = context.config();
+    this.watchdog =
+        new LeaderWatchdog(config.nodeId(), config.peerIds(), config.settings().electionTimeout());
     this.commitNotifier = new CommitNotifier(context, supervisor);
   }
 
@@ -78,6 +82,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       transport.start((peerId, type, body) -> consensus.handleMessage(type, body));
       consensus.statusExchange.start();
       consensus.commitNotifier.start();
+      transport.scheduleTask(consensus::checkLeader, LeaderWatchdog.CHECK_INTERVAL);
       consensus.supervisor.start();
       consensus.registerMetrics();
       return consensus;
@@ -208,6 +213,25 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return node != null && getState().isLeader()
         ? node.proposeCommand(payload)
         : CompletableFuture.failedFuture(Proposal.createUnavailableError("no leader is known"));
+  }
+
+  private void checkLeader() {
+    RaftNode node = supervisor.getNode();
+    if (node == null) {
+      return;
+    }
+    ConsensusState state = getState();
+    long nowNs = System.nanoTime();
+    if (watchdog.hasLeaderExited(state, context.transport()::isRefusedBy, nowNs)) {
+      boolean isCandidate = watchdog.isCandidacyDue(nowNs);
+      JraftThreads.getWorkers().execute(() -> node.suspectLeaderOf(state.term(), isCandidate));
+    }
+    long storedIndex = node.getStoredIndex();
+    if (watchdog.isDiskStalled(storedIndex, context.log().getAppliedId().index(), nowNs)
+        && state.isLeader()) {
+      LOGGER.warn("Stepping down, because the disk has stalled after entry {}", storedIndex);
+      node.stepDown();
+    }
   }
 
   private void registerMetrics() {

@@ -53,8 +53,8 @@ final class RaftNode {
     return internals.getLastId();
   }
 
-  long getTerm(long index) {
-    return internals.getTerm(index);
+  long getStartedTerm(long index) {
+    return internals.getStartedTerm(index);
   }
 
   /** Handles a peer's Raft request. Called on the event loop. */
@@ -81,9 +81,7 @@ final class RaftNode {
       JraftThreads.getWorkers().execute(() -> internals.stepDownLeader(term));
       return;
     }
-    writer =
-        new TermWriter(
-            term, proposal -> proposal.submitTo(node, term), () -> store.getLastId().index());
+    writer = new TermWriter(term, proposal -> proposal.submitTo(node, term), this::getStoredIndex);
     context.tracker().recordLeaderCommit(context.log().getAppliedId().index());
     context.tracker().setLeader(term, context.config().nodeId());
   }
@@ -118,6 +116,17 @@ final class RaftNode {
 
   void stepDown() {
     internals.stepDownLeader(votes.getVote().term());
+  }
+
+  /** Gives up on the leader, unless an election has already ended {@code term}. May block. */
+  void suspectLeaderOf(long term, boolean isCandidate) {
+    if (votes.getVote().term() == term) {
+      internals.expireElectionTimeout(isCandidate);
+    }
+  }
+
+  long getStoredIndex() {
+    return store.getLastId().index();
   }
 
   /** Resumes delayed appends and follows the log's base. Called periodically. */

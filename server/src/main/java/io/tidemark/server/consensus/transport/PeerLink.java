@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ final class PeerLink {
   private final Map<Integer, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private @Nullable Channel channel;
   private boolean isIdle = true;
+  private boolean isRefused;
   private String lastFailure = "";
   private int nextRequestId;
 
@@ -46,7 +49,12 @@ final class PeerLink {
     return wasIdle;
   }
 
+  boolean isRefused() {
+    return isRefused;
+  }
+
   void handleConnectFailure(Throwable cause) {
+    isRefused = cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
     logFailure(cause.toString());
     isIdle = true;
   }
@@ -96,6 +104,11 @@ final class PeerLink {
   }
 
   private final class ResponseHandler extends SimpleChannelInboundHandler<Frame> {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      isRefused = false;
+    }
+
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {

@@ -102,6 +102,11 @@ public final class PeerTransport implements AutoCloseable {
     links.values().forEach(link -> link.sendNotice(type, body));
   }
 
+  /** Returns whether the last connection attempt was refused. Must be called on the event loop. */
+  public boolean isRefusedBy(String peerId) {
+    return Objects.requireNonNull(links.get(peerId), peerId).isRefused();
+  }
+
   /** Queues {@code task} on the event loop, and returns false if the transport is closed. */
   public boolean submitTask(Runnable task) {
     try {

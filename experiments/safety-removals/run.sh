@@ -1,0 +1,72 @@
+#!/usr/bin/env bash
+# Shows that the tests can fail. In a temporary copy of HEAD it removes one safety mechanism at a
+# time, and expects each named test to pass before and fail after; see journal/safety-removals.md.
+# Usage: run.sh [REMOVAL...]
+set -euo pipefail
+declare -r selected_removals=" $* "
+declare -r source_directory=server/src/main/java/io/tidemark/server
+declare -A has_passed=()
+exit_status=0
+
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+git -C "$(dirname "$0")/../.." archive HEAD | tar -x -C "$work_directory"
+cd "$work_directory"
+
+run_test() {
+  if [[ ${1%#*} == *IT ]]; then
+    mvn -B -q -Dquick -pl integration-tests -am verify -Dtest=None "-Dit.test=$1"
+  else
+    mvn -B -q -Dquick -pl server -am test "-Dtest=$1"
+  fi >test.log 2>&1
+}
+
+# Arguments: the removal's name, the source file, the sed script, and the tests.
+check_removal() {
+  local name=$1 file=$source_directory/$2 script=$3 test
+  shift 3
+  [[ $selected_removals == "  " || $selected_removals == *" $name "* ]] || return 0
+  for test in "$@"; do
+    if [[ -z ${has_passed[$test]:-} ]] && ! run_test "$test"; then
+      cat test.log
+      echo "$test fails without any removal" >&2
+      exit 1
+    fi
+    has_passed[$test]=true
+  done
+  cp "$file" original.txt
+  sed -i "$script" "$file"
+  for test in "$@"; do
+    if ! run_test "$test" && grep -q 'Tests run:' test.log; then
+      echo "DETECTED: $name by $test"
+      grep -m 1 '^seed ' test.log || true
+      grep -m 1 -A 5 -E '^\[ERROR\] (Failures|Errors): *$' test.log | cut -c 1-300
+    else
+      echo "NOT DETECTED: $name by $test"
+      exit_status=1
+    fi
+  done
+  cp original.txt "$file"
+}
+
+simulation='SimulationTest#keepsInvariants'
+check_removal event-gate watermark/Watermarks.java \
+  's/Math.min(durable.get(), primaryVisible.get())/durable.get()/' \
+  "$simulation" 'GateIT#emitsNothingBetweenAcknowledgmentAndVisibility'
+check_removal read-gate read/GatedRequest.java \
+  's/this.position = position;/this.position = 0;/' \
+  "$simulation" 'GateIT#readsAvoidReplicaWhoseMysqlIsPaused'
+# The leader counts each append as stored by the follower as soon as it is sent.
+check_removal quorum-wait consensus/raft/JraftRpcClient.java \
+  's/byte\[\] body = ((Message)/if (call.isInline()) callback.executor().execute(() ->\
+     response.complete(AppendEntriesResponse.newBuilder().setSuccess(true)\
+       .setTerm(((AppendEntriesRequest) request).getTerm()).build().toByteArray())); &/' \
+  'GateIT#confirmsAndEmitsNothingWhileBothFollowersArePaused' \
+  'RaftConsensusIT#discardsUncommittedEntriesOfFormerLeader'
+check_removal rewind role/Stopped.java \
+  's/state.primaryTerm() == 0/true/' \
+  "$simulation" 'RoleRecoveryIT#rewindsUnacknowledgedTransaction'
+check_removal recovery-rule consensus/recovery/RecoveryRule.java \
+  's/EntryId requiredId;/EntryId requiredId = EntryId.NONE;/' \
+  "$simulation" 'RaftConsensusIT#electsNoLaggingNodeWithVoteOfDamagedNode' FaultIT
+exit "$exit_status"
