@@ -13,6 +13,7 @@ import io.tidemark.cli.consumer.TailCommand;
 import io.tidemark.cli.operator.CertificatesCommand;
 import io.tidemark.cli.operator.CheckConfigCommand;
 import io.tidemark.cli.operator.ForceRecoverCommand;
+import io.tidemark.cli.operator.GatewayCommand;
 import io.tidemark.cli.operator.HaproxyConfigCommand;
 import io.tidemark.cli.operator.KeysCommand;
 import io.tidemark.cli.operator.NodeCommand;
@@ -50,6 +51,7 @@ public final class Main {
           DemoCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          GatewayCommand.class,
           StatusCommand.class,
           TailCommand.class,
           ReadCommand.class,

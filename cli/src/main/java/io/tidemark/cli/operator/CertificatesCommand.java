@@ -7,9 +7,12 @@ import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.TextTable;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.server.security.CertificateFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -24,6 +27,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       CertificatesCommand.ListCommand.class,
       CertificatesCommand.RenewCommand.class,
+      CertificatesCommand.IssueGatewayCommand.class,
       CertificatesCommand.AddAuthorityCommand.class,
       CertificatesCommand.RemoveOldAuthoritiesCommand.class,
     })
@@ -75,6 +79,46 @@ public final class CertificatesCommand {
       }
       printResult("Renewed " + config.getNodes().size() + " certificates");
       publishChanges();
+    }
+  }
+
+  @Command(name = "issue-gateway", description = "Issue a key and certificate for a gateway.")
+  static final class IssueGatewayCommand extends DirectoryCommand {
+    /** It is not a valid node id, so no node accepts the certificate as a peer's. */
+    private static final String CERTIFICATE_NAME = "tidemark.gateway";
+
+    @Option(
+        names = "--host",
+        required = true,
+        paramLabel = "HOST",
+        description = "The name or IP address that consumers connect to.")
+    private String host;
+
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "DIRECTORY",
+        description = "Where to write the files for 'gateway --certificates'.")
+    private Path outputDirectory;
+
+    @Override
+    protected void run() throws IOException {
+      try {
+        NodeSpec.checkHost(host);
+      } catch (IllegalArgumentException e) {
+        checkUsage(false, "--host: " + e.getMessage());
+      }
+      CertificateFiles issued =
+          CertificateAuthority.load(loadConfig().credentialsDirectory())
+              .issueCertificate(CERTIFICATE_NAME, host);
+      CertificateFiles output = GatewayCommand.getFiles(outputDirectory);
+      try {
+        PrivateFiles.write(output.authorityFile(), Files.readString(issued.authorityFile()));
+        PrivateFiles.write(output.identityFile(), Files.readString(issued.identityFile()));
+      } finally {
+        Files.delete(issued.identityFile());
+      }
+      printResult("Wrote " + output.identityFile() + " and " + output.authorityFile());
     }
   }
 

@@ -33,6 +33,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** While the buffer budget is exhausted, a connection may retain buffers for this long. */
   private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * A stalled connection may retain a large event this long; later large events may wait for it.
+   */
+  private static final long SHARED_ARRAY_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
   /** Reads released from the gate together may exceed the congestion limit up to this size. */
   private static final int MAX_PENDING_RESULT_BYTES = 8 << 20;
 
@@ -204,12 +209,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       closeWithError(TidemarkException.of(ErrorCode.UNAVAILABLE, "no HELLO within the timeout"));
     } else if (session != null && session.principal.isRevoked()) {
       closeWithError(TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key was revoked"));
-    } else if (nowNs - progressTimeNs > STALL_TIMEOUT_NS && resources.buffers.isExhausted()) {
+    } else if (isStalledTooLong(nowNs - progressTimeNs)) {
       LOG.warn(
-          "Closing the stalled connection from {}: max_buffered_bytes is exhausted",
-          channel.remoteAddress());
+          "Closing the stalled connection from {} to free its buffers", channel.remoteAddress());
       closeWithError(TidemarkException.of(ErrorCode.OVERLOADED, "the connection is stalled"));
     }
+  }
+
+  private boolean isStalledTooLong(long stallNs) {
+    return (stallNs > STALL_TIMEOUT_NS && resources.buffers.isExhausted())
+        || (stallNs > SHARED_ARRAY_STALL_TIMEOUT_NS && output.retainsLargeArray());
   }
 
   private void resumeWork() {

@@ -19,6 +19,7 @@ final class OutputQueue {
   /** A connection with this much unsent output gets no more events, and its reads wait. */
   private static final int CONGESTION_BYTES = 128 << 10;
 
+  private static final int LARGE_ARRAY_BYTES = 2 << 20;
   private static final int INITIAL_BUFFER_BYTES = 8 << 10;
 
   private final Channel channel;
@@ -86,6 +87,12 @@ final class OutputQueue {
   /** Returns the bytes passed to the channel so far, which stops growing if the peer stalls. */
   long getWrittenBytes() {
     return writtenBytes;
+  }
+
+  boolean retainsLargeArray() {
+    return backlog.stream()
+        .map(Segment::sharedArray)
+        .anyMatch(array -> array != null && array.length > LARGE_ARRAY_BYTES);
   }
 
   boolean isCongested() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.tidemark.protocol.ErrorCode;
 import java.time.Duration;
@@ -23,7 +24,7 @@ final class ReadMetrics {
   private final Timer latency;
   private final Map<ErrorCode, Counter> failures = new EnumMap<>(ErrorCode.class);
 
-  ReadMetrics(MeterRegistry registry, RowCache cache, QueryScheduler scheduler) {
+  ReadMetrics(MeterRegistry registry, int shard, RowCache cache, QueryScheduler scheduler) {
     hits = registry.counter("tidemark.reads", "result", "hit");
     misses = registry.counter("tidemark.reads", "result", "miss");
     latency =
@@ -39,11 +40,14 @@ final class ReadMetrics {
     for (ErrorCode code : ErrorCode.values()) {
       failures.put(code, registry.counter("tidemark.read.failures", "code", code.name()));
     }
-    registry.gauge("tidemark.cache.bytes", cache, RowCache::getSizeBytes);
-    registry.gauge("tidemark.read.queued.keys", scheduler, QueryScheduler::getQueuedKeyCount);
+    Tags tags = Tags.of("shard", Integer.toString(shard));
+    registry.gauge("tidemark.cache.bytes", tags, cache, RowCache::getSizeBytes);
+    registry.gauge("tidemark.read.queued.keys", tags, scheduler, QueryScheduler::getQueuedKeyCount);
     FunctionCounter.builder("tidemark.cache.clears", cache, RowCache::getClearCount)
+        .tags(tags)
         .register(registry);
     FunctionCounter.builder("tidemark.read.queries", scheduler, QueryScheduler::getBatchCount)
+        .tags(tags)
         .register(registry);
   }
 

@@ -58,6 +58,21 @@ public record ReadSettings(
     }
   }
 
+  /** Returns these settings with another {@code cacheBytes}. */
+  public ReadSettings withCacheBytes(long value) {
+    return new ReadSettings(
+        value,
+        maxKeysPerRead,
+        maxResultBytes,
+        maxWaitingBytes,
+        maxWait,
+        queryConcurrency,
+        maxQueuedKeys,
+        queryTimeout,
+        primaryQueryConcurrency,
+        primaryKeysPerSecond);
+  }
+
   /** Throws {@link IllegalArgumentException} unless the setting {@code name} is positive. */
   public static void checkPositive(String name, Number value) {
     if (!(value.doubleValue() > 0)) {

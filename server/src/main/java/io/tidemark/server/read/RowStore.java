@@ -91,7 +91,11 @@ final class RowStore {
   void putImage(RowImage image) {
     TableSchema schema = image.schema();
     CachedTable table = tables.get(schema.getTable());
-    if (table == null || !table.hasDefinition(schema, image.cachePolicy())) {
+    if (image.cachePolicy() == CachePolicy.NONE) {
+      if (table == null) {
+        return;
+      }
+    } else if (table == null || !table.hasDefinition(schema, image.cachePolicy())) {
       table = new CachedTable(nextTableId++, schema, image.cachePolicy());
       tables.put(schema.getTable(), table);
     }
@@ -101,8 +105,8 @@ final class RowStore {
     int slot = selectSlot(table, key, hash);
     long recordBytes = (long) HEADER_BYTES + key.getLength() + (row == null ? 0 : row.getLength());
     boolean isAllowed =
-        table.policy() == CachePolicy.ROWS_AND_ABSENCE
-            || (table.policy() == CachePolicy.ROWS && row != null);
+        image.cachePolicy() == CachePolicy.ROWS_AND_ABSENCE
+            || (image.cachePolicy() == CachePolicy.ROWS && row != null);
     if (isAllowed && recordBytes <= records.getMaxRecordBytes()) {
       long address = records.allocateRecord((int) recordBytes);
       writeRecord(address, table, key, row);

@@ -1,6 +1,7 @@
 package io.tidemark.server.read;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
@@ -50,7 +51,7 @@ public final class ShardReader {
                 : settings.queryConcurrency();
     scheduler = new QueryScheduler(cache, loader, concurrency, settings.maxQueuedKeys());
     primaryLimiter = new RateLimiter(settings.primaryKeysPerSecond(), clockNs);
-    metrics = new ReadMetrics(registry, cache, scheduler);
+    metrics = new ReadMetrics(registry, copy.shard(), cache, scheduler);
     copy.watermarks().addObserver(cache);
   }
 
@@ -122,6 +123,12 @@ public final class ShardReader {
       metrics.recordHit();
     }
     return rows;
+  }
+
+  /** Returns the policy under which {@code table} is cached now; NONE if it is not. */
+  public CachePolicy findCachePolicy(TableName table) {
+    RowSet definition = cache.findRows(table, List.of(), 0);
+    return definition == null ? CachePolicy.NONE : definition.cachePolicy();
   }
 
   public int getShard() {

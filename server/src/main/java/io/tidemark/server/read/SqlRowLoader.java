@@ -2,7 +2,6 @@ package io.tidemark.server.read;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.mysql.control.MysqlEndpoint;
@@ -19,7 +18,6 @@ import io.tidemark.server.stream.DecodedTransactionSource;
 import io.tidemark.server.watermark.Watermark;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -54,27 +52,9 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
     this.transactions = transactions;
     maxResultBytes = settings.maxResultBytes();
     int threadCount = Math.max(settings.queryConcurrency(), settings.primaryQueryConcurrency());
-    pool = createPool(endpoint, threadCount, settings.queryTimeout());
+    pool = QueryPools.create("tidemark-query", endpoint, threadCount, settings.queryTimeout());
     workers =
         Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("tidemark-query", true));
-  }
-
-  private static HikariDataSource createPool(MysqlEndpoint endpoint, int size, Duration timeout) {
-    long timeoutMs = Math.max(1_000, timeout.toMillis());
-    HikariConfig config = new HikariConfig();
-    config.setPoolName("tidemark-query");
-    config.setJdbcUrl(endpoint.getJdbcUrl());
-    config.setDataSourceProperties(endpoint.createProperties());
-    config.addDataSourceProperty("socketTimeout", Long.toString(2 * timeoutMs));
-    // MySQL keeps a statement waiting for a metadata lock even after its client has disconnected.
-    config.setConnectionInitSql(
-        TableReader.SESSION_SQL + ", lock_wait_timeout = " + timeoutMs / 1_000);
-    config.setMaximumPoolSize(size);
-    config.setMinimumIdle(0);
-    config.setConnectionTimeout(timeoutMs);
-    config.setValidationTimeout(timeoutMs / 2);
-    config.setInitializationFailTimeout(-1); // MySQL starts after the node.
-    return new HikariDataSource(config);
   }
 
   @Override

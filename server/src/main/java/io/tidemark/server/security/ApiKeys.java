@@ -32,11 +32,13 @@ public final class ApiKeys {
   private Set<ApiKeyRecord> serviceKeys = Set.of();
 
   public ApiKeys(Credentials credentials) {
+    this(credentials.apiKey(), credentials.adminKey());
+  }
+
+  public ApiKeys(String apiKey, String adminKey) {
     List<String> allTables = List.of(Principal.ALL_TABLES);
-    builtInPrincipals.put(
-        hashKey(credentials.adminKey()), new Principal(ADMIN_KEY_NAME, allTables, true));
-    builtInPrincipals.put(
-        hashKey(credentials.apiKey()), new Principal(DEFAULT_KEY_NAME, allTables, false));
+    builtInPrincipals.put(hashKey(adminKey), new Principal(ADMIN_KEY_NAME, allTables, true));
+    builtInPrincipals.put(hashKey(apiKey), new Principal(DEFAULT_KEY_NAME, allTables, false));
   }
 
   /**

@@ -134,6 +134,18 @@ public final class Delivery {
     return limitToken;
   }
 
+  /** Appends every event of {@code batch} that {@code filter} accepts. */
+  public void addAccepted(EncodedBatch batch, EventFilter filter) {
+    int rangeStart = 0;
+    for (int index = 0; index < batch.getEventCount(); index++) {
+      if (!filter.accepts(batch.getTable(index), batch.getScope(index))) {
+        addRange(batch, rangeStart, index);
+        rangeStart = index + 1;
+      }
+    }
+    addRange(batch, rangeStart, batch.getEventCount());
+  }
+
   /** Appends the events of {@code batch} from {@code fromIndex} to {@code toIndex}, exclusive. */
   public void addRange(EncodedBatch batch, int fromIndex, int toIndex) {
     if (fromIndex == toIndex) {

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Adds heartbeats and the conditions that end a subscription to a reader. Not thread-safe. */
-final class HeartbeatSubscription implements Subscription {
+public final class HeartbeatSubscription implements Subscription {
   static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final EventReader reader;
@@ -19,7 +19,7 @@ final class HeartbeatSubscription implements Subscription {
   private boolean isClosed;
 
   /** Creates a subscription; {@code accessCheck} throws once it may no longer be served. */
-  HeartbeatSubscription(
+  public HeartbeatSubscription(
       EventReader reader,
       Token startToken,
       Runnable accessCheck,

@@ -6,8 +6,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The counters that subscriptions update. Thread-safe. */
-record StreamMetrics(LongAdder subscriptionCount, LongAdder deliveredEventCount) {
-  static StreamMetrics register(MeterRegistry registry, EventTail tail, ReplayCache replayCache) {
+public record StreamMetrics(LongAdder subscriptionCount, LongAdder deliveredEventCount) {
+  /** Creates the counters and registers them. */
+  public static StreamMetrics register(MeterRegistry registry) {
     var metrics = new StreamMetrics(new LongAdder(), new LongAdder());
     Gauge.builder("tidemark.stream.subscriptions", metrics.subscriptionCount, LongAdder::sum)
         .description("Open subscriptions")
@@ -15,6 +16,11 @@ record StreamMetrics(LongAdder subscriptionCount, LongAdder deliveredEventCount)
     FunctionCounter.builder("tidemark.stream.events", metrics.deliveredEventCount, LongAdder::sum)
         .description("Events delivered to subscribers")
         .register(registry);
+    return metrics;
+  }
+
+  static StreamMetrics register(MeterRegistry registry, EventTail tail, ReplayCache replayCache) {
+    StreamMetrics metrics = register(registry);
     FunctionCounter.builder(
             "tidemark.stream.replayed.events", replayCache, ReplayCache::getDecodedEventCount)
         .description("Events decoded for subscribers behind the tail or in a large transaction")

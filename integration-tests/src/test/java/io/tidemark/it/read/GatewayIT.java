@@ -1,0 +1,215 @@
+package io.tidemark.it.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.ChildProcesses;
+import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs consumers through two gateway processes with TLS, in front of two shards. */
+@Timeout(300)
+class GatewayIT {
+  private static final List<Process> GATEWAYS = new ArrayList<>();
+  private static final List<ClientConfig.Gateway> ADDRESSES = new ArrayList<>();
+
+  @TempDir private static Path certificateDirectory;
+  private static TestCluster cluster;
+  private static TidemarkClient client;
+
+  @BeforeAll
+  static void startClusterAndGateways() throws Exception {
+    cluster = TestCluster.start(2);
+    cluster
+        .runCommand(
+            "certificates", "issue-gateway", "--host=127.0.0.1", "--output", certificateDirectory)
+        .assertSuccess();
+    for (int index = 0; index < 2; index++) {
+      ADDRESSES.add(new ClientConfig.Gateway("127.0.0.1:" + TestPorts.reservePort(), true));
+      GATEWAYS.add(startGateway(index));
+      cluster.executeSql(index, "CREATE DATABASE shop");
+    }
+    client = TidemarkClient.connect(cluster.getClientConfig().withGateways(ADDRESSES));
+  }
+
+  @AfterAll
+  static void stopEverything() throws Exception {
+    GATEWAYS.forEach(Process::destroyForcibly);
+    cluster.close();
+    client.close();
+  }
+
+  @Test
+  void deliversEveryEventAndReadsItBackWhileEachGatewayIsKilled() throws Exception {
+    createTable("shop.counters");
+    try (Subscription subscription = subscribeTo(client, "shop.counters")) {
+      for (int version = 1; version <= 60; version++) {
+        if (version % 25 == 0) {
+          int index = version / 25 - 1;
+          GATEWAYS.get(index).destroyForcibly().waitFor();
+          GATEWAYS.set(index, startGateway(index));
+        }
+        cluster.executeSql(version % 2, "REPLACE INTO shop.counters VALUES (1, " + version + ")");
+        ChangeEvent event = takeEvents(subscription, 1).get(0);
+        assertThat(event.token().shard()).isEqualTo(version % 2);
+        assertThat(event.after().getInt("version")).isEqualTo(version);
+        ReadResult result = client.readAsync(event).get();
+        assertThat(result.nodeId()).startsWith("gateway");
+        assertThat(result.getFirstRow()).isEqualTo(event.after());
+      }
+    }
+  }
+
+  @Test
+  void cacheFollowsChangesThatHaveNoRowEvents() throws Exception {
+    createTable("shop.parents");
+    createTable("shop.children");
+    createTable("shop.markers");
+    try (Subscription markers = subscribeTo(client, "shop.markers")) {
+      String insert = "INSERT INTO shop.children VALUES (1, 7)";
+      assertThat(readChildAfter(markers, "INSERT INTO shop.parents VALUES (7, 0)")).isNull();
+      assertThat(readChildAfter(markers, insert)).isEqualTo(7);
+      assertThat(readChildAfter(markers, "TRUNCATE shop.children")).isNull();
+      assertThat(
+              readChildAfter(
+                  markers,
+                  "ALTER TABLE shop.children ADD FOREIGN KEY (version) REFERENCES shop.parents (id)"
+                      + " ON UPDATE CASCADE ON DELETE CASCADE",
+                  insert))
+          .isEqualTo(7);
+      assertThat(readChildAfter(markers, "UPDATE shop.parents SET id = 8")).isEqualTo(8);
+      assertThat(readChildAfter(markers, "DELETE FROM shop.parents")).isNull();
+    }
+  }
+
+  @Test
+  void relaysSnapshotsAndReplaysAndContinuesWithLiveEvents() throws Exception {
+    int rowCount = 40_000; // More than a gateway keeps in memory.
+    createTable("shop.bulk");
+    cluster.executeSql(
+        0,
+        "SET cte_max_recursion_depth = " + rowCount,
+        "INSERT INTO shop.bulk WITH RECURSIVE n (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n"
+            + (" WHERE id < " + rowCount + ") SELECT id, 0 FROM n"));
+    var request = SubscriptionRequest.builder().shard(0).table("shop.bulk");
+    try (Subscription snapshot = client.subscribe(request.from(StartPosition.snapshot()).build());
+        Subscription replay =
+            client.subscribe(request.from(StartPosition.earliest()).keysOnly(true).build())) {
+      List<Key> keys = IntStream.rangeClosed(1, rowCount).mapToObj(id -> Key.of(id)).toList();
+      for (Subscription subscription : List.of(snapshot, replay)) {
+        assertThat(takeEvents(subscription, rowCount)).extracting(ChangeEvent::key).isEqualTo(keys);
+      }
+      cluster.executeSql(0, "UPDATE shop.bulk SET version = 1 WHERE id = 5");
+      ChangeEvent event = takeEvents(snapshot, 1).get(0);
+      assertThat(takeEvents(replay, 1)).containsExactly(event.withoutRows());
+      assertThat(client.waitForToken(event.token()).token()).isGreaterThan(event.token());
+      assertThat(client.waitForGtid(0, event.transaction().gtid()).mysqlAddress())
+          .isIn(cluster.getStatuses().stream().map(NodeStatus::mysqlAddress).toList());
+    }
+  }
+
+  @Test
+  void enforcesTablePermissionsAndRevocation() throws Exception {
+    createTable("shop.allowed");
+    createTable("shop.secret");
+    cluster.executeSql(
+        0, "INSERT INTO shop.secret VALUES (1, 1)", "INSERT INTO shop.allowed VALUES (1, 1)");
+    String key =
+        cluster.runCommand("keys", "create", "search", "--table=shop.allowed").stdout().strip();
+    ClientConfig config =
+        cluster.getClientConfig().withGateways(ADDRESSES.subList(0, 1)).withApiKey(key);
+    cluster.waitUntil("the gateway accepts the key", () -> isAuthenticated(config));
+    var request = SubscriptionRequest.builder().shard(0).from(StartPosition.earliest()).build();
+    try (TidemarkClient restricted = TidemarkClient.connect(config);
+        Subscription subscription = restricted.subscribe(request)) {
+      List<ChangeEvent> events = takeEvents(subscription, 1);
+      assertThat(events).extracting(event -> event.table().table()).containsOnly("allowed");
+      assertThatThrownBy(() -> restricted.readRow(events.get(0).token(), "shop.secret", Key.of(1)))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+    }
+    cluster.runCommand("keys", "revoke", "search").assertSuccess();
+    cluster.waitUntil("the gateway refuses the key", () -> !isAuthenticated(config));
+  }
+
+  private static boolean isAuthenticated(ClientConfig config) {
+    try (TidemarkClient probe = TidemarkClient.connect(config)) {
+      subscribeTo(probe, "shop.allowed").close();
+      return true;
+    } catch (CompletionException e) {
+      assertThat(e.getCause()).hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+      return false;
+    }
+  }
+
+  /** Returns the version of child 1 after {@code statements}, or null if the row is absent. */
+  private static Integer readChildAfter(Subscription markers, String... statements)
+      throws Exception {
+    cluster.executeSql(0, statements);
+    cluster.executeSql(
+        0, "INSERT INTO shop.markers VALUES (1, 0) ON DUPLICATE KEY UPDATE version = version + 1");
+    Row child = client.readRow(takeEvents(markers, 1).get(0).token(), "shop.children", Key.of(1));
+    return child == null ? null : child.getInt("version");
+  }
+
+  private static Process startGateway(int index) throws IOException, InterruptedException {
+    return ChildProcesses.start(
+        Launcher.createProcessBuilder(
+                "gateway",
+                "--client-config=" + cluster.getClientConfigFile(),
+                "--listen=" + ADDRESSES.get(index).address(),
+                "--certificates=" + certificateDirectory)
+            .redirectErrorStream(true)
+            .redirectOutput(
+                cluster.getLogFile("s0-a").resolveSibling("gateway-" + index).toFile()));
+  }
+
+  private static void createTable(String table) throws Exception {
+    for (int shard = 0; shard < 2; shard++) {
+      cluster.executeSql(shard, "CREATE TABLE " + table + " (id INT PRIMARY KEY, version INT)");
+    }
+  }
+
+  private static Subscription subscribeTo(TidemarkClient subscriber, String table) {
+    Subscription subscription =
+        subscriber.subscribe(SubscriptionRequest.builder().table(table).build());
+    subscription.whenStarted().join();
+    return subscription;
+  }
+
+  /** Returns the next {@code count} events other than DDL, and fails if more have arrived. */
+  private static List<ChangeEvent> takeEvents(Subscription subscription, int count)
+      throws InterruptedException {
+    List<ChangeEvent> events = new ArrayList<>();
+    while (events.size() < count) {
+      subscription.poll(TestCluster.TIMEOUT).stream()
+          .filter(event -> event.operation() != Operation.DDL)
+          .forEach(events::add);
+    }
+    assertThat(events).hasSize(count);
+    return events;
+  }
+}

@@ -1,0 +1,147 @@
+package io.tidemark.server.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.admin.ServiceKeyPoller;
+import io.tidemark.server.config.HostPort;
+import io.tidemark.server.net.BinaryServer;
+import io.tidemark.server.net.ListenerContext;
+import io.tidemark.server.net.ListenerSettings;
+import io.tidemark.server.net.ServedShard;
+import io.tidemark.server.read.FairLimit;
+import io.tidemark.server.read.ReadSettings;
+import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.stream.StreamMetrics;
+import io.tidemark.server.watermark.ServingState;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A stateless process that subscribes once to every shard and serves consumers of all shards over
+ * one connection each, with the nodes' listener, read gate and row cache. Thread-safe.
+ */
+public final class Gateway implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+  private static final int MAX_FORWARDED_WAITS = 16_384;
+  private static final long CERTIFICATE_CHECK_INTERVAL_SECONDS = 5;
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final ServingState servingState = new ServingState();
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final ScheduledExecutorService scheduler =
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("tidemark-gateway", true));
+
+  private Gateway() {
+    closeActions.push(scheduler::shutdownNow);
+  }
+
+  /**
+   * Returns once the listener is bound. Each shard is served as soon as it is reachable.
+   *
+   * @param config must hold the cluster's built-in API key and admin key
+   * @param tls may be null only for a loopback {@code address}
+   * @throws IllegalArgumentException if the admin key or a required certificate is missing
+   */
+  public static Gateway start(ClientConfig config, HostPort address, @Nullable NodeTls tls)
+      throws IOException {
+    if (tls == null && !HostPort.isLoopback(address.host())) {
+      throw new IllegalArgumentException(address + " is not a loopback address, so it needs TLS");
+    }
+    if (config.adminKey() == null) {
+      throw new IllegalArgumentException(
+          "a gateway needs admin_key to load the services' API keys");
+    }
+    Gateway gateway = new Gateway();
+    try {
+      gateway.startComponents(
+          config, new ApiKeys(config.apiKey(), config.adminKey()), address, tls);
+    } catch (IOException | RuntimeException e) {
+      gateway.close();
+      throw e;
+    }
+    return gateway;
+  }
+
+  private void startComponents(
+      ClientConfig config, ApiKeys apiKeys, HostPort address, @Nullable NodeTls tls)
+      throws IOException {
+    closeActions.push(ServiceKeyPoller.start(config, apiKeys)::close);
+    // The cache is correct only if the subscription omits no table, which the admin key ensures.
+    ClientConfig nodes =
+        config.withGateways(List.of()).withApiKey(requireNonNull(config.adminKey()));
+    TidemarkClient client =
+        TidemarkClient.connect(nodes, ClientOptions.DEFAULTS.withClientName("gateway"));
+    closeActions.push(client::close);
+    servingState.update(NodeRole.REPLICA, true);
+    ListenerContext context =
+        new ListenerContext(
+            "gateway " + address,
+            servingState,
+            startShards(client),
+            apiKeys::authenticate,
+            tls == null ? null : tls::newListenerHandler);
+    var socketAddress = new InetSocketAddress(address.host(), address.port());
+    closeActions.push(
+        BinaryServer.start(socketAddress, context, ListenerSettings.DEFAULTS, registry)::close);
+    if (tls != null) {
+      scheduler.scheduleWithFixedDelay(
+          () -> reloadCertificate(tls), 0, CERTIFICATE_CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+    LOG.info("Serving {} shards on {}", client.getShardCount(), address);
+  }
+
+  private List<ServedShard> startShards(TidemarkClient client) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    // Decoded events take about three times their encoded size.
+    FairLimit relayLimit = new FairLimit(heapBytes / 2 / (3 * RelayReader.UPSTREAM_BUFFER_BYTES));
+    Upstream upstream = new Upstream(client, relayLimit, new FairLimit(MAX_FORWARDED_WAITS));
+    ReadSettings settings =
+        ReadSettings.DEFAULTS.withCacheBytes(
+            ReadSettings.DEFAULTS.cacheBytes() / client.getShardCount());
+    StreamMetrics streamMetrics = StreamMetrics.register(registry);
+    List<ServedShard> shards = new ArrayList<>();
+    for (int number = 0; number < client.getShardCount(); number++) {
+      var shard = new GatewayShard(number, upstream, settings, scheduler, streamMetrics, registry);
+      shard.subscribeUpstream();
+      shards.add(shard.toServedShard());
+    }
+    return shards;
+  }
+
+  private static void reloadCertificate(NodeTls tls) {
+    try {
+      if (tls.reloadIfChanged()) {
+        LOG.info("Loaded a certificate that expires at {}", tls.getExpiryTime());
+      }
+    } catch (IOException e) {
+      LOG.warn("Keeping the current certificate: {}", e.getMessage());
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!closeActions.isEmpty()) {
+      closeActions.pop().run();
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.tidemark.server.gateway;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.ValueKind;
+import io.tidemark.server.net.ServedShard;
+import io.tidemark.server.read.ReadSettings;
+import io.tidemark.server.read.RowLoader;
+import io.tidemark.server.read.RowSet;
+import io.tidemark.server.read.ShardCopy;
+import io.tidemark.server.read.ShardReader;
+import io.tidemark.server.stream.EventSource;
+import io.tidemark.server.stream.StreamMetrics;
+import io.tidemark.server.stream.Subscription;
+import io.tidemark.server.stream.SubscriptionRequest;
+import io.tidemark.server.watermark.Watermark;
+import io.tidemark.server.watermark.Watermarks;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's view of one shard. One upstream subscription feeds its subscribers and its row cache,
+ * and its read gate is the last transaction that this subscription has delivered completely. Misses
+ * are token reads on a node. Thread-safe.
+ */
+final class GatewayShard implements ShardCopy, EventSource, RowLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayShard.class);
+
+  /** Nodes send a heartbeat every second, and the client needs up to one more to change nodes. */
+  private static final long UPSTREAM_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long RESUBSCRIBE_DELAY_SECONDS = 1;
+
+  final Upstream upstream;
+  final RecentEvents recentEvents;
+  private final int shard;
+  private final ScheduledExecutorService scheduler;
+  private final StreamMetrics streamMetrics;
+  private final Watermarks watermarks = new Watermarks();
+  private final TransactionAssembler assembler;
+  private final ShardReader reader;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private volatile long historyId;
+  private volatile long lastBatchTimeNs;
+
+  GatewayShard(
+      int shard,
+      Upstream upstream,
+      ReadSettings settings,
+      ScheduledExecutorService scheduler,
+      StreamMetrics streamMetrics,
+      MeterRegistry registry) {
+    this.shard = shard;
+    this.upstream = upstream;
+    this.scheduler = scheduler;
+    this.streamMetrics = streamMetrics;
+    recentEvents = new RecentEvents(Math.min(settings.cacheBytes(), 2 << 20));
+    assembler = new TransactionAssembler(watermarks, this::findCachePolicy);
+    reader = new ShardReader(this, assembler, this, settings, System::nanoTime, registry);
+  }
+
+  ServedShard toServedShard() {
+    return new ServedShard(reader, this, upstream, upstream);
+  }
+
+  /** Subscribes from the latest event, and again after each failure that is not retryable. */
+  void subscribeUpstream() {
+    var request = io.tidemark.client.SubscriptionRequest.builder().shard(shard).build();
+    var subscription = upstream.client().subscribe(request);
+    subscription.setReadableListener(
+        () -> {
+          try {
+            EventBatch batch;
+            while ((batch = subscription.pollBatch()) != null) {
+              applyBatch(batch);
+            }
+          } catch (RuntimeException e) {
+            LOG.warn("The subscription to shard {} failed; restarting it from latest", shard, e);
+            subscription.close();
+            assembler.reset();
+            recentEvents.clear();
+            scheduler.schedule(
+                this::subscribeUpstream, RESUBSCRIBE_DELAY_SECONDS, TimeUnit.SECONDS);
+          }
+        });
+  }
+
+  private void applyBatch(EventBatch batch) {
+    historyId = batch.resumeToken().historyId();
+    lastBatchTimeNs = System.nanoTime();
+    assembler.addBatch(batch);
+    recentEvents.appendBatch(batch);
+    listeners.forEach(Runnable::run);
+  }
+
+  private CachePolicy findCachePolicy(TableName table) {
+    return reader.findCachePolicy(table);
+  }
+
+  @Override
+  public CompletableFuture<RowSet> loadRows(
+      TableName table, List<Key> keys, long minPosition, long schemaEpoch) {
+    Duration timeout = reader.getSettings().queryTimeout();
+    return upstream
+        .client()
+        .readAsync(reader.createToken(minPosition), table, keys, timeout)
+        .thenApply(
+            result ->
+                new RowSet(
+                    result.schema(),
+                    inferCachePolicy(result),
+                    result.rows().toArray(new Row[0]),
+                    result.token().position()));
+  }
+
+  /** A schema names no collations, so absence is cached only for keys that are all integers. */
+  private static CachePolicy inferCachePolicy(ReadResult result) {
+    if (!result.cacheable()) {
+      return CachePolicy.NONE;
+    }
+    return result.schema().getPrimaryKeyColumns().stream()
+            .allMatch(column -> column.type().getValueKind() == ValueKind.INTEGER)
+        ? CachePolicy.ROWS_AND_ABSENCE
+        : CachePolicy.ROWS;
+  }
+
+  @Override
+  public Subscription subscribe(SubscriptionRequest request, Runnable onReadable) {
+    if (SubscriptionRequest.isSnapshot(request.from())
+        && request.tables().isEmpty()
+        && !request.principal().canReadAllTables()) {
+      // The node would scan every table, and the cursors would reveal their names and keys.
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST,
+          "a snapshot through a gateway must name its tables unless the API key allows all tables");
+    }
+    Token latest = getLatestToken();
+    StartPosition start =
+        request.from() == StartPosition.Named.LATEST ? StartPosition.after(latest) : request.from();
+    return new RelaySubscription(
+        new RelayReader(this, request, start, onReadable), this::getLatestToken, streamMetrics);
+  }
+
+  /** Throws while the upstream is silent, so that subscribers move to another gateway. */
+  private Token getLatestToken() {
+    Token token = recentEvents.getEndToken();
+    if (token == null || System.nanoTime() - lastBatchTimeNs > UPSTREAM_TIMEOUT_NS) {
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE, "this gateway receives no events from shard " + shard);
+    }
+    return token;
+  }
+
+  @Override
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void removeListener(Runnable listener) {
+    listeners.remove(listener);
+  }
+
+  @Override
+  public int shard() {
+    return shard;
+  }
+
+  @Override
+  public NodeRole getRole() {
+    return watermarks.visible().get() == Watermark.VOID ? NodeRole.RECOVERING : NodeRole.REPLICA;
+  }
+
+  @Override
+  public long getHistoryId() {
+    return historyId;
+  }
+
+  @Override
+  public Watermarks watermarks() {
+    return watermarks;
+  }
+}

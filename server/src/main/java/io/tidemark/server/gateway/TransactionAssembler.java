@@ -1,0 +1,102 @@
+package io.tidemark.server.gateway;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.stream.DecodedTransaction;
+import io.tidemark.server.stream.DecodedTransactionSource;
+import io.tidemark.server.stream.RowImage;
+import io.tidemark.server.watermark.Watermark;
+import io.tidemark.server.watermark.Watermarks;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds transactions from a stream of all of a shard's events, and publishes each one as visible
+ * once it is complete, which applies it to the gateway's row cache. Not thread-safe; the cache
+ * calls {@link #getDecoded} on the publishing thread.
+ */
+final class TransactionAssembler implements DecodedTransactionSource {
+  /** A larger transaction clears the cache. */
+  private static final int MAX_TRANSACTION_BYTES = 1 << 20;
+
+  private static final int EVENT_OVERHEAD_BYTES = 300;
+
+  private final Watermarks watermarks;
+  private final Function<TableName, CachePolicy> policies;
+  private final Map<Long, List<ChangeEvent>> eventsByPosition = new HashMap<>();
+  private long lastClearingPosition = Watermark.VOID;
+  private long currentPosition = Watermark.VOID;
+  private long currentBytes;
+
+  /**
+   * Creates an assembler.
+   *
+   * @param policies gives {@link CachePolicy#NONE} until a read has shown that a table is
+   *     cacheable, which its events do not reveal
+   */
+  TransactionAssembler(Watermarks watermarks, Function<TableName, CachePolicy> policies) {
+    this.watermarks = watermarks;
+    this.policies = policies;
+  }
+
+  void addBatch(EventBatch batch) {
+    batch.events().forEach(this::addEvent);
+    Token end = batch.resumeToken();
+    long completePosition = end.isEndOfPosition() ? end.position() : end.position() - 1;
+    watermarks.fed().advance(completePosition);
+    watermarks.publishVisible(completePosition);
+    eventsByPosition.keySet().removeIf(position -> position <= completePosition);
+  }
+
+  /** Closes the read gate and clears the cache, because the stream will continue after a gap. */
+  void reset() {
+    watermarks.voidVisible();
+    eventsByPosition.clear();
+  }
+
+  @Override
+  public @Nullable DecodedTransaction getDecoded(long position) {
+    if (position <= lastClearingPosition) {
+      return null;
+    }
+    // Policies are looked up only now, after any preceding DDL has cleared them.
+    List<RowImage> images = new ArrayList<>();
+    for (ChangeEvent event : eventsByPosition.getOrDefault(position, List.of())) {
+      if (event.schema() != null && event.key() != null) {
+        CachePolicy policy = policies.apply(event.table());
+        images.add(new RowImage(event.schema(), event.key(), event.after(), policy));
+      }
+    }
+    return new DecodedTransaction(position, images);
+  }
+
+  private void addEvent(ChangeEvent event) {
+    if (event.token().position() != currentPosition) {
+      currentPosition = event.token().position();
+      currentBytes = 0;
+    }
+    currentBytes += EVENT_OVERHEAD_BYTES + getLength(event.before()) + getLength(event.after());
+    Operation operation = event.operation();
+    if (operation == Operation.DDL
+        || operation == Operation.TRUNCATE
+        || currentBytes > MAX_TRANSACTION_BYTES) {
+      lastClearingPosition = currentPosition;
+      eventsByPosition.clear();
+    } else if (operation != Operation.CASCADE) {
+      eventsByPosition.computeIfAbsent(currentPosition, position -> new ArrayList<>()).add(event);
+    }
+  }
+
+  private static int getLength(@Nullable Row row) {
+    return row == null ? 0 : row.getLength();
+  }
+}

@@ -1,0 +1,75 @@
+package io.tidemark.server.gateway;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.VisiblePosition;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.net.ServedShard;
+import io.tidemark.server.read.FairLimit;
+import io.tidemark.server.read.ReadSettings;
+import io.tidemark.server.security.Principal;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A gateway's client of the nodes, and the limits on what consumers may send through it.
+ * Thread-safe.
+ *
+ * @param relayLimit counts the upstream subscriptions that serve one subscriber each
+ * @param waitLimit counts the forwarded waits
+ */
+record Upstream(TidemarkClient client, FairLimit relayLimit, FairLimit waitLimit)
+    implements ServedShard.WaitHandler, ServedShard.GroupHandler {
+  @Override
+  public CompletableFuture<Message.WaitResult> awaitToken(
+      Principal principal, Message.WaitForToken request) {
+    Duration timeout = limitTimeout(request.timeoutMs());
+    return forwardWait(
+        principal, request, () -> client.waitForTokenAsync(request.token(), timeout));
+  }
+
+  @Override
+  public CompletableFuture<Message.WaitResult> awaitGtid(
+      Principal principal, Message.WaitForGtid request) {
+    Duration timeout = limitTimeout(request.timeoutMs());
+    return forwardWait(
+        principal,
+        request,
+        () -> client.waitForGtidAsync(request.shard(), request.gtid(), timeout));
+  }
+
+  /** Refuses the request, because a node would attribute it to the gateway's API key. */
+  @Override
+  public CompletableFuture<List<GroupStatus>> handleRequest(
+      Principal principal, GroupRequest request) {
+    return CompletableFuture.failedFuture(
+        TidemarkException.of(
+            ErrorCode.INVALID_REQUEST, "send consumer group requests to the shard's primary"));
+  }
+
+  private CompletableFuture<Message.WaitResult> forwardWait(
+      Principal principal, Message request, Supplier<CompletableFuture<VisiblePosition>> wait) {
+    int weight = request instanceof Message.WaitForGtid gtids ? 1 + gtids.gtid().length() / 512 : 1;
+    if (!waitLimit.tryAcquire(principal, weight)) {
+      return CompletableFuture.failedFuture(
+          TidemarkException.of(
+              ErrorCode.OVERLOADED,
+              "API key '" + principal + "' has too many waits on this gateway"));
+    }
+    return CompletableFuture.completedFuture(wait)
+        .thenCompose(Supplier::get)
+        .whenComplete((result, failure) -> waitLimit.release(principal, weight))
+        .thenApply(
+            result -> new Message.WaitResult(request.id(), result.token(), result.mysqlAddress()));
+  }
+
+  private static Duration limitTimeout(int timeoutMs) {
+    return Duration.ofMillis(
+        Math.max(1, Math.min(timeoutMs, ReadSettings.DEFAULTS.maxWait().toMillis())));
+  }
+}
