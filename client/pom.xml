@@ -10,6 +10,10 @@
   <artifactId>tidemark-client</artifactId>
   <description>Subscriptions, token reads, routing and retries</description>
 
+  <properties>
+    <javadoc.skip>false</javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>

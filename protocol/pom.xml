@@ -10,6 +10,10 @@
   <artifactId>tidemark-protocol</artifactId>
   <description>Tokens, events, rows, errors and the wire codec</description>
 
+  <properties>
+    <javadoc.skip>false</javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.netty</groupId>

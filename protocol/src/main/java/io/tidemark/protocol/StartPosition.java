@@ -44,9 +44,15 @@ public sealed interface StartPosition {
         return named;
       }
     }
-    return text.startsWith(SnapshotCursor.PREFIX)
-        ? after(SnapshotCursor.parse(text))
-        : after(Token.parse(text));
+    if (text.startsWith(Token.PREFIX)) {
+      return after(Token.parse(text));
+    }
+    if (text.startsWith(SnapshotCursor.PREFIX)) {
+      return after(SnapshotCursor.parse(text));
+    }
+    throw TidemarkException.of(
+        ErrorCode.INVALID_TOKEN,
+        "a position must be earliest, latest, snapshot, a token or a snapshot cursor");
   }
 
   /** Returns the token after which the log resumes, or null for a {@link Named} position. */

@@ -20,8 +20,9 @@ public record Token(long historyId, int shard, long position, int index)
   /** The highest shard number. */
   public static final int MAX_SHARD = 0xffff;
 
+  static final String PREFIX = "t1";
   static final int BYTES = 22;
-  private static final ChecksummedText TEXT_FORMAT = new ChecksummedText("t1", "token");
+  private static final ChecksummedText TEXT_FORMAT = new ChecksummedText(PREFIX, "token");
 
   /** Rejects out-of-range components with {@link IllegalArgumentException}. */
   public Token {

@@ -1,23 +1,29 @@
 package io.tidemark.it.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.EventHandler;
+import io.tidemark.client.GroupAdmin;
 import io.tidemark.client.GroupConsumer;
 import io.tidemark.client.GroupOptions;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.Key;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -122,6 +128,60 @@ class ConsumerGroupIT {
     cluster.runCommand("groups", "delete", "replay").assertSuccess();
     assertThat(cluster.runCommand("groups", "list").assertSuccess().stdout())
         .doesNotContain("replay");
+  }
+
+  @Test
+  void nextMemberContinuesAnUnfinishedSnapshot() throws Exception {
+    int rowCount = 50_000;
+    cluster.executeSql(1, "CREATE TABLE shop.items (id INT PRIMARY KEY)");
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.items (id INT PRIMARY KEY)",
+        "SET cte_max_recursion_depth = " + rowCount,
+        "INSERT shop.items WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids"
+            + " WHERE id < %d) SELECT id FROM ids".formatted(rowCount));
+    var request =
+        SubscriptionRequest.builder().table("shop.items").from(StartPosition.snapshot()).build();
+    GroupOptions options = GroupOptions.of("indexer").withMaxAttempts(1);
+    Set<Key> keys = ConcurrentHashMap.newKeySet();
+    EventHandler failingHandler =
+        event -> {
+          if (keys.size() == rowCount / 2) {
+            throw new IOException("injected");
+          }
+          keys.add(event.key());
+        };
+    assertThatThrownBy(client.joinGroup(options, request, failingHandler)::awaitTermination)
+        .hasCauseInstanceOf(IOException.class);
+
+    EventHandler handler =
+        event -> {
+          handled.add(event);
+          keys.add(event.key());
+        };
+    try (GroupConsumer consumer = client.joinGroup(options, request, handler)) {
+      cluster.waitUntil("every row is handled", () -> keys.size() == rowCount);
+    }
+    assertThat(handled.size()).isLessThan(rowCount);
+  }
+
+  @Test
+  void groupBelongsToItsApiKeyUntilTheKeyIsRevoked() throws Exception {
+    String key =
+        cluster
+            .runCommand("keys", "create", "billing", "--table", "shop.orders")
+            .assertSuccess()
+            .stdout()
+            .strip();
+    try (TidemarkClient owner = TidemarkClient.connect(cluster.getClientConfig().withApiKey(key))) {
+      new GroupAdmin(owner, TestCluster.TIMEOUT).resetOffsets("billing", "earliest", null).get();
+    }
+    Map<String, Object> reset = Map.of("group", "billing", "to", "snapshot");
+    assertThat(postRequest("reset", reset).at("/error/code").asText())
+        .isEqualTo("PERMISSION_DENIED");
+    cluster.runCommand("keys", "revoke", "billing").assertSuccess();
+    assertThat(postRequest("reset", reset).findValuesAsText("offset"))
+        .containsExactly("snapshot", "snapshot");
   }
 
   private static GroupConsumer joinGroup(

@@ -4,18 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
+import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.JdbcClient;
 import io.tidemark.client.JdbcOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.Key;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientConnectionException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,7 +33,7 @@ class JdbcClientIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(1);
+    cluster = TestCluster.builder().clientTls().start();
     jdbc =
         JdbcClient.connect(
             cluster.getClientConfig(),
@@ -97,6 +101,29 @@ class JdbcClientIT {
       assertThatThrownBy(() -> rejected.getPrimaryDataSource(0).getConnection())
           .isInstanceOf(SQLNonTransientConnectionException.class)
           .hasMessageContaining("API key");
+    }
+  }
+
+  @Test
+  void bothProtocolsVerifyTheAuthorityAndTheHostName() throws Exception {
+    String json = cluster.getClientConfig().toJson();
+    // The nodes listen on 127.0.0.2 too, but their certificates do not name it.
+    for (String invalidJson :
+        List.of(json.replace("ca_certificate", "unused"), json.replace("127.0.0.1", "127.0.0.2"))) {
+      ClientConfig config = Json.MAPPER.readValue(invalidJson, ClientConfig.class);
+      try (JdbcClient untrusted = JdbcClient.connect(config);
+          TidemarkClient client = TidemarkClient.connect(config)) {
+        assertThatThrownBy(
+                () -> untrusted.getNodeDataSource(config.getNodes(0).get(0)).getConnection())
+            .hasStackTraceContaining("java.security.cert.Cert");
+        cluster.waitUntil(
+            "a request reports the failed handshake",
+            () ->
+                client
+                    .waitForGtidAsync(0, "", Duration.ofMillis(200))
+                    .handle((result, error) -> error.getMessage().contains("SSLHandshakeException"))
+                    .join());
+      }
     }
   }
 
