@@ -14,6 +14,7 @@
     <module>mysql</module>
     <module>server</module>
     <module>testkit</module>
+    <module>kafka-connect</module>
     <module>cli</module>
     <module>examples</module>
     <module>integration-tests</module>
@@ -22,6 +23,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <slf4j.version>2.0.20</slf4j.version>
     <excludedGroups>${excluded.long.tag},${excluded.tools.tag}</excludedGroups>
     <excluded.long.tag>long</excluded.long.tag>

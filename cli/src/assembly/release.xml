@@ -28,6 +28,10 @@
         <exclude>**/src/test/**</exclude>
       </excludes>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../kafka-connect/target/plugins</directory>
+      <outputDirectory>kafka-connect</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

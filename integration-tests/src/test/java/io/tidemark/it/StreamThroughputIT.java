@@ -50,7 +50,7 @@ class StreamThroughputIT {
   static void loadRows() throws Exception {
     cluster =
         TestCluster.builder()
-            .nodeJavaOptions("-Xmx2g", "-XX:ActiveProcessorCount=8")
+            .nodeJavaOptions("-Xmx2g", "-XX:TieredStopAtLevel=4", "-XX:ActiveProcessorCount=8")
             .mysqlOption("innodb_buffer_pool_size", "1G")
             .start();
     cluster.executeSql(

@@ -141,7 +141,7 @@ final class HttpExchange {
       throw message.decoderResult().cause() instanceof TooLongFrameException
           ? TidemarkException.of(
               ErrorCode.REQUEST_TOO_LARGE,
-              "the request line or the headers exceed " + HttpServer.MAX_HEAD_BYTES + " bytes")
+              "the request line or the headers exceed " + HttpListener.MAX_HEAD_BYTES + " bytes")
           : ApiRequest.createInvalidError("the request is not valid HTTP/1.1");
     }
   }

@@ -20,14 +20,14 @@ final class StreamScheduler {
   private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventExecutor executor;
-  private final EventSource events;
+  private final @Nullable EventSource events;
   private final List<StreamSender> senders = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isRoundScheduled = new AtomicBoolean();
   private final Runnable gateListener = this::scheduleRound;
   private volatile long nextRoundTimeNs = System.nanoTime();
   private @Nullable ScheduledFuture<?> heartbeatTimer;
 
-  StreamScheduler(EventExecutor executor, EventSource events) {
+  StreamScheduler(EventExecutor executor, @Nullable EventSource events) {
     this.executor = executor;
     this.events = events;
   }
@@ -39,7 +39,9 @@ final class StreamScheduler {
       heartbeatTimer =
           executor.scheduleWithFixedDelay(
               this::scheduleRound, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
-      events.addListener(gateListener);
+      if (events != null) {
+        events.addListener(gateListener);
+      }
     }
   }
 
@@ -48,7 +50,9 @@ final class StreamScheduler {
     if (senders.isEmpty() && heartbeatTimer != null) {
       heartbeatTimer.cancel(false);
       heartbeatTimer = null;
-      events.removeListener(gateListener);
+      if (events != null) {
+        events.removeListener(gateListener);
+      }
     }
   }
 

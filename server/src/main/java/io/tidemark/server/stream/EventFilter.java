@@ -26,7 +26,10 @@ public interface EventFilter {
    */
   static EventFilter of(Set<TableName> tables, Principal principal) {
     if (tables.isEmpty()) {
-      return (table, scope) -> principal.canRead(table);
+      return (table, scope) ->
+          scope == EventScope.DROPPED_DATABASE
+              ? principal.canReadAnyTableOf(table.database())
+              : principal.canRead(table);
     }
     for (TableName table : tables) {
       if (!principal.canRead(table)) {

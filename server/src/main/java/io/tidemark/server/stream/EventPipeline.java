@@ -71,8 +71,10 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     this.servingState = servingState;
     this.snapshots = snapshots;
     this.clockNs = clockNs;
-    this.tail = new EventTail(shard, log, settings.tailBytes());
-    this.replayCache = new ReplayCache(log, watermarks.emittable(), replayExecutor, settings);
+    var failures = new DecodeFailures(log, registry);
+    this.tail = new EventTail(shard, log, failures, settings.tailBytes());
+    this.replayCache =
+        new ReplayCache(log, failures, watermarks.emittable(), replayExecutor, settings);
     this.metrics = StreamMetrics.register(registry, tail, replayCache);
   }
 

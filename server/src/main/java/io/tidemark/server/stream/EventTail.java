@@ -15,8 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The most recent small transactions, each decoded once for the row cache and all subscribers. The
@@ -24,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Thread-safe; a hit takes no lock and allocates nothing.
  */
 final class EventTail implements DecodedTransactionSource {
-  private static final Logger LOG = LoggerFactory.getLogger(EventTail.class);
+
   private static final int CAPACITY = 1 << 13;
   private static final int FORMAT_COUNT = EventFormat.values().length;
 
@@ -51,6 +49,7 @@ final class EventTail implements DecodedTransactionSource {
 
   private final int shard;
   private final CommittedLog log;
+  private final DecodeFailures failures;
   private final long maxBytes;
   private final AtomicReferenceArray<@Nullable Entry> entries =
       new AtomicReferenceArray<>(CAPACITY);
@@ -60,9 +59,10 @@ final class EventTail implements DecodedTransactionSource {
   // Every entry's position is in (evictedPosition, evictedPosition + CAPACITY].
   private volatile long evictedPosition;
 
-  EventTail(int shard, CommittedLog log, long maxBytes) {
+  EventTail(int shard, CommittedLog log, DecodeFailures failures, long maxBytes) {
     this.shard = shard;
     this.log = log;
+    this.failures = failures;
     this.maxBytes = maxBytes;
   }
 
@@ -110,7 +110,7 @@ final class EventTail implements DecodedTransactionSource {
       decodeTransaction(readTransaction(position), entry);
     } catch (RuntimeException e) {
       // The row cache is cleared. Subscribers replay the position and get that attempt's error.
-      LOG.error("Cannot decode the transaction at position {}", position, e);
+      failures.handleFailure(e, position);
     }
     entries.set(getSlot(position), entry);
     evictToLimit();

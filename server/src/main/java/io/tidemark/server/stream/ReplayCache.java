@@ -34,6 +34,7 @@ final class ReplayCache {
   private record BatchKey(Token afterToken, EventFormat format) {}
 
   private final CommittedLog log;
+  private final DecodeFailures failures;
   private final Watermark emittable;
   private final Executor executor;
   private final StreamSettings settings;
@@ -50,8 +51,14 @@ final class ReplayCache {
   private long suspendedBytes;
   private long decodedEventCount;
 
-  ReplayCache(CommittedLog log, Watermark emittable, Executor executor, StreamSettings settings) {
+  ReplayCache(
+      CommittedLog log,
+      DecodeFailures failures,
+      Watermark emittable,
+      Executor executor,
+      StreamSettings settings) {
     this.log = log;
+    this.failures = failures;
     this.emittable = emittable;
     this.executor = executor;
     this.settings = settings;
@@ -122,7 +129,7 @@ final class ReplayCache {
   private synchronized ReplayDecoder takeDecoder(BatchKey key) {
     SuspendedDecoder suspended = suspendedDecoders.remove(key);
     if (suspended == null) {
-      return new ReplayDecoder(log, key.afterToken(), key.format());
+      return new ReplayDecoder(log, failures, key.afterToken(), key.format());
     }
     suspendedBytes -= suspended.retainedBytes();
     return suspended.decoder();

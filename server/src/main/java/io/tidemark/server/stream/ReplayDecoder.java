@@ -3,14 +3,11 @@ package io.tidemark.server.stream;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.ChangeEvent;
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
-import io.tidemark.server.log.PositionExpiredException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +17,7 @@ final class ReplayDecoder implements AutoCloseable {
   static final int TARGET_BATCH_BYTES = 512 << 10;
 
   private final CommittedLog log;
+  private final DecodeFailures failures;
   private final EventFormat format;
   private final TransactionDecoder decoder = new TransactionDecoder();
   private @Nullable LoggedTransaction largeTransaction;
@@ -27,8 +25,9 @@ final class ReplayDecoder implements AutoCloseable {
   private Token resumeToken;
   private long lastRowBytes;
 
-  ReplayDecoder(CommittedLog log, Token afterToken, EventFormat format) {
+  ReplayDecoder(CommittedLog log, DecodeFailures failures, Token afterToken, EventFormat format) {
     this.log = log;
+    this.failures = failures;
     this.format = format;
     this.resumeToken = afterToken;
   }
@@ -54,7 +53,7 @@ final class ReplayDecoder implements AutoCloseable {
     } catch (RuntimeException e) {
       close();
       if (resumeToken.equals(startToken)) {
-        throw translateError(e, LogEventReader.getNextPosition(resumeToken));
+        throw failures.handleFailure(e, LogEventReader.getNextPosition(resumeToken));
       }
     }
     return encoder.build(resumeToken);
@@ -113,22 +112,5 @@ final class ReplayDecoder implements AutoCloseable {
     if (!events.hasNext()) {
       resumeToken = events.getEndToken();
     }
-  }
-
-  private static TidemarkException translateError(RuntimeException error, long position) {
-    if (error instanceof TidemarkException refusal) {
-      return refusal;
-    }
-    if (error instanceof PositionExpiredException) {
-      return TidemarkException.of(ErrorCode.POSITION_EXPIRED, String.valueOf(error.getMessage()));
-    }
-    if (error instanceof UncheckedIOException) {
-      return TidemarkException.of(
-          ErrorCode.UNAVAILABLE, "cannot read log position " + position + ": " + error, error);
-    }
-    return TidemarkException.of(
-        ErrorCode.INTERNAL,
-        "cannot decode the transaction at position " + position + ": " + error.getMessage(),
-        error);
   }
 }

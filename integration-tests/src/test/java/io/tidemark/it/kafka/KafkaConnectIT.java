@@ -1,0 +1,114 @@
+package io.tidemark.it.kafka;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KafkaConnectIT {
+  private static final String CREATE_TABLE =
+      """
+      CREATE TABLE shop.orders (id INT PRIMARY KEY, status ENUM('NEW', 'PAID'), total DECIMAL(9,2),
+        big BIGINT UNSIGNED, small SMALLINT UNSIGNED, ratio FLOAT, flag BIT, bits BIT(9), day DATE,
+        span TIME(1), created DATETIME, exact DATETIME(6), paid TIMESTAMP NULL, location POINT)
+      """;
+  private static final String INSERT_ROW =
+      """
+      INSERT INTO shop.orders VALUES (1, 'NEW', -12.34, 18446744073709551615, 65535, 0.1, 1, 258,
+        '1970-01-03', '-00:00:01.5', '2018-06-20 06:37:03', '1969-12-31 23:59:59.999999',
+        '2018-06-20 13:37:03+00:00', POINT(0, 0))
+      """;
+  private static final String EXPECTED_ROW =
+      """
+      {"id":1,"status":"NEW","total":-12.34,"big":18446744073709551615,"small":65535,"ratio":0.1,\
+      "flag":true,"bits":"AgE=","day":2,"span":-1500000,"created":1529476623000,"exact":-1,\
+      "paid":"2018-06-20T13:37:03Z","location":{"wkb":"AQEAAAAAAAAAAAAAAAAAAAAAAAAA","srid":null}}\
+      """;
+
+  @Test
+  void copiesASnapshotAndResumesAfterAWorkerCrashAndAFailover(@TempDir Path directory)
+      throws Exception {
+    try (var kafka = new KafkaProcesses(directory);
+        TestCluster cluster = TestCluster.builder().create();
+        TidemarkClient client = cluster.connectClient()) {
+      kafka.startBroker();
+      cluster.start();
+      cluster.executeSql(0, "CREATE DATABASE shop", CREATE_TABLE, INSERT_ROW);
+      String connector =
+          """
+          name=orders
+          connector.class=io.tidemark.kafka.TidemarkSourceConnector
+          topic.prefix=prod
+          tidemark.client.config=%s
+          """
+              .formatted(cluster.getClientConfigFile());
+      Process worker = kafka.startWorker(connector);
+
+      try (KafkaConsumer<String, String> consumer = openConsumer(kafka, "prod.shop.orders")) {
+        assertThat(pollRecord(consumer, 1).value()).contains("\"op\":\"r\"", EXPECTED_ROW);
+        cluster.executeSql(0, "UPDATE shop.orders SET status = 'PAID'");
+        ConsumerRecord<String, String> update = pollRecord(consumer, 1);
+        assertThat(update.value()).contains("\"op\":\"u\"", "\"before\":" + EXPECTED_ROW);
+        Token token =
+            Token.parse(new String(update.headers().lastHeader("tidemark.token").value(), UTF_8));
+        assertThat(client.readRow(token, "shop.orders", Key.of(1)).getString("status"))
+            .isEqualTo("PAID");
+
+        String offset = Token.endOf(token.historyId(), 0, token.position()).toString();
+        cluster.waitUntil(
+            "the worker has stored the offset",
+            () ->
+                Files.exists(kafka.getOffsetFile())
+                    && Files.readString(kafka.getOffsetFile(), ISO_8859_1).contains(offset));
+        worker.destroyForcibly().waitFor();
+        cluster.executeSql(0, "UPDATE shop.orders SET id = 2");
+        cluster.killNode(cluster.waitForPrimary(0).id());
+        kafka.startWorker(connector);
+
+        assertThat(pollRecord(consumer, 1).value()).contains("\"op\":\"d\"");
+        assertThat(pollRecord(consumer, 1).value()).isNull();
+        assertThat(pollRecord(consumer, 2).value()).contains("\"op\":\"c\"");
+      }
+    }
+  }
+
+  private static KafkaConsumer<String, String> openConsumer(KafkaProcesses kafka, String topic) {
+    var consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of(
+                "bootstrap.servers",
+                kafka.getBrokerAddress(),
+                "auto.offset.reset",
+                "earliest",
+                "max.poll.records",
+                1),
+            new StringDeserializer(),
+            new StringDeserializer());
+    consumer.assign(List.of(new TopicPartition(topic, 0)));
+    return consumer;
+  }
+
+  private static ConsumerRecord<String, String> pollRecord(
+      KafkaConsumer<String, String> consumer, int expectedId) {
+    ConsumerRecords<String, String> records = consumer.poll(TestCluster.TIMEOUT);
+    assertThat(records).as("records; see target/kafka-logs").hasSize(1);
+    ConsumerRecord<String, String> record = records.iterator().next();
+    assertThat(record.key()).isEqualTo("{\"id\":" + expectedId + "}");
+    return record;
+  }
+}

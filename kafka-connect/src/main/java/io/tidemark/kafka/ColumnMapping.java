@@ -1,0 +1,141 @@
+package io.tidemark.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.Row;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.jspecify.annotations.Nullable;
+
+/** How a MySQL column is represented, following Debezium's types. Immutable and thread-safe. */
+record ColumnMapping(Supplier<SchemaBuilder> schemaFactory, ValueConverter converter) {
+  /** Converts the value at {@code index}, which is not NULL, to an instance of {@code schema}. */
+  @FunctionalInterface
+  interface ValueConverter {
+    @Nullable Object convertValue(Row row, int index, Schema schema);
+  }
+
+  private static final ColumnMapping INT16 =
+      new ColumnMapping(SchemaBuilder::int16, (row, index, schema) -> (short) row.getInt(index));
+  private static final ColumnMapping INT32 =
+      new ColumnMapping(SchemaBuilder::int32, (row, index, schema) -> row.getInt(index));
+  private static final ColumnMapping INT64 =
+      new ColumnMapping(SchemaBuilder::int64, (row, index, schema) -> row.getLong(index));
+  private static final ColumnMapping FLOAT =
+      new ColumnMapping(
+          SchemaBuilder::float32, (row, index, schema) -> (float) row.getDouble(index));
+  private static final ColumnMapping DOUBLE =
+      new ColumnMapping(SchemaBuilder::float64, (row, index, schema) -> row.getDouble(index));
+  private static final ColumnMapping BOOLEAN =
+      new ColumnMapping(SchemaBuilder::bool, (row, index, schema) -> row.getBoolean(index));
+  private static final ColumnMapping STRING =
+      new ColumnMapping(SchemaBuilder::string, (row, index, schema) -> row.getString(index));
+  private static final ColumnMapping BYTES =
+      new ColumnMapping(SchemaBuilder::bytes, (row, index, schema) -> row.getBytes(index));
+  private static final ColumnMapping DATE =
+      new ColumnMapping(
+          SchemaBuilder::int32,
+          (row, index, schema) -> (int) requireNonNull(row.getLocalDate(index)).toEpochDay());
+  private static final ColumnMapping TIME =
+      new ColumnMapping(
+          SchemaBuilder::int64,
+          (row, index, schema) ->
+              TimeUnit.MICROSECONDS.convert(requireNonNull(row.getDuration(index))));
+  private static final ColumnMapping TIMESTAMP =
+      new ColumnMapping(
+          SchemaBuilder::string, (row, index, schema) -> String.valueOf(row.getInstant(index)));
+  private static final ColumnMapping GEOMETRY =
+      new ColumnMapping(
+          () ->
+              SchemaBuilder.struct()
+                  .field("wkb", Schema.BYTES_SCHEMA)
+                  .field("srid", Schema.OPTIONAL_INT32_SCHEMA),
+          ColumnMapping::convertGeometry);
+
+  static ColumnMapping of(Column column, boolean isTemporalAsString) {
+    if (isTemporalAsString && column.type().isTemporal()) {
+      return STRING;
+    }
+    return switch (column.type()) {
+      case TINYINT -> INT16;
+      case SMALLINT -> column.unsigned() ? INT32 : INT16;
+      case MEDIUMINT -> INT32;
+      case INT -> column.unsigned() ? INT64 : INT32;
+      case BIGINT -> column.unsigned() ? mapDecimal(20, 0) : INT64;
+      case YEAR -> INT32.withName("io.debezium.time.Year");
+      case BIT -> column.precision() == 1 ? BOOLEAN : mapBits(column.precision());
+      case FLOAT -> FLOAT;
+      case DOUBLE -> DOUBLE;
+      case DECIMAL -> mapDecimal(column.precision(), column.scale());
+      case CHAR, VARCHAR, TEXT, ENUM, SET -> STRING;
+      case JSON -> STRING.withName("io.debezium.data.Json");
+      case DATE -> DATE.withName("io.debezium.time.Date");
+      case TIME -> TIME.withName("io.debezium.time.MicroTime");
+      case DATETIME ->
+          column.scale() <= 3
+              ? mapDateTime(TimeUnit.MILLISECONDS).withName("io.debezium.time.Timestamp")
+              : mapDateTime(TimeUnit.MICROSECONDS).withName("io.debezium.time.MicroTimestamp");
+      case TIMESTAMP -> TIMESTAMP.withName("io.debezium.time.ZonedTimestamp");
+      case BINARY, VARBINARY, BLOB -> BYTES;
+      case GEOMETRY -> GEOMETRY.withName("io.debezium.data.geometry.Geometry");
+    };
+  }
+
+  Schema buildSchema(boolean isOptional) {
+    SchemaBuilder builder = schemaFactory.get();
+    return (isOptional ? builder.optional() : builder).build();
+  }
+
+  private ColumnMapping withName(String name) {
+    return new ColumnMapping(() -> schemaFactory.get().name(name).version(1), converter);
+  }
+
+  private static ColumnMapping mapDecimal(int precision, int scale) {
+    return new ColumnMapping(
+        () ->
+            Decimal.builder(scale)
+                .parameter("connect.decimal.precision", Integer.toString(precision)),
+        (row, index, schema) -> row.getBigDecimal(index));
+  }
+
+  private static ColumnMapping mapBits(int bitCount) {
+    return new ColumnMapping(
+            () -> SchemaBuilder.bytes().parameter("length", Integer.toString(bitCount)),
+            (row, index, schema) -> {
+              byte[] bytes = new byte[Long.BYTES];
+              wrapLittleEndian(bytes).putLong(requireNonNull(row.getBigDecimal(index)).longValue());
+              return Arrays.copyOf(bytes, (bitCount + Byte.SIZE - 1) / Byte.SIZE);
+            })
+        .withName("io.debezium.data.Bits");
+  }
+
+  private static ColumnMapping mapDateTime(TimeUnit unit) {
+    return new ColumnMapping(
+        SchemaBuilder::int64,
+        (row, index, schema) ->
+            unit.convert(Duration.between(Instant.EPOCH, requireNonNull(row.getInstant(index)))));
+  }
+
+  /** MySQL stores a geometry as a little-endian SRID followed by its well-known binary form. */
+  private static Struct convertGeometry(Row row, int index, Schema schema) {
+    byte[] bytes = requireNonNull(row.getBytes(index));
+    int srid = wrapLittleEndian(bytes).getInt();
+    return new Struct(schema)
+        .put("wkb", Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length))
+        .put("srid", srid == 0 ? null : srid);
+  }
+
+  private static ByteBuffer wrapLittleEndian(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.kafka;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.header.ConnectHeaders;
+import org.apache.kafka.connect.header.Headers;
+
+/** Converts events to messages with Debezium's topics, keys and values. Not thread-safe. */
+final class EventConverter {
+  static final String TOKEN_HEADER = "tidemark.token";
+
+  private static final int MAX_CACHED_FORMATS = 4096;
+  private static final Pattern INVALID_TOPIC_CHARACTER = Pattern.compile("[^\\w-]");
+
+  private record FormatKey(TableSchema schema, boolean isCascade) {}
+
+  private final TidemarkSourceConfig config;
+  private final InstantSource clock;
+  private final String topicPrefix;
+  private final Map<FormatKey, TableFormat> formats = new HashMap<>();
+  private final Map<TableName, TableFormat> lastRowFormats = new HashMap<>();
+
+  EventConverter(TidemarkSourceConfig config, InstantSource clock) {
+    this.config = config;
+    this.clock = clock;
+    this.topicPrefix = config.getString(TidemarkSourceConfig.TOPIC_PREFIX);
+  }
+
+  /** Appends the messages of {@code event}, from none to two, to {@code output}. */
+  void convertEvent(ChangeEvent event, List<TopicMessage> output) {
+    if (event.operation() == Operation.DDL) {
+      if (config.getBoolean(TidemarkSourceConfig.INCLUDE_SCHEMA_CHANGES)) {
+        output.add(convertSchemaChange(event));
+      }
+    } else if (event.operation() != Operation.TRUNCATE
+        || config.getBoolean(TidemarkSourceConfig.INCLUDE_TRUNCATES)) {
+      TopicMessage message = convertDataChange(event);
+      output.add(message);
+      if (event.operation() == Operation.DELETE
+          && message.key() != null
+          && config.getBoolean(TidemarkSourceConfig.TOMBSTONES_ON_DELETE)) {
+        output.add(
+            new TopicMessage(message.topic(), message.key(), null, createHeaders(event.token())));
+      }
+    }
+  }
+
+  TopicMessage createHeartbeat(Token token) {
+    return new TopicMessage(
+        "__debezium-heartbeat." + topicPrefix,
+        new Struct(CommonSchemas.HEARTBEAT_KEY).put("serverName", topicPrefix),
+        new Struct(CommonSchemas.HEARTBEAT_VALUE).put("ts_ms", clock.millis()),
+        createHeaders(token));
+  }
+
+  private TopicMessage convertDataChange(ChangeEvent event) {
+    TableFormat format = getFormat(event);
+    Headers headers = createHeaders(event.token());
+    Struct value =
+        new Struct(format.getEnvelopeSchema())
+            .put("before", format.convertRow(event.before(), "before", headers))
+            .put("after", format.convertRow(event.after(), "after", headers))
+            .put("source", createSource(event))
+            .put("op", event.operation().getJsonName())
+            .put("ts_ms", clock.millis());
+    if (event.operation() != Operation.READ) {
+      value.put(
+          "transaction",
+          new Struct(CommonSchemas.TRANSACTION)
+              .put("id", event.transaction().gtid())
+              .put("total_order", event.token().index() + 1L)
+              .put("event_count", (long) event.transaction().eventCount()));
+    }
+    return new TopicMessage(format.getTopic(), format.convertKey(event), value, headers);
+  }
+
+  private TopicMessage convertSchemaChange(ChangeEvent event) {
+    String database = event.table().database();
+    return new TopicMessage(
+        topicPrefix,
+        new Struct(CommonSchemas.SCHEMA_CHANGE_KEY).put("databaseName", database),
+        new Struct(CommonSchemas.SCHEMA_CHANGE_VALUE)
+            .put("source", createSource(event))
+            .put("ts_ms", clock.millis())
+            .put("databaseName", database)
+            .put("ddl", event.ddl()),
+        createHeaders(event.token()));
+  }
+
+  private TableFormat getFormat(ChangeEvent event) {
+    boolean isCascade = event.operation() == Operation.CASCADE;
+    // A truncate has no columns, and reusing the table's envelope keeps the topic's schema stable.
+    TableFormat lastFormat = lastRowFormats.get(event.table());
+    if (event.operation() == Operation.TRUNCATE && lastFormat != null) {
+      return lastFormat;
+    }
+    if (formats.size() >= MAX_CACHED_FORMATS) {
+      formats.clear();
+      lastRowFormats.clear();
+    }
+    TableSchema schema =
+        Objects.requireNonNullElseGet(
+            event.schema(), () -> new TableSchema(event.table(), List.of(), List.of()));
+    TableFormat format =
+        formats.computeIfAbsent(new FormatKey(schema, isCascade), this::createFormat);
+    if (!isCascade) {
+      lastRowFormats.put(event.table(), format);
+    }
+    return format;
+  }
+
+  private TableFormat createFormat(FormatKey key) {
+    TableName table = key.schema().getTable();
+    // Sinks select topics by prefix, and those built for Debezium do not know cascades.
+    String prefix = key.isCascade() ? "__tidemark-cascade." + topicPrefix : topicPrefix;
+    String topic = prefix + "." + escapeName(table.database()) + "." + escapeName(table.table());
+    return new TableFormat(topic, key.schema(), config);
+  }
+
+  private Struct createSource(ChangeEvent event) {
+    String gtid = event.transaction().gtid();
+    String table = event.table().table();
+    return new Struct(CommonSchemas.SOURCE)
+        .put("version", TidemarkSourceConnector.VERSION)
+        .put("connector", "mysql")
+        .put("name", topicPrefix)
+        .put("ts_ms", event.transaction().commitTimeMs())
+        .put("snapshot", Boolean.toString(event.operation() == Operation.READ))
+        .put("db", event.table().database())
+        .put("table", table.isEmpty() ? null : table)
+        .put("gtid", gtid.isEmpty() ? null : gtid)
+        .put("shard", event.token().shard());
+  }
+
+  private static Headers createHeaders(Token token) {
+    return new ConnectHeaders().addString(TOKEN_HEADER, token.toString());
+  }
+
+  private static String escapeName(String name) {
+    return INVALID_TOPIC_CHARACTER
+        .matcher(name)
+        .replaceAll(match -> "_u%04x".formatted(match.group().codePointAt(0)));
+  }
+}

@@ -1,0 +1,145 @@
+package io.tidemark.kafka;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigDef.Range;
+import org.apache.kafka.common.config.ConfigDef.ValidString;
+import org.apache.kafka.common.config.ConfigException;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of the connector and its tasks. Immutable and thread-safe. */
+final class TidemarkSourceConfig extends AbstractConfig {
+  static final String CLIENT_CONFIG = "tidemark.client.config";
+  static final String TOPIC_PREFIX = "topic.prefix";
+  static final String TABLES = "tables";
+  static final String SNAPSHOT_MODE = "snapshot.mode";
+  static final String KEY_INCLUDE_SHARD = "key.include.shard";
+  static final String TOMBSTONES_ON_DELETE = "tombstones.on.delete";
+  static final String INCLUDE_SCHEMA_CHANGES = "include.schema.changes";
+  static final String INCLUDE_TRUNCATES = "include.truncates";
+  static final String TEMPORAL_AS_STRING = "temporal.as.string";
+  static final String HEARTBEAT_INTERVAL_MS = "heartbeat.interval.ms";
+
+  /** The comma-separated shards of one task, which the connector sets. */
+  static final String TASK_SHARDS = "tidemark.task.shards";
+
+  static final ConfigDef DEFINITION =
+      new ConfigDef()
+          .define(
+              CLIENT_CONFIG,
+              ConfigDef.Type.STRING,
+              Importance.HIGH,
+              "The path of client.json on every worker.")
+          .define(
+              TOPIC_PREFIX,
+              ConfigDef.Type.STRING,
+              ConfigDef.NO_DEFAULT_VALUE,
+              TidemarkSourceConfig::checkTopicPrefix,
+              Importance.HIGH,
+              "A table's topic is PREFIX.DATABASE.TABLE. Offsets are stored under this prefix.")
+          .define(
+              TABLES,
+              ConfigDef.Type.LIST,
+              "",
+              (name, value) -> parseTables((List<?>) value),
+              Importance.HIGH,
+              "The tables, as DATABASE.TABLE. Default: all that the API key may read.")
+          .define(
+              SNAPSHOT_MODE,
+              ConfigDef.Type.STRING,
+              "initial",
+              ValidString.in("initial", "no_data", "never"),
+              Importance.HIGH,
+              "Without an offset: send the existing rows first (initial), or start at the end (no_data) or at the start (never) of the retained log.")
+          .define(
+              KEY_INCLUDE_SHARD,
+              ConfigDef.Type.BOOLEAN,
+              null,
+              Importance.HIGH,
+              "Whether record keys have the field __shard. Required with more than one shard: true if two shards can hold the same primary key.")
+          .define(
+              TOMBSTONES_ON_DELETE,
+              ConfigDef.Type.BOOLEAN,
+              true,
+              Importance.MEDIUM,
+              "Whether a tombstone follows each delete.")
+          .define(
+              INCLUDE_SCHEMA_CHANGES,
+              ConfigDef.Type.BOOLEAN,
+              true,
+              Importance.MEDIUM,
+              "Whether DDL is sent to the topic PREFIX.")
+          .define(
+              INCLUDE_TRUNCATES,
+              ConfigDef.Type.BOOLEAN,
+              true,
+              Importance.MEDIUM,
+              "Whether TRUNCATE is sent. Its record has no key, which a compacted topic refuses.")
+          .define(
+              TEMPORAL_AS_STRING,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
+              "Whether dates and times are MySQL's text instead of Debezium's types.")
+          .define(
+              HEARTBEAT_INTERVAL_MS,
+              ConfigDef.Type.LONG,
+              10_000L,
+              Range.atLeast(1),
+              Importance.LOW,
+              "The interval of the records that advance a shard's offset while its tables are idle.");
+
+  TidemarkSourceConfig(Map<String, String> properties) {
+    super(DEFINITION, properties, false);
+  }
+
+  /** Reads {@code client.json}, and checks the settings that depend on the cluster. */
+  ClientConfig loadClientConfig() {
+    ClientConfig clientConfig;
+    try {
+      clientConfig = ClientConfig.load(Path.of(getString(CLIENT_CONFIG)));
+    } catch (IOException e) {
+      throw new ConfigException(CLIENT_CONFIG, getString(CLIENT_CONFIG), e.toString());
+    }
+    if (clientConfig.shards().size() > 1 && getBoolean(KEY_INCLUDE_SHARD) == null) {
+      throw new ConfigException(
+          "The cluster has %d shards, so set %s: true if two shards can hold the same primary key, otherwise false"
+              .formatted(clientConfig.shards().size(), KEY_INCLUDE_SHARD));
+    }
+    return clientConfig;
+  }
+
+  List<TableName> getTables() {
+    return parseTables(getList(TABLES));
+  }
+
+  StartPosition getInitialPosition() {
+    return switch (getString(SNAPSHOT_MODE)) {
+      case "no_data" -> StartPosition.latest();
+      case "never" -> StartPosition.earliest();
+      default -> StartPosition.snapshot();
+    };
+  }
+
+  private static List<TableName> parseTables(List<?> names) {
+    try {
+      return names.stream().map(name -> TableName.parse(name.toString())).toList();
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(TABLES, names, e.getMessage());
+    }
+  }
+
+  private static void checkTopicPrefix(String name, @Nullable Object value) {
+    if (value == null || !value.toString().matches("[\\w.-]+")) {
+      throw new ConfigException(name, value, "expected ASCII letters, digits, '.', '_' and '-'");
+    }
+  }
+}

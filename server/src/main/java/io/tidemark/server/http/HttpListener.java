@@ -1,0 +1,128 @@
+package io.tidemark.server.http;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.client.NettyTransport;
+import io.tidemark.server.config.HostPort;
+import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.stream.EventSource;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts HTTP connections and serves the routes of its router. Thread-safe. */
+public final class HttpListener implements AutoCloseable {
+  /** The limit of the request line and of the headers; either can hold one cursor per shard. */
+  static final int MAX_HEAD_BYTES = 64 << 10;
+
+  private final HttpExchange.Services services;
+  private final EventLoopGroup eventLoops;
+  private final Map<EventExecutor, StreamScheduler> schedulers = new HashMap<>();
+  private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Creates a listener without routes.
+   *
+   * @param events the source whose new events wake the streaming responses, if there is one
+   */
+  public HttpListener(
+      ApiKeys apiKeys,
+      @Nullable EventSource events,
+      HttpSettings settings,
+      MeterRegistry registry) {
+    this.services =
+        new HttpExchange.Services(
+            settings,
+            new HttpRouter(),
+            new RequestAuthorizer(apiKeys),
+            new RequestQuotas(settings),
+            registry);
+    this.eventLoops = NettyTransport.createEventLoopGroup(settings.ioThreads(), "tidemark-http");
+    eventLoops.forEach(loop -> schedulers.put(loop, new StreamScheduler(loop, events)));
+    Gauge.builder("tidemark.http.connections", connections, Set::size)
+        .description("Open HTTP connections")
+        .register(registry);
+  }
+
+  public HttpRouter getRouter() {
+    return services.router();
+  }
+
+  /** Binds {@code address}, with plain HTTP if {@code tls} is null. */
+  public void start(HostPort address, @Nullable NodeTls tls) throws IOException {
+    ChannelFuture bind =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NettyTransport.getServerChannelClass())
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel, tls);
+                  }
+                })
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!bind.isSuccess()) {
+      throw new IOException(
+          "cannot bind the HTTP listener to %s: %s".formatted(address, bind.cause().getMessage()),
+          bind.cause());
+    }
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void acceptConnection(Channel channel, @Nullable NodeTls tls) {
+    if (connections.size() >= services.settings().maxConnections() && !closeIdlestConnection()) {
+      channel.close();
+      return;
+    }
+    var connection =
+        new HttpConnection(
+            services, channel, Objects.requireNonNull(schedulers.get(channel.eventLoop())));
+    connections.add(connection);
+    channel.closeFuture().addListener(closed -> connections.remove(connection));
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newListenerHandler(channel.alloc()));
+    }
+    var limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES);
+    channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+  }
+
+  /** Closes the connection that has waited longest for its client, if any is waiting. */
+  private boolean closeIdlestConnection() {
+    HttpConnection idlest =
+        connections.stream()
+            .max(Comparator.comparingLong(HttpConnection::getIdleDurationNs))
+            .orElse(null);
+    if (idlest == null || idlest.getIdleDurationNs() < 0) {
+      return false;
+    }
+    connections.remove(idlest);
+    idlest.close();
+    return true;
+  }
+}
