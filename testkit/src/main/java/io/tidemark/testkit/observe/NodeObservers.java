@@ -27,7 +27,8 @@ public final class NodeObservers implements AutoCloseable {
 
   private final JdbcClient jdbc;
   private final List<Future<?>> tasks = new ArrayList<>();
-  private volatile boolean isStopped;
+  private final List<StreamObserver> streams = new ArrayList<>();
+private volatile boolean isStopped;
 
   /** Starts observing the shard of each of {@code startTokens}. */
   public NodeObservers(
@@ -43,12 +44,12 @@ public final class NodeObservers implements AutoCloseable {
       ObservedShard shard =
           new ObservedShard(
               config, http, schema, token, clock, history, new AtomicReference<>(firstChange));
-      for (ClientConfig.Node node : config.getNodes(token.shard())) {
+      for (ClientConfig.Node node : config.getNodes(token.shard())) { StreamObserver stream = new StreamObserver(shard, node); streams.add(stream);
         tasks.add(
             Tasks.startTask(
                 "observe-stream",
                 () -> {
-                  new StreamObserver(shard, node).recordStream();
+                  stream.recordStream();
                   return node;
                 }));
         tasks.add(
@@ -63,7 +64,10 @@ public final class NodeObservers implements AutoCloseable {
     }
   }
 
-  /** Stops the reads, and waits until every stream has reached the run's end marker. */
+  /** Returns whether every stream has received a write that is at most {@code maxLag} old. */
+public boolean areCaughtUp(Duration maxLag) { return streams.stream().allMatch(stream -> stream.getLagUs() <= TimeUnit.MICROSECONDS.convert(maxLag)); }
+
+/** Stops the reads, and waits until every stream has reached the run's end marker. */
   public void awaitEnd() throws InterruptedException, ExecutionException, TimeoutException {
     isStopped = true;
     for (Future<?> task : tasks) {

@@ -33,6 +33,7 @@ final class StreamObserver {
   private final String name;
   private String resumeToken;
   private boolean hasEnded;
+private volatile long lastScheduledUs;
 
   StreamObserver(ObservedShard shard, ClientConfig.Node ownNode) {
     this.shard = shard;
@@ -41,7 +42,10 @@ final class StreamObserver {
     resumeToken = shard.startToken().toString();
   }
 
-  /** Returns after the run's end marker. */
+  /** Returns the age of the newest received write. Any thread may call this. */
+long getLagUs() { return shard.clock().getTimeUs() - lastScheduledUs; }
+
+/** Returns after the run's end marker. */
   void recordStream() throws InterruptedException {
     List<ClientConfig.Node> nodes = shard.config().getNodes(shard.getShard());
     int failureCount = 0;
@@ -89,6 +93,7 @@ final class StreamObserver {
     RowId row = new RowId(line.at("/source/table").asText(), line.at("/key/id").asLong());
     if (!row.table().equals(BenchSchema.MARKERS)) {
       shard.publishChange(token, row);
+if (line.path("after").isObject()) { lastScheduledUs = line.at("/after/scheduled_us").asLong(); }
       shard
           .history()
           .append(
