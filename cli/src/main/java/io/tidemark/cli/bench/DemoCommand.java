@@ -66,7 +66,7 @@ public final class DemoCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException, SQLException {
     // The demo prints its own progress instead of the clients' logs.
-    System.setProperty("org.slf4j.simpleLogger.log.io.tidemark", "warn");
+    System.setProperty("org.slf4j.simpleLogger.log.io.tidemark", "error");
     printProgress("Starting one shard: three nodes, each with its own MySQL server");
     try (LocalCluster cluster = LocalCluster.startTemporary(1)) {
       waitUntilHealthy(cluster);

@@ -53,7 +53,7 @@ final class FaultRun {
   private static final Duration MAX_OTHER_SHARD_DELAY = Duration.ofSeconds(5);
 
   private static final Duration MAX_INITIAL_LAG = Duration.ofMillis(250);
-private static final long QUIET_TIME_MS = 1000;
+  private static final long QUIET_TIME_MS = 1000;
 
   /** A fault's effect, and the shard's primary before and after it. */
   record Outcome(FaultImpact impact, String oldPrimaryId, String newPrimaryId) {
@@ -156,9 +156,10 @@ private static final long QUIET_TIME_MS = 1000;
         NodeObservers observers =
             new NodeObservers(config, run.getSchema(), run.prepareRun(), clock, history)) {
       Future<BenchReport> load = Tasks.startTask("fault-load", run::executeRun);
-// A cold JVM starts with a backlog, which must not be attributed to the first fault.
-Thread.sleep(QUIET_TIME_MS);
-cluster.waitUntil("the observers have caught up", () -> observers.areCaughtUp(MAX_INITIAL_LAG));
+      // A cold JVM starts with a backlog, which must not be attributed to the first fault.
+      Thread.sleep(QUIET_TIME_MS);
+      cluster.waitUntil(
+          "the observers have caught up", () -> observers.areCaughtUp(MAX_INITIAL_LAG));
       for (Scenario scenario : scenarios) {
         history.append(injectFault(scenario, random.nextInt(settings.countShards())));
       }

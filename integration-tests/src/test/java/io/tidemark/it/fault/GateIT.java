@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 /** Holds a commit at each stage of its way, and checks what the gates let through. */
 class GateIT {
   private static final Duration HOLD_TIME = Duration.ofMillis(200);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
   private static final AtomicInteger LAST_ID = new AtomicInteger();
 
   private static TestCluster cluster;
@@ -127,16 +128,20 @@ class GateIT {
   void readsAvoidReplicaWhoseMysqlIsPaused() throws Exception {
     NodeStatus primary = cluster.waitForPrimary(0);
     try (TidemarkClient client = cluster.connectClient()) {
+      int oldId = LAST_ID.incrementAndGet();
+      cluster.executeSql(0, "INSERT INTO shop.orders VALUES (" + oldId + ")");
+      String oldToken = watchEvent(primary, oldId).get();
       // The client prefers one replica, so one of the two rounds makes it move.
       for (NodeStatus replica : cluster.getReplicas(0)) {
         int id = LAST_ID.incrementAndGet();
         Future<String> event = watchEvent(primary, id);
+        // Caches the row's absence, so that only the read gate prevents a stale answer.
+        assertThat(readOrder(replica, oldToken, id, READ_TIMEOUT).at("/rows/0").isNull()).isTrue();
         try (AutoCloseable pause = pauseProcesses(List.of(replica.mysqlPid()))) {
           cluster.executeSql(0, "INSERT INTO shop.orders VALUES (" + id + ")");
           assertThat(event).succeedsWithin(TestCluster.TIMEOUT);
-          assertThat(
-                  readOrder(replica, event.get(), id, HOLD_TIME).at("/error/retryable").asBoolean())
-              .isTrue();
+          assertThat(readOrder(replica, event.get(), id, HOLD_TIME).at("/error/code").asText())
+              .isEqualTo("NOT_VISIBLE_YET");
 
           ReadResult result =
               client.read(
@@ -145,10 +150,7 @@ class GateIT {
           assertThat(result.nodeId()).isNotIn(replica.id(), primary.id());
         }
         cluster.waitUntilHealthy();
-        assertThat(
-                readOrder(replica, event.get(), id, Duration.ofSeconds(30))
-                    .at("/rows/0/id")
-                    .asInt())
+        assertThat(readOrder(replica, event.get(), id, READ_TIMEOUT).at("/rows/0/id").asInt())
             .isEqualTo(id);
       }
     }

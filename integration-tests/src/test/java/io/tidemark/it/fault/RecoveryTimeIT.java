@@ -56,7 +56,8 @@ class RecoveryTimeIT {
             LoadSettings.ColdReads.NONE,
             Set.of(),
             1);
-    try (FaultCluster cluster = new FaultCluster(TestCluster.builder())) {
+    try (FaultCluster cluster =
+        new FaultCluster(TestCluster.builder().nodeJavaOptions("-XX:TieredStopAtLevel=4"))) {
       List<FaultRun.Outcome> outcomes =
           new FaultRun(cluster, settings)
               .runScenarios(

@@ -38,7 +38,11 @@ class StallIsolationIT {
   @Timeout(value = 20, unit = TimeUnit.MINUTES)
   void measuresOtherShardsDuringStalls() throws Exception {
     TextTable table = new TextTable("STALLS", "P99_MS_BY_SHARD", "MAX_MS_BY_SHARD");
-    try (TestCluster cluster = TestCluster.start(SHARD_COUNT)) {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .shardCount(SHARD_COUNT)
+            .nodeJavaOptions("-XX:TieredStopAtLevel=4")
+            .start()) {
       runLoad(cluster, Duration.ofSeconds(40), List.of());
       Long term = cluster.waitForPrimary(0).term();
       List<ProcessIdentity> followers =

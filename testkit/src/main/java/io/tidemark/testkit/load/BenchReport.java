@@ -15,6 +15,7 @@ public record BenchReport(
     double readBacksPerS,
     long wrongCount,
     double serverCores,
+    double stealCores,
     double commitsPerS,
     Percentiles eventMs,
     Percentiles commitServiceMs,
@@ -61,7 +62,7 @@ public record BenchReport(
         event         %s
         read-back     %s (%,.0f/s)
         worst shard   read-back p99 %.2f ms
-        server cores  %.2f %s
+        server cores  %.2f %s; %.2f cores of CPU steal
         writes        %,d acknowledged, %,d unknown, %,d unsent, %,d retries
         events        %,d delivered, %,d undelivered, %,d incomplete streams, %,d failed reads
         wrong answers %,d (%d copies compared)
@@ -74,6 +75,7 @@ public record BenchReport(
             details.readBackMsByShard().stream().mapToDouble(Percentiles::p99).max().orElse(0),
             serverCores,
             coresByRole,
+            stealCores,
             counts.acknowledgedWrites(),
             counts.unknownWrites(),
             counts.unsentWrites(),

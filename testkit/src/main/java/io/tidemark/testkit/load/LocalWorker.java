@@ -8,6 +8,8 @@ import io.tidemark.testkit.check.Violations;
 import io.tidemark.testkit.history.HistoryWriter;
 import io.tidemark.testkit.workload.BenchSchema;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Generates load in this process. Only {@link #stopLoad} may be called concurrently. */
 public final class LocalWorker implements Worker {
+  private static final int STEAL_FIELD_INDEX = 8;
+  private static final long CLOCK_TICK_US = 10_000;
   private static final Map<String, String> DRIVER_PROPERTIES =
       Map.of(
           "allowMultiQueries",
@@ -30,6 +34,8 @@ public final class LocalWorker implements Worker {
           "true",
           "prepStmtCacheSqlLimit",
           "2048",
+          "openTelemetry",
+          "DISABLED",
           "useLocalSessionState",
           "true",
           "socketTimeout",
@@ -49,6 +55,7 @@ public final class LocalWorker implements Worker {
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private @Nullable Resources resources;
   private double cores;
+  private double stealCores;
 
   private record Resources(LoadSettings settings, JdbcClient jdbc, ConsumerPool consumers) {}
 
@@ -145,7 +152,7 @@ public final class LocalWorker implements Worker {
         .processes()
         .add(
             new WorkerResult.ProcessReport(
-                role, cores, violations.getTotalCount(), violations.getExamples()));
+                role, cores, stealCores, violations.getTotalCount(), violations.getExamples()));
     return result;
   }
 
@@ -160,13 +167,22 @@ public final class LocalWorker implements Worker {
   }
 
   /** Returns at the end of {@code window} or after {@link #stopLoad}. */
-  private void measureCores(RunWindow window) throws InterruptedException {
+  private void measureCores(RunWindow window) throws IOException, InterruptedException {
     if (!awaitStop(window.measureUs())) {
       long startUs = clock.getTimeUs();
       long startCpuUs = getCpuTimeUs();
+      long startStealUs = readStealTimeUs();
       awaitStop(window.endUs());
-      cores = (double) (getCpuTimeUs() - startCpuUs) / Math.max(1, clock.getTimeUs() - startUs);
+      long elapsedUs = Math.max(1, clock.getTimeUs() - startUs);
+      cores = (double) (getCpuTimeUs() - startCpuUs) / elapsedUs;
+      stealCores = (double) (readStealTimeUs() - startStealUs) / elapsedUs;
     }
+  }
+
+  /** Returns how long this machine's processors have waited for the hypervisor. */
+  private static long readStealTimeUs() throws IOException {
+    String[] fields = Files.readAllLines(Path.of("/proc/stat")).get(0).split(" +", -1);
+    return Long.parseLong(fields[STEAL_FIELD_INDEX]) * CLOCK_TICK_US;
   }
 
   private boolean awaitStop(long deadlineUs) throws InterruptedException {

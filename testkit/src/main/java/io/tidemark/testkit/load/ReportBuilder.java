@@ -53,6 +53,11 @@ final class ReportBuilder {
         computeRate(Timer.READ_BACK),
         wrongCount,
         roundValue(serverCores),
+        roundValue(
+            total.processes().stream()
+                .mapToDouble(WorkerResult.ProcessReport::stealCores)
+                .max()
+                .orElse(0)),
         computeRate(Timer.COMMIT),
         summarizeTimer(Timer.EVENT),
         summarizeTimer(Timer.COMMIT_SERVICE),

@@ -28,7 +28,7 @@ public record WorkerResult(
    * @param examples the first of its {@code wrongCount} violations
    */
   public record ProcessReport(
-      WorkerRole role, double cores, long wrongCount, List<String> examples) {}
+      WorkerRole role, double cores, double stealCores, long wrongCount, List<String> examples) {}
 
   static WorkerResult createEmpty() {
     return new WorkerResult(

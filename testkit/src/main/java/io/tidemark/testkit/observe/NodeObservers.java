@@ -28,7 +28,7 @@ public final class NodeObservers implements AutoCloseable {
   private final JdbcClient jdbc;
   private final List<Future<?>> tasks = new ArrayList<>();
   private final List<StreamObserver> streams = new ArrayList<>();
-private volatile boolean isStopped;
+  private volatile boolean isStopped;
 
   /** Starts observing the shard of each of {@code startTokens}. */
   public NodeObservers(
@@ -44,7 +44,9 @@ private volatile boolean isStopped;
       ObservedShard shard =
           new ObservedShard(
               config, http, schema, token, clock, history, new AtomicReference<>(firstChange));
-      for (ClientConfig.Node node : config.getNodes(token.shard())) { StreamObserver stream = new StreamObserver(shard, node); streams.add(stream);
+      for (ClientConfig.Node node : config.getNodes(token.shard())) {
+        StreamObserver stream = new StreamObserver(shard, node);
+        streams.add(stream);
         tasks.add(
             Tasks.startTask(
                 "observe-stream",
@@ -65,9 +67,12 @@ private volatile boolean isStopped;
   }
 
   /** Returns whether every stream has received a write that is at most {@code maxLag} old. */
-public boolean areCaughtUp(Duration maxLag) { return streams.stream().allMatch(stream -> stream.getLagUs() <= TimeUnit.MICROSECONDS.convert(maxLag)); }
+  public boolean areCaughtUp(Duration maxLag) {
+    return streams.stream()
+        .allMatch(stream -> stream.getLagUs() <= TimeUnit.MICROSECONDS.convert(maxLag));
+  }
 
-/** Stops the reads, and waits until every stream has reached the run's end marker. */
+  /** Stops the reads, and waits until every stream has reached the run's end marker. */
   public void awaitEnd() throws InterruptedException, ExecutionException, TimeoutException {
     isStopped = true;
     for (Future<?> task : tasks) {

@@ -33,7 +33,7 @@ final class StreamObserver {
   private final String name;
   private String resumeToken;
   private boolean hasEnded;
-private volatile long lastScheduledUs;
+  private volatile long lastScheduledUs;
 
   StreamObserver(ObservedShard shard, ClientConfig.Node ownNode) {
     this.shard = shard;
@@ -43,9 +43,11 @@ private volatile long lastScheduledUs;
   }
 
   /** Returns the age of the newest received write. Any thread may call this. */
-long getLagUs() { return shard.clock().getTimeUs() - lastScheduledUs; }
+  long getLagUs() {
+    return shard.clock().getTimeUs() - lastScheduledUs;
+  }
 
-/** Returns after the run's end marker. */
+  /** Returns after the run's end marker. */
   void recordStream() throws InterruptedException {
     List<ClientConfig.Node> nodes = shard.config().getNodes(shard.getShard());
     int failureCount = 0;
@@ -93,7 +95,9 @@ long getLagUs() { return shard.clock().getTimeUs() - lastScheduledUs; }
     RowId row = new RowId(line.at("/source/table").asText(), line.at("/key/id").asLong());
     if (!row.table().equals(BenchSchema.MARKERS)) {
       shard.publishChange(token, row);
-if (line.path("after").isObject()) { lastScheduledUs = line.at("/after/scheduled_us").asLong(); }
+      if (line.path("after").isObject()) {
+        lastScheduledUs = line.at("/after/scheduled_us").asLong();
+      }
       shard
           .history()
           .append(
