@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** The long set: every scenario, in seeded order, on parallel clusters. See docs/testing.md. */
 @Tag("long")
-class FaultCampaignIT {
+public class FaultCampaignIT {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultCampaignIT.class);
   private static final int FAULT_COUNT = Integer.getInteger("fault.count", 500);
   private static final int CLUSTER_COUNT =
@@ -35,10 +35,16 @@ class FaultCampaignIT {
           "fault.clusters", Math.max(1, Runtime.getRuntime().availableProcessors() / 6));
   private static final long SEED = Long.getLong("fault.seed", 1);
   private static final String NAME_PATTERN = System.getProperty("fault.names", ".*");
+  private static final int SKIPPED_COUNT = Integer.getInteger("fault.skip", 0);
   private static final int FAULTS_PER_CLUSTER = 20;
   private static final int SHARD_COUNT = 2;
   private static final int RATE_PER_SECOND = 200;
   private static final int CONSUMER_COUNT = 2;
+
+  /** The entry point of {@code bundle-fault-tests.sh}. */
+  public static void main(String[] arguments) throws Exception {
+    new FaultCampaignIT().keepsPromisesThroughEveryFault();
+  }
 
   @Test
   @Timeout(value = 6, unit = TimeUnit.HOURS)
@@ -89,12 +95,13 @@ class FaultCampaignIT {
     assertThat(selected).as("scenarios that match fault.names").isNotEmpty();
     Random random = new Random(SEED);
     List<Scenario> plan = new ArrayList<>();
-    while (plan.size() < FAULT_COUNT) {
+    while (plan.size() < SKIPPED_COUNT + FAULT_COUNT) {
       Collections.shuffle(selected, random);
       plan.addAll(selected);
     }
     // Disk faults are grouped, so that few clusters need loop disks.
     return plan.stream()
+        .skip(SKIPPED_COUNT)
         .limit(FAULT_COUNT)
         .sorted(Comparator.comparing(Scenario::needsLoopDisks).reversed())
         .toList();
