@@ -39,6 +39,11 @@ public record MysqlAccounts(
     return statements;
   }
 
+  /** Returns the statement that removes the accounts from data that already has them. */
+  public String getRemovalStatement() {
+    return "DROP USER IF EXISTS %s@%s, %s, %s".formatted(quote(NODE_USER), quote(LOOPBACK_HOST), quote(CLONE_USER), quote(applicationUser));
+  }
+
   private static String formatCreateUser(String account, String password, String tlsClause) {
     return "CREATE USER %s IDENTIFIED WITH caching_sha2_password BY %s%s PASSWORD EXPIRE NEVER"
         .formatted(account, quote(password), tlsClause);

@@ -1,0 +1,96 @@
+package io.tidemark.cli.adoption;
+
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.mysql.adoption.Adoption;
+import io.tidemark.mysql.adoption.Obstacle;
+import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.supervisor.SupervisedMysql;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code adopt} command. Not thread-safe. */
+@Command(
+    name = "adopt",
+    description = {
+      "Take over a running MySQL 8.4 primary with its data, accounts and GTID history.",
+      "Run it on the seed node's machine before the shard's first start. The source ends read-only."
+    })
+public final class AdoptCommand extends BaseCommand {
+  /** The limit of MySQL's replication client. */
+  private static final int MAX_PASSWORD_BYTES = 32;
+
+  @Mixin private SeedOptions seedOptions;
+
+  @Option(
+      names = "--source-port",
+      paramLabel = "PORT",
+      defaultValue = "3306",
+      description = "The port of the source, or of a tunnel to it, on 127.0.0.1. Default: 3306.")
+  private int sourcePort;
+
+  @Option(
+      names = "--user",
+      required = true,
+      paramLabel = "USER",
+      description = "An account with all privileges on the source.")
+  private String user;
+
+  @Option(
+      names = "--password-file",
+      required = true,
+      paramLabel = "FILE",
+      description = "A file whose first line is that account's password.")
+  private Path passwordFile;
+
+  @Option(names = "--check", description = "Only list the obstacles and their fixes.")
+  private boolean isCheckOnly;
+
+  @Option(
+      names = "--revoke-privileges",
+      description = "In the copy, revoke the privileges that only a node may hold.")
+  private boolean revokesPrivileges;
+
+  @Override
+  protected void run() throws IOException, InterruptedException, SQLException {
+    NodeConfig seed = seedOptions.loadSeed();
+    MysqlEndpoint source = readSourceEndpoint();
+    Path mysqlDirectory = isCheckOnly ? null : SeedOptions.prepareMysqlDirectory(seed);
+    Path workDirectory =
+        isCheckOnly ? Path.of(System.getProperty("java.io.tmpdir")) : seed.self().dataDirectory();
+    try (Adoption adoption =
+        Adoption.open(source, SupervisedMysql.createServerConfig(seed), workDirectory, revokesPrivileges)) {
+      List<Obstacle> obstacles = adoption.findObstacles();
+      obstacles.forEach(obstacle -> printResult(obstacle.toString()));
+      if (!obstacles.isEmpty()) {
+        throw new CommandException("obstacles found: " + obstacles.size() + "; nothing was changed");
+      }
+      if (mysqlDirectory == null) {
+        printResult("No obstacles.");
+        return;
+      }
+      GtidSet executed = adoption.takeOver(mysqlDirectory, this::printProgress);
+      printResult("Node " + seed.self().id() + " has the data of GTID set '" + executed + "'.");
+      printProgress("Writes are stopped. Stop the source and start the shard's three nodes.");
+    }
+  }
+
+  private MysqlEndpoint readSourceEndpoint() throws IOException {
+    String password = Files.readString(passwordFile).lines().findFirst().orElse("");
+    checkUsage(sourcePort >= 1 && sourcePort <= 65_535, "--source-port must be from 1 to 65535");
+    checkUsage(
+        password.getBytes(StandardCharsets.UTF_8).length <= MAX_PASSWORD_BYTES,
+        "MySQL cannot replicate with a password of more than " + MAX_PASSWORD_BYTES + " bytes");
+    return new MysqlEndpoint(MysqlAccounts.LOOPBACK_HOST, sourcePort, user, password);
+  }
+}

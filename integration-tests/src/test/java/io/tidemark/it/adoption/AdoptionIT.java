@@ -1,0 +1,256 @@
+package io.tidemark.it.adoption;
+
+import org.junit.jupiter.api.Tag;
+import io.tidemark.it.support.Launcher;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.it.support.CommandResult;
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.server.config.Credentials;
+import io.tidemark.server.config.NodeSpec;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows one database from native MySQL into a cluster, through a restore, and out again. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class AdoptionIT {
+  private static final String PASSWORD = "source-password";
+  private static final String INSERT = "INSERT INTO shop.orders VALUES ()";
+  private static final String COUNT = "SELECT COUNT(*) FROM shop.orders";
+
+  private Path directory;
+  private StockMysql source;
+  private TestCluster cluster;
+  private int orderCount;
+
+  @BeforeAll
+  void startSource(@TempDir Path temporaryDirectory) throws Exception {
+    directory = temporaryDirectory;
+    Files.writeString(directory.resolve("password"), PASSWORD + "\n");
+    cluster = TestCluster.builder().create();
+    source = StockMysql.create(directory, PASSWORD);
+    source.execute(
+        "SET GLOBAL character_set_server = utf8mb4, GLOBAL time_zone = '+02:00'",
+        "CREATE DATABASE shop",
+        "CREATE TABLE shop.orders (id INT AUTO_INCREMENT PRIMARY KEY) ENGINE = MyISAM",
+        "CREATE USER replicator, clerk IDENTIFIED BY 'clerk-password'",
+        "GRANT REPLICATION SLAVE ON *.* TO replicator",
+        "GRANT ALL ON `sh%`.* TO clerk");
+  }
+
+  @AfterAll
+  void stopServers() throws Exception {
+    source.close();
+    cluster.close();
+  }
+
+  @Test
+  @Order(1)
+  void preflightNamesEachObstacleAndChangesNothing() throws Exception {
+    String executed = source.queryValue("@@gtid_executed");
+    CommandResult result = runAdopt("--check");
+
+    assertThat(result.stdout())
+        .as(result.stderr())
+        .contains(
+            "ALTER TABLE `shop`.`orders` ENGINE = InnoDB",
+            "REVOKE REPLICATION SLAVE ON *.* FROM `replicator`@`%`",
+            "INSTALL PLUGIN clone",
+            "default_time_zone: '+02:00'",
+            "pattern `sh%`");
+    assertThat(result.exitStatus()).isOne();
+    assertThat(source.queryValue("@@gtid_executed")).isEqualTo(executed);
+    assertThat(getNode("s0-a").dataDirectory()).doesNotExist();
+  }
+
+  @Test
+  @Order(2)
+  void failedAdoptionLeavesTheSourceWritable() throws Exception {
+    source.execute(
+        "ALTER TABLE shop.orders ENGINE = InnoDB",
+        "INSTALL PLUGIN clone SONAME 'mysql_clone.so'",
+        "SET GLOBAL time_zone = SYSTEM",
+        "REVOKE ALL ON `sh%`.* FROM clerk",
+        "GRANT ALL ON shop.* TO clerk");
+    source.execute("XA START 'x'", INSERT, "XA END 'x'", "XA PREPARE 'x'");
+
+    CommandResult result = runAdopt("--revoke-privileges");
+
+    assertThat(result.stderr()).as(result.stdout()).contains("prepared XA transactions");
+    assertThat(getNode("s0-a").dataDirectory()).isEmptyDirectory();
+    assertThat(source.queryValue("@@read_only")).isEqualTo("0");
+    source.execute("XA ROLLBACK 'x'");
+  }
+
+  @Test
+  @Order(3)
+  void adoptsDataAccountsAndGtidsUnderLoad() throws Exception {
+    FutureTask<Integer> writer = new FutureTask<>(this::insertUntilReadOnly);
+    new Thread(writer).start();
+    runAdopt("--revoke-privileges").assertSuccess();
+    orderCount = writer.get();
+    cluster.start();
+
+    assertAllCopiesReturn(COUNT, Integer.toString(orderCount));
+    assertAllCopiesReturn("SELECT @@gtid_executed", source.queryValue("@@gtid_executed"));
+    assertThatThrownBy(() -> executeOnPrimary("admin", PASSWORD, "SET sql_log_bin = OFF"))
+        .hasMessageContaining("Access denied");
+    executeOnPrimary("clerk", "clerk-password", INSERT);
+    orderCount++;
+    assertThat(readFirstEvent().at("/source/table").asText()).isEqualTo("orders");
+    assertThat(runAdopt("--revoke-privileges").stderr()).contains("is not empty");
+  }
+
+  @Test
+  @Order(4)
+@Tag("long")
+  void restoresABackupAsANewHistory() throws Exception {
+    Path backup = directory.resolve("backup");
+    Token oldToken = Token.parse(readFirstEvent().get("token").asText());
+    cluster.executeSql(0, "XA START 'y'", INSERT, "XA END 'y'", "XA PREPARE 'y'");
+    runCommand("backup", "--node-id", cluster.waitForPrimary(0).id(), "--output-dir", backup)
+        .assertSuccess();
+    cluster.executeSql(0, "XA COMMIT 'y'", "DROP TABLE shop.orders");
+    for (NodeSpec node : cluster.getConfig().getNodes()) {
+      cluster.killNode(node.id());
+      DurableFiles.deleteRecursively(node.dataDirectory());
+    }
+
+    assertThat(runCommand("restore", "--shard", 0, "--backup-dir", directory).stderr())
+        .contains("not a complete backup");
+    runCommand("restore", "--shard", 0, "--backup-dir", backup).assertSuccess();
+    cluster.start();
+
+    assertAllCopiesReturn(COUNT + " FOR SHARE NOWAIT", Integer.toString(orderCount));
+    try (var client = cluster.connectClient()) {
+      assertThatThrownBy(() -> client.waitForToken(oldToken))
+          .isInstanceOfSatisfying(
+              TidemarkException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_TOKEN));
+    }
+  }
+
+  @Test
+  @Order(5)
+@Tag("long")
+  void returnsToNativeReplication() throws Exception {
+    cluster.executeSql(0, INSERT);
+    cluster.waitUntil(
+        "all copies have the insert",
+        () -> cluster.getStatuses().stream().allMatch(node -> Long.valueOf(1).equals(node.visiblePosition())));
+    cluster.getLocalCluster().stop();
+
+    try (StockMysql primary = startWithoutNode("s0-b");
+        StockMysql replica = startWithoutNode("s0-a")) {
+      primary.execute(
+          "ALTER USER replicator IDENTIFIED BY 'secret'",
+          "GRANT REPLICATION SLAVE ON *.* TO replicator",
+          INSERT);
+      replica.execute(
+          "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_SSL = 1,"
+              + " SOURCE_AUTO_POSITION = 1, SOURCE_PORT = "
+              + primary.getEndpoint().port(),
+          "START REPLICA USER = 'replicator' PASSWORD = 'secret'",
+          "DO WAIT_FOR_EXECUTED_GTID_SET('" + primary.queryValue("@@gtid_executed") + "', 30)");
+      assertThat(replica.queryValue(COUNT)).isEqualTo(Integer.toString(orderCount + 2));
+    }
+  }
+
+  private StockMysql startWithoutNode(String nodeId) throws Exception {
+    StockMysql server =
+        new StockMysql(
+            getNode(nodeId).dataDirectory().resolve("mysql"),
+            MysqlAccounts.NODE_USER,
+            Credentials.load(cluster.getConfig().credentialsDirectory()).nodePassword(),
+            Map.of("skip_replica_start", "ON", "skip_name_resolve", "ON", "relay_log", "relay"));
+    server.execute("RESET REPLICA ALL");
+    return server;
+  }
+
+  private int insertUntilReadOnly() throws Exception {
+    int count = 0;
+    try (Connection connection = source.getEndpoint().openConnection();
+        Statement statement = connection.createStatement()) {
+      while (true) {
+        count += statement.executeUpdate(INSERT);
+        Thread.sleep(2);
+      }
+    } catch (SQLException e) {
+      assertThat(e.getMessage()).contains("read-only");
+      return count;
+    }
+  }
+
+  private void assertAllCopiesReturn(String sql, String expected) throws Exception {
+    cluster.waitUntilHealthy();
+    for (NodeStatus node : cluster.getStatuses()) {
+      try (Connection connection = cluster.openConnection(node.mysqlAddress());
+          Statement statement = connection.createStatement();
+          ResultSet result = statement.executeQuery(sql)) {
+        assertThat(result.next()).isTrue();
+        assertThat(result.getString(1)).as(node.id()).isEqualTo(expected);
+      }
+    }
+  }
+
+  private void executeOnPrimary(String user, String password, String sql) throws Exception {
+    int port = getNode(cluster.waitForPrimary(0).id()).ports().mysql();
+    try (Connection connection = new MysqlEndpoint("127.0.0.1", port, user, password).openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private JsonNode readFirstEvent() throws Exception {
+    try (HttpEventStream events = HttpEventStream.open(cluster, "s0-b", "shard=0&from=earliest")) {
+      return events.readEvent();
+    }
+  }
+
+  private NodeSpec getNode(String nodeId) {
+    return cluster.getConfig().getNode(nodeId);
+  }
+
+  private CommandResult runAdopt(String flag) throws Exception {
+    return runCommand(
+        "adopt",
+        "--shard=0",
+        "--source-port=" + source.getEndpoint().port(),
+        "--user=admin",
+        "--password-file=" + directory.resolve("password"),
+        flag);
+  }
+
+  private CommandResult runCommand(Object... arguments) throws Exception {
+    List<Object> command = new ArrayList<>(List.of(arguments));
+    command.add("--config=" + cluster.getLocalCluster().getDirectory().getConfigFile());
+    return Launcher.runCommand(command.toArray());
+  }
+}

@@ -1,0 +1,177 @@
+package io.tidemark.mysql.adoption;
+
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.AdminSession.ResultRow;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.gtid.GtidSet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Turns a running MySQL primary into the data of a shard's seed node, with its accounts and GTID
+ * history. The source accepts writes until the copy has caught up with it. Its only change is that it
+ * ends read-only, and a failed adoption reverts that. Not thread-safe.
+ */
+public final class Adoption implements AutoCloseable {
+  /** Writes stop once the copy needs less than this to reach the source's current position. */
+  private static final Duration MAX_CUTOVER_LAG = Duration.ofSeconds(2);
+
+  private final MysqlEndpoint sourceEndpoint;
+  private final SqlRunner source;
+  private final StagingServer staging;
+  private final SqlRunner copy;
+  private final String applicationUser;
+  private final boolean revokesPrivileges;
+
+  private Adoption(
+      MysqlEndpoint sourceEndpoint,
+      MysqlServerConfig nodeConfig,
+      Path workDirectory,
+      boolean revokesPrivileges)
+      throws IOException {
+    this.sourceEndpoint = sourceEndpoint;
+    this.revokesPrivileges = revokesPrivileges;
+    source = new SqlRunner(new AdminSession(sourceEndpoint));
+    staging = new StagingServer(nodeConfig, workDirectory);
+    copy = staging.getSql();
+    applicationUser = nodeConfig.accounts().applicationUser();
+  }
+
+  /**
+   * Connects to the source and starts an empty temporary server.
+   *
+   * @param sourceEndpoint an account with all privileges on the server to adopt
+   * @param workDirectory a directory on the file system of the node's data
+   * @param revokesPrivileges whether other accounts may lose reserved privileges in the copy
+   */
+  public static Adoption open(
+      MysqlEndpoint sourceEndpoint,
+      MysqlServerConfig nodeConfig,
+      Path workDirectory,
+      boolean revokesPrivileges)
+      throws IOException, InterruptedException, SQLException {
+    Adoption adoption = new Adoption(sourceEndpoint, nodeConfig, workDirectory, revokesPrivileges);
+    try {
+      // The connection is idle during the clone, and a pending read-only change blocks writers.
+      adoption.source.execute("SET wait_timeout = 31536000, lock_wait_timeout = 10, autocommit = 1");
+      adoption.staging.startEmpty();
+      return adoption;
+    } catch (IOException | InterruptedException | SQLException | RuntimeException e) {
+      adoption.close();
+      throw e;
+    }
+  }
+
+  /** Returns everything that prevents {@link #takeOver}. Changes nothing on the source. */
+  public List<Obstacle> findObstacles() throws SQLException {
+    return new Preflight(source, copy).findObstacles(applicationUser, revokesPrivileges);
+  }
+
+  /** Copies the source to {@code dataDirectory}, makes it read-only, and returns its GTID set. */
+  public GtidSet takeOver(Path dataDirectory, Consumer<String> progress)
+      throws IOException, InterruptedException, SQLException {
+    progress.accept("Cloning " + sourceEndpoint + ", which still accepts writes ...");
+    cloneSource();
+    progress.accept("Applying the writes made since the clone ...");
+    startReplication();
+    while (catchUp().compareTo(MAX_CUTOVER_LAG) > 0) {
+      progress.accept("The copy is more than " + MAX_CUTOVER_LAG.toSeconds() + " s behind ...");
+    }
+    progress.accept("Making the source read-only ...");
+    String restoreWrites =
+        "SET PERSIST super_read_only = %s, PERSIST read_only = %s"
+            .formatted(source.readVariable("super_read_only"), source.readVariable("read_only"));
+    source.execute("SET PERSIST super_read_only = ON");
+    try {
+      GtidSet executed = finishCopy(progress);
+      staging.installCopy(dataDirectory);
+      return executed;
+    } finally {
+      if (!Files.exists(dataDirectory)) {
+        progress.accept("Reverting the source's read-only setting ...");
+        source.execute(restoreWrites);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    source.session().close();
+    staging.close();
+  }
+
+  private void cloneSource() throws IOException, InterruptedException, SQLException {
+    copy.execute(
+        "SET GLOBAL clone_valid_donor_list = ?", sourceEndpoint.host() + ":" + sourceEndpoint.port());
+    copy.session()
+        .execute(
+            Duration.ZERO,
+            "CLONE INSTANCE FROM ?@?:? IDENTIFIED BY ? DATA DIRECTORY = ?",
+            sourceEndpoint.user(),
+            sourceEndpoint.host(),
+            sourceEndpoint.port(),
+            sourceEndpoint.password(),
+            staging.getCopyDirectory().toString());
+    staging.startOnCopy();
+  }
+
+  private void startReplication() throws SQLException {
+    copy.execute(
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_AUTO_POSITION = 1,"
+            + " GET_SOURCE_PUBLIC_KEY = 1",
+        sourceEndpoint.host(),
+        sourceEndpoint.port());
+    copy.execute(
+        "START REPLICA USER = ? PASSWORD = ?", sourceEndpoint.user(), sourceEndpoint.password());
+  }
+
+  /** Waits until the copy has all that the source has now, and returns how long that took. */
+  private Duration catchUp() throws SQLException {
+    long startNs = System.nanoTime();
+    String expected = readExecuted(source).toString();
+    while (copy.queryColumn("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 1)", expected).contains("1")) {
+      ResultRow status = copy.execute("SHOW REPLICA STATUS").get(0);
+      String error = status.get("Last_IO_Error") + status.get("Last_SQL_Error");
+      if (!error.isEmpty()) {
+        throw new SQLException("replication from the source failed: " + error);
+      }
+    }
+    return Duration.ofNanos(System.nanoTime() - startNs);
+  }
+
+  /** Completes and verifies the copy of the read-only source. */
+  private GtidSet finishCopy(Consumer<String> progress) throws SQLException {
+    catchUp();
+    copy.execute("STOP REPLICA");
+    copy.execute("RESET REPLICA ALL");
+    if (!source.execute("XA RECOVER").isEmpty()) {
+      // Their rows would not be in the log, so their commits could give no events.
+      throw new SQLException(
+          "the source has prepared XA transactions; resolve them, pause XA writers and try again");
+    }
+    List<Obstacle> obstacles = findObstacles();
+    if (!obstacles.isEmpty()) {
+      throw new SQLException("the source changed during the copy: " + obstacles.get(0));
+    }
+    copy.execute("SET sql_log_bin = OFF");
+    for (ReservedPrivileges.Grant grant : ReservedPrivileges.findGrants(copy)) {
+      progress.accept("In the copy: " + grant.toRevokeStatement());
+      copy.execute(grant.toRevokeStatement());
+    }
+    GtidSet executed = readExecuted(copy);
+    if (!executed.equals(readExecuted(source))) {
+      throw new SQLException("the source's gtid_executed differs from the copy's " + executed);
+    }
+    return executed;
+  }
+
+  private static GtidSet readExecuted(SqlRunner server) throws SQLException {
+    return GtidSet.parse(server.readVariable("gtid_executed"));
+  }
+}

@@ -1,0 +1,48 @@
+package io.tidemark.mysql.adoption;
+
+import io.tidemark.mysql.control.MysqlAccounts;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Finds the privileges that only a node's account may hold. With them an account could acknowledge
+ * commits, stay connected to a fenced server, or write outside the binlog. Stateless.
+ */
+final class ReservedPrivileges {
+  private static final String GRANTS_SQL =
+      """
+      SELECT user, host, CONCAT(user, '@', host) = CURRENT_USER() AS is_current,
+             GROUP_CONCAT(privilege ORDER BY privilege SEPARATOR ', ') AS privileges
+      FROM (
+        SELECT user, host, 'REPLICATION SLAVE' AS privilege
+          FROM mysql.user WHERE Repl_slave_priv = 'Y'
+        UNION SELECT user, host, 'SUPER' FROM mysql.user WHERE Super_priv = 'Y'
+        UNION SELECT user, host, 'SHUTDOWN' FROM mysql.user WHERE Shutdown_priv = 'Y'
+        UNION SELECT user, host, priv FROM mysql.global_grants WHERE priv IN (
+          'BINLOG_ADMIN', 'CLONE_ADMIN', 'CONNECTION_ADMIN', 'GROUP_REPLICATION_ADMIN',
+          'REPLICATION_SLAVE_ADMIN', 'SESSION_VARIABLES_ADMIN', 'SYSTEM_VARIABLES_ADMIN')
+      ) AS grants (user, host, privilege)
+      WHERE user NOT IN ('mysql.session', ?)
+      GROUP BY user, host ORDER BY user, host
+      """;
+
+  /** The reserved privileges of one account or role, as SQL text. */
+  record Grant(String account, String privileges, boolean isCurrentUser) {
+    String toRevokeStatement() {
+      return "REVOKE " + privileges + " ON *.* FROM " + account;
+    }
+  }
+
+  private ReservedPrivileges() {}
+
+  static List<Grant> findGrants(SqlRunner server) throws SQLException {
+    return server.execute(GRANTS_SQL, MysqlAccounts.NODE_USER).stream()
+        .map(
+            row ->
+                new Grant(
+                    SqlRunner.quoteAccount(row),
+                    row.get("privileges"),
+                    row.get("is_current").equals("1")))
+        .toList();
+  }
+}

@@ -1,0 +1,34 @@
+package io.tidemark.mysql.adoption;
+
+import static io.tidemark.protocol.row.TableName.quoteIdentifier;
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.AdminSession.ResultRow;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+
+/** Runs the statements of an adoption with one common timeout. Not thread-safe. */
+record SqlRunner(AdminSession session) {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  
+
+  static String quoteAccount(ResultRow row) {
+    return quoteIdentifier(row.get("user")) + "@" + quoteIdentifier(row.get("host"));
+  }
+
+  List<ResultRow> execute(String sql, Object... parameters) throws SQLException {
+    return session.execute(TIMEOUT, sql, parameters);
+  }
+
+  /** Returns the values of a query's only column. */
+  List<String> queryColumn(String sql, Object... parameters) throws SQLException {
+    return execute(sql, parameters).stream()
+        .map(row -> row.valuesByLabel().values().iterator().next())
+        .toList();
+  }
+
+  String readVariable(String name) throws SQLException {
+    return queryColumn("SELECT @@global." + name).get(0);
+  }
+}

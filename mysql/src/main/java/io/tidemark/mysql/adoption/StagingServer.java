@@ -1,0 +1,116 @@
+package io.tidemark.mysql.adoption;
+
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlProcess;
+import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.PortReservation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A temporary MySQL server with a node's options, on loopback and in a private directory. It prepares
+ * data that then becomes the node's in one rename. Not thread-safe.
+ */
+final class StagingServer implements AutoCloseable {
+  /** A replica must not have its source's id, and no source is likely to have this one. */
+  private static final long SERVER_ID = 4_294_967_293L;
+
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Path directory;
+  private final PortReservation port;
+  private final MysqlServerConfig config;
+  private final SqlRunner sql;
+  private @Nullable MysqlProcess process;
+
+  StagingServer(MysqlServerConfig nodeConfig, Path parentDirectory) throws IOException {
+    port = PortReservation.reserve(1);
+    directory =
+        Files.createTempDirectory(Files.createDirectories(parentDirectory), "tidemark-staging-")
+            .toAbsolutePath();
+    config =
+        new MysqlServerConfig(
+            nodeConfig.installation(),
+            MysqlAccounts.LOOPBACK_HOST,
+            port.getFirstPort(),
+            SERVER_ID,
+            nodeConfig.accounts(),
+            nodeConfig.tlsFiles(),
+            nodeConfig.userOptions());
+    sql = new SqlRunner(new AdminSession(config.getNodeEndpoint()));
+  }
+
+  SqlRunner getSql() {
+    return sql;
+  }
+
+  Connection openConnection() throws SQLException {
+    return config.getNodeEndpoint().openConnection();
+  }
+
+  /** Returns the directory, not yet created, for the data that {@link #startOnCopy} opens. */
+  Path getCopyDirectory() {
+    return directory.resolve("copy");
+  }
+
+  void startEmpty() throws IOException, InterruptedException {
+    Path dataDirectory = directory.resolve("empty");
+    MysqlProcess.initialize(config, dataDirectory);
+    startProcess(dataDirectory, config.createServerOptions(dataDirectory));
+  }
+
+  /** Starts on the copy and gives it the cluster's accounts, without adding a GTID. */
+  void startOnCopy() throws IOException, InterruptedException {
+    List<String> statements = new ArrayList<>(List.of("SET sql_log_bin = OFF"));
+    statements.add(config.accounts().getRemovalStatement());
+    statements.addAll(config.accounts().getCreationStatements());
+    Path initFile =
+        Files.writeString(directory.resolve("accounts.sql"), String.join(";\n", statements) + ";\n");
+    Map<String, String> options = config.createServerOptions(getCopyDirectory());
+    options.put("init_file", initFile.toString());
+    options.put("super_read_only", "0");
+    options.put("event_scheduler", "OFF");
+    // Native replication of XA transactions is crash-safe only with this option.
+    options.put("log_replica_updates", "1");
+    startProcess(getCopyDirectory(), options);
+  }
+
+  /** Stops the server and moves the copy to {@code dataDirectory}, which must not exist. */
+  void installCopy(Path dataDirectory) throws IOException, InterruptedException, SQLException {
+    sql.execute("FLUSH NO_WRITE_TO_BINLOG BINARY LOGS, ENGINE LOGS");
+    Objects.requireNonNull(process).shutDown(SHUTDOWN_TIMEOUT);
+    DurableFiles.rename(getCopyDirectory(), dataDirectory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    killProcess();
+    port.close();
+    DurableFiles.deleteRecursively(directory);
+  }
+
+  private void startProcess(Path dataDirectory, Map<String, String> options)
+      throws IOException, InterruptedException {
+    killProcess();
+    process = MysqlProcess.start(config.installation(), dataDirectory, options);
+    process.awaitReady(config.getNodeEndpoint());
+  }
+
+  private void killProcess() {
+    sql.session().close();
+    if (process != null) {
+      process.kill();
+    }
+  }
+}
