@@ -1,8 +1,8 @@
 package io.tidemark.cli;
 
-import io.tidemark.cli.adoption.RestoreCommand;
-import io.tidemark.cli.adoption.BackupCommand;
 import io.tidemark.cli.adoption.AdoptCommand;
+import io.tidemark.cli.adoption.BackupCommand;
+import io.tidemark.cli.adoption.RestoreCommand;
 import io.tidemark.cli.bench.BenchCommand;
 import io.tidemark.cli.bench.BenchWorkerCommand;
 import io.tidemark.cli.bench.DemoCommand;
@@ -65,9 +65,9 @@ public final class Main {
           RollingRestartCommand.class,
           ReplaceNodeCommand.class,
           ForceRecoverCommand.class,
-AdoptCommand.class,
-BackupCommand.class,
-RestoreCommand.class,
+          AdoptCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           KeysCommand.class,
           CertificatesCommand.class,
           CheckConfigCommand.class,

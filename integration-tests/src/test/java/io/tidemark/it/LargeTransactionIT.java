@@ -1,20 +1,20 @@
 package io.tidemark.it;
 
-import io.tidemark.server.supervisor.SupervisedMysql;
-import io.tidemark.server.config.NodeConfig;
-import io.tidemark.mysql.control.AdminSession;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.supervisor.SupervisedMysql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -65,13 +65,15 @@ class LargeTransactionIT {
     new Random(1).nextBytes(data);
     try (Subscription subscription = createAndSubscribe("shop.wide");
         Connection connection = cluster.openPrimaryConnection(0);
-        PreparedStatement insert = connection.prepareStatement("INSERT INTO shop.wide VALUES (0, ?)")) {
+        PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO shop.wide VALUES (0, ?)")) {
       insert.setBytes(1, data);
       insert.execute();
 
       ChangeEvent event = receiveRows(subscription, 1);
       for (Row row : new Row[] {event.after(), client.readRow(event)}) {
-        assertThat(Arrays.mismatch(Objects.requireNonNull(row).getBytes("data"), data)).isEqualTo(-1);
+        assertThat(Arrays.mismatch(Objects.requireNonNull(row).getBytes("data"), data))
+            .isEqualTo(-1);
       }
     }
   }
@@ -95,10 +97,16 @@ class LargeTransactionIT {
 
   private static void checkTransaction(String table, int sizeMib, boolean isCompressed)
       throws Exception {
-NodeConfig primary = NodeConfig.load(cluster.getLocalCluster().getDirectory().getConfigFile(), cluster.waitForPrimary(0).id());
-    try (Subscription subscription = createAndSubscribe(table); AdminSession session = new AdminSession(SupervisedMysql.createServerConfig(primary).getNodeEndpoint())) {
-session.execute(TestCluster.TIMEOUT, "SET binlog_transaction_compression = " + isCompressed);
-session.execute(Duration.ZERO,
+    NodeConfig primary =
+        NodeConfig.load(
+            cluster.getLocalCluster().getDirectory().getConfigFile(),
+            cluster.waitForPrimary(0).id());
+    try (Subscription subscription = createAndSubscribe(table);
+        AdminSession session =
+            new AdminSession(SupervisedMysql.createServerConfig(primary).getNodeEndpoint())) {
+      session.execute(TestCluster.TIMEOUT, "SET binlog_transaction_compression = " + isCompressed);
+      session.execute(
+          Duration.ZERO,
           """
           INSERT INTO %s SELECT id, RANDOM_BYTES(%d) FROM (
             SELECT DISTINCT a.n * 1024 + b.n id FROM shop.numbers a, shop.numbers b
@@ -112,7 +120,8 @@ session.execute(Duration.ZERO,
           "all copies have the transaction",
           () ->
               cluster.getStatuses().stream()
-                  .allMatch(node -> Objects.equals(node.visiblePosition(), last.token().position())));
+                  .allMatch(
+                      node -> Objects.equals(node.visiblePosition(), last.token().position())));
     }
   }
 
@@ -133,14 +142,18 @@ session.execute(Duration.ZERO,
 
   private static Subscription createAndSubscribe(String table) throws Exception {
     cluster.executeSql(0, "CREATE TABLE " + table + " (id INT PRIMARY KEY, data LONGBLOB)");
-    Subscription subscription = client.subscribe(SubscriptionRequest.builder().table(table).build());
+    Subscription subscription =
+        client.subscribe(SubscriptionRequest.builder().table(table).build());
     subscription.whenStarted().get();
     return subscription;
   }
 
   private static List<String> describeNodes() throws Exception {
     return cluster.getStatuses().stream()
-        .map(node -> "%s term %s pids %s %s".formatted(node.role(), node.term(), node.pid(), node.mysqlPid()))
+        .map(
+            node ->
+                "%s term %s pids %s %s"
+                    .formatted(node.role(), node.term(), node.pid(), node.mysqlPid()))
         .toList();
   }
 }

@@ -69,11 +69,13 @@ public final class AdoptCommand extends BaseCommand {
     Path workDirectory =
         isCheckOnly ? Path.of(System.getProperty("java.io.tmpdir")) : seed.self().dataDirectory();
     try (Adoption adoption =
-        Adoption.open(source, SupervisedMysql.createServerConfig(seed), workDirectory, revokesPrivileges)) {
+        Adoption.open(
+            source, SupervisedMysql.createServerConfig(seed), workDirectory, revokesPrivileges)) {
       List<Obstacle> obstacles = adoption.findObstacles();
       obstacles.forEach(obstacle -> printResult(obstacle.toString()));
       if (!obstacles.isEmpty()) {
-        throw new CommandException("obstacles found: " + obstacles.size() + "; nothing was changed");
+        throw new CommandException(
+            "obstacles found: " + obstacles.size() + "; nothing was changed");
       }
       if (mysqlDirectory == null) {
         printResult("No obstacles.");

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
 /** The {@code backup} command. Not thread-safe. */
 @Command(
     name = "backup",
-    description = "Write a consistent copy of the MySQL data of a node that serves on this machine.")
+    description =
+        "Write a consistent copy of the MySQL data of a node that serves on this machine.")
 public final class BackupCommand extends BaseCommand {
   @Option(names = "--config", required = true, paramLabel = "FILE", description = "cluster.yaml.")
   private Path configFile;
@@ -38,7 +39,8 @@ public final class BackupCommand extends BaseCommand {
     if (!status.role().isServing()) {
       throw new CommandException("node " + nodeId + " does not serve: " + status.detail());
     }
-    Backups.createBackup(SupervisedMysql.createServerConfig(node).getNodeEndpoint(), outputDirectory);
+    Backups.createBackup(
+        SupervisedMysql.createServerConfig(node).getNodeEndpoint(), outputDirectory);
     printResult(outputDirectory + " holds at least position " + status.visiblePosition() + ".");
   }
 }

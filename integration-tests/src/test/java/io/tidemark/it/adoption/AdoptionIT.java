@@ -1,13 +1,12 @@
 package io.tidemark.it.adoption;
 
-import org.junit.jupiter.api.Tag;
-import io.tidemark.it.support.Launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlAccounts;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
@@ -130,7 +130,7 @@ class AdoptionIT {
 
   @Test
   @Order(4)
-@Tag("long")
+  @Tag("long")
   void restoresABackupAsANewHistory() throws Exception {
     Path backup = directory.resolve("backup");
     Token oldToken = Token.parse(readFirstEvent().get("token").asText());
@@ -159,12 +159,14 @@ class AdoptionIT {
 
   @Test
   @Order(5)
-@Tag("long")
+  @Tag("long")
   void returnsToNativeReplication() throws Exception {
     cluster.executeSql(0, INSERT);
     cluster.waitUntil(
         "all copies have the insert",
-        () -> cluster.getStatuses().stream().allMatch(node -> Long.valueOf(1).equals(node.visiblePosition())));
+        () ->
+            cluster.getStatuses().stream()
+                .allMatch(node -> Long.valueOf(1).equals(node.visiblePosition())));
     cluster.getLocalCluster().stop();
 
     try (StockMysql primary = startWithoutNode("s0-b");
@@ -222,7 +224,8 @@ class AdoptionIT {
 
   private void executeOnPrimary(String user, String password, String sql) throws Exception {
     int port = getNode(cluster.waitForPrimary(0).id()).ports().mysql();
-    try (Connection connection = new MysqlEndpoint("127.0.0.1", port, user, password).openConnection();
+    try (Connection connection =
+            new MysqlEndpoint("127.0.0.1", port, user, password).openConnection();
         Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }

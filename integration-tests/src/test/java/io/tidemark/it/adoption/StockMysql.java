@@ -42,7 +42,8 @@ final class StockMysql implements AutoCloseable {
                 .formatted(password));
     Path dataDirectory = directory.resolve("stock");
     MysqlProcess initializer =
-        startProcess(dataDirectory, Map.of("initialize_insecure", "1", "init_file", initFile.toString()));
+        startProcess(
+            dataDirectory, Map.of("initialize_insecure", "1", "init_file", initFile.toString()));
     Awaitility.await().atMost(TIMEOUT).until(() -> !initializer.isAlive());
     return new StockMysql(dataDirectory, "admin", password, Map.of());
   }

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * Turns a running MySQL primary into the data of a shard's seed node, with its accounts and GTID
- * history. The source accepts writes until the copy has caught up with it. Its only change is that it
- * ends read-only, and a failed adoption reverts that. Not thread-safe.
+ * history. The source accepts writes until the copy has caught up with it. Its only change is that
+ * it ends read-only, and a failed adoption reverts that. Not thread-safe.
  */
 public final class Adoption implements AutoCloseable {
   /** Writes stop once the copy needs less than this to reach the source's current position. */
@@ -59,7 +59,8 @@ public final class Adoption implements AutoCloseable {
     Adoption adoption = new Adoption(sourceEndpoint, nodeConfig, workDirectory, revokesPrivileges);
     try {
       // The connection is idle during the clone, and a pending read-only change blocks writers.
-      adoption.source.execute("SET wait_timeout = 31536000, lock_wait_timeout = 10, autocommit = 1");
+      adoption.source.execute(
+          "SET wait_timeout = 31536000, lock_wait_timeout = 10, autocommit = 1");
       adoption.staging.startEmpty();
       return adoption;
     } catch (IOException | InterruptedException | SQLException | RuntimeException e) {
@@ -108,7 +109,8 @@ public final class Adoption implements AutoCloseable {
 
   private void cloneSource() throws IOException, InterruptedException, SQLException {
     copy.execute(
-        "SET GLOBAL clone_valid_donor_list = ?", sourceEndpoint.host() + ":" + sourceEndpoint.port());
+        "SET GLOBAL clone_valid_donor_list = ?",
+        sourceEndpoint.host() + ":" + sourceEndpoint.port());
     copy.session()
         .execute(
             Duration.ZERO,

@@ -65,7 +65,9 @@ public final class Backups {
     }
   }
 
-  /** They were not committed at the time of the backup, and the new log does not have their rows. */
+  /**
+   * They were not committed at the time of the backup, and the new log does not have their rows.
+   */
   private static void rollBackPreparedTransactions(StagingServer staging, Consumer<String> progress)
       throws SQLException {
     staging.getSql().execute("SET sql_log_bin = OFF");

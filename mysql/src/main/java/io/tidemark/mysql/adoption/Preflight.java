@@ -51,7 +51,8 @@ final class Preflight {
       if (!revokesPrivileges && !grant.isCurrentUser()) {
         addObstacle(
             "Account " + grant.account() + " has privileges that only a node may hold",
-            grant.toRevokeStatement() + ", or pass --revoke-privileges to do that in the copy only");
+            grant.toRevokeStatement()
+                + ", or pass --revoke-privileges to do that in the copy only");
       }
     }
     return List.copyOf(obstacles);
@@ -75,7 +76,8 @@ final class Preflight {
     }
     if (!source.execute("SHOW REPLICA STATUS").isEmpty()) {
       addObstacle(
-          "The server is a replica", "adopt its primary, or run STOP REPLICA and RESET REPLICA ALL");
+          "The server is a replica",
+          "adopt its primary, or run STOP REPLICA and RESET REPLICA ALL");
     }
     if (!listActivePlugins(source).contains("clone")) {
       addObstacle("The clone plugin is not active", "INSTALL PLUGIN clone SONAME 'mysql_clone.so'");

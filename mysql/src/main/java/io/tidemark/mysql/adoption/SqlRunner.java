@@ -1,6 +1,7 @@
 package io.tidemark.mysql.adoption;
 
 import static io.tidemark.protocol.row.TableName.quoteIdentifier;
+
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import java.sql.SQLException;
@@ -10,8 +11,6 @@ import java.util.List;
 /** Runs the statements of an adoption with one common timeout. Not thread-safe. */
 record SqlRunner(AdminSession session) {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
-
-  
 
   static String quoteAccount(ResultRow row) {
     return quoteIdentifier(row.get("user")) + "@" + quoteIdentifier(row.get("host"));

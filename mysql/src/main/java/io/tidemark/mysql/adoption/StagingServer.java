@@ -19,8 +19,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A temporary MySQL server with a node's options, on loopback and in a private directory. It prepares
- * data that then becomes the node's in one rename. Not thread-safe.
+ * A temporary MySQL server with a node's options, on loopback and in a private directory. It
+ * prepares data that then becomes the node's in one rename. Not thread-safe.
  */
 final class StagingServer implements AutoCloseable {
   /** A replica must not have its source's id, and no source is likely to have this one. */
@@ -76,7 +76,8 @@ final class StagingServer implements AutoCloseable {
     statements.add(config.accounts().getRemovalStatement());
     statements.addAll(config.accounts().getCreationStatements());
     Path initFile =
-        Files.writeString(directory.resolve("accounts.sql"), String.join(";\n", statements) + ";\n");
+        Files.writeString(
+            directory.resolve("accounts.sql"), String.join(";\n", statements) + ";\n");
     Map<String, String> options = config.createServerOptions(getCopyDirectory());
     options.put("init_file", initFile.toString());
     options.put("super_read_only", "0");

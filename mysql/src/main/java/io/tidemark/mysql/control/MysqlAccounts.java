@@ -41,7 +41,9 @@ public record MysqlAccounts(
 
   /** Returns the statement that removes the accounts from data that already has them. */
   public String getRemovalStatement() {
-    return "DROP USER IF EXISTS %s@%s, %s, %s".formatted(quote(NODE_USER), quote(LOOPBACK_HOST), quote(CLONE_USER), quote(applicationUser));
+    return "DROP USER IF EXISTS %s@%s, %s, %s"
+        .formatted(
+            quote(NODE_USER), quote(LOOPBACK_HOST), quote(CLONE_USER), quote(applicationUser));
   }
 
   private static String formatCreateUser(String account, String password, String tlsClause) {
