@@ -95,17 +95,19 @@ class StreamThroughputIT {
   @Test
   @Order(2)
   void deliversAllRowsBesideLiveTraffic() throws Exception {
-    printLatency("nothing", runLiveTraffic(), 0);
-    for (StartPosition from : STARTS) {
-      Future<JsonNode> report = EXECUTOR.submit(StreamThroughputIT::runLiveTraffic);
-      long startNs = System.nanoTime();
-      int passCount = 0;
-      for (; !report.isDone(); passCount++) {
-        consumeWithClient(from);
+    runLiveTraffic(); // Warms up the read path.
+    for (int round = 0; round < 3; round++) {
+      printLatency("nothing", runLiveTraffic(), 0);
+      for (StartPosition from : STARTS) {
+        Future<JsonNode> report = EXECUTOR.submit(StreamThroughputIT::runLiveTraffic);
+        long startNs = System.nanoTime();
+        int passCount = 0;
+        for (; !report.isDone(); passCount++) {
+          consumeWithClient(from);
+        }
+        printLatency("from=" + from, report.get(), passCount * computeRowsPerSecond(startNs));
       }
-      printLatency("from=" + from, report.get(), passCount * computeRowsPerSecond(startNs));
     }
-    printLatency("nothing", runLiveTraffic(), 0);
   }
 
   private static JsonNode runLiveTraffic() throws Exception {
@@ -115,7 +117,7 @@ class StreamThroughputIT {
             "--workload=single-row",
             "--consumers=30",
             "--orders=20000",
-            "--warmup=6s",
+            "--warmup=4s",
             "--duration=8s",
             "--json")
         .assertSuccess()
@@ -124,8 +126,8 @@ class StreamThroughputIT {
 
   private static void printLatency(String background, JsonNode report, long rowsPerSecond) {
     System.out.printf(
-        "result: live read_back_ms=%s beside %s at %d rows/s%n",
-        report.get("read_back_ms"), background, rowsPerSecond);
+        "result: live p50=%s ms p99=%s ms beside %s at %d rows/s%n",
+        report.at("/read_back_ms/p50"), report.at("/read_back_ms/p99"), background, rowsPerSecond);
   }
 
   private static void printRates(String name, StartPosition from, RowConsumer consumer)

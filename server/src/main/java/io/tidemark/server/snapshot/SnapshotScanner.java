@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,6 +177,9 @@ final class SnapshotScanner {
 
   private static long estimateRowCount(Connection connection, NavigableSet<TableName> tables)
       throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET SESSION information_schema_stats_expiry = 0");
+    }
     long rowCount = 0;
     try (PreparedStatement query =
         connection.prepareStatement(

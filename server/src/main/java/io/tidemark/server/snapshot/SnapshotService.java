@@ -1,13 +1,11 @@
 package io.tidemark.server.snapshot;
 
-import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.mysql.query.TableReader;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Operation;
@@ -19,6 +17,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.PositionExpiredException;
+import io.tidemark.server.read.QueryPools;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.snapshot.SnapshotReader.EncodedChunk;
 import io.tidemark.server.stream.BatchEncoder;
@@ -33,6 +32,7 @@ import io.tidemark.server.watermark.Watermarks;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,6 +47,7 @@ import java.util.concurrent.TimeUnit;
  * so their number does not change the load on MySQL. Thread-safe.
  */
 public final class SnapshotService implements SnapshotSource, AutoCloseable {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
   private static final long CONFLICT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
   /** The scanner of one snapshot, and how its rows are encoded. */
@@ -71,7 +72,8 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     this.log = log;
     this.watermarks = watermarks;
     this.settings = settings;
-    this.connections = createConnectionPool(mysql, settings.scanThreads());
+    this.connections =
+        QueryPools.create("tidemark-snapshot", mysql, settings.scanThreads(), QUERY_TIMEOUT);
     this.executor =
         Executors.newFixedThreadPool(
             settings.scanThreads(), new DefaultThreadFactory("tidemark-snapshot", true));
@@ -208,20 +210,5 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
         chunk.startState(),
         chunk.getEndState(),
         chunk.nextState() == null);
-  }
-
-  private static HikariDataSource createConnectionPool(MysqlEndpoint mysql, int connectionCount) {
-    var config = new HikariConfig();
-    config.setPoolName("tidemark-snapshot");
-    config.setJdbcUrl(mysql.getJdbcUrl());
-    config.setDataSourceProperties(mysql.createProperties());
-    config.addDataSourceProperty("socketTimeout", "30000");
-    config.setConnectionInitSql(TableReader.SESSION_SQL + ", information_schema_stats_expiry = 0");
-    config.setMaximumPoolSize(connectionCount);
-    config.setMinimumIdle(0);
-    config.setIdleTimeout(TimeUnit.SECONDS.toMillis(30));
-    config.setConnectionTimeout(TimeUnit.SECONDS.toMillis(5));
-    config.setInitializationFailTimeout(-1);
-    return new HikariDataSource(config);
   }
 }
