@@ -58,3 +58,9 @@ Row logging does not cover DDL, which each copy runs itself.
 - Adding an `AUTO_INCREMENT` column to a table without a key numbers rows in physical order. Documenting it leaves
   silent divergence. Cloning the replicas after it is wrong if the primary is lost first. `RowNumberingGuard` refuses it at
   the cost of a failover, unless the recent log shows that no inserts overlapped, which covers migrations of new tables.
+
+## The cost of the catalog
+
+Commits wait while the leader reads the catalog after DDL. With 3,000 tables and 300 cascading foreign keys, on an
+overloaded machine, a full read took 949 to 1,587 ms: it examines every column to find virtual ones, and describes each
+child table. Reading only the tables that the statement names took 41 to 60 ms in the same process.

@@ -86,6 +86,13 @@ class SchemaVarietyIT {
           List.of(table.nextInsert(10), table.nextWrite(), table.nextWrite(), table.nextWrite()));
     }
     definitions.addAll(writes);
+    // MySQL logs the last statement in UTF-8, but marks it as latin1.
+    definitions.addAll(
+        List.of(
+            "CREATE TABLE mixed.labels (id INT, label ENUM('payé'))",
+            "INSERT INTO mixed.labels VALUES (1, 1)",
+            "SET NAMES latin1",
+            "CREATE TABLE mixed.copy SELECT * FROM mixed.labels"));
     try (Subscription subscription = subscribeFrom(StartPosition.latest())) {
       createEndMarkerTable();
       cluster.executeSql(0, definitions.toArray(String[]::new));
