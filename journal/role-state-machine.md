@@ -9,7 +9,7 @@ Promotion, step-down, rewind and clone each take several steps, and any process 
 One thread polls: each state class reads the consensus state, does a bounded step and returns the next state. Every failure has the same answer: kill MySQL and return to `Stopped`. The path after a crash and the path after an error are then the same code, and a simulation can drive `step()` without threads.
 
 - **Who may lead.** Option A keeps unready nodes out of elections, which needs changes inside JRaft and can leave a shard with no candidate: after a restart of all three, the former primary needs a new term before it can rewind. Option B, chosen, lets anyone win and transfer. At the first start this costs one transfer, which took 70 to 100 ms.
-- **When to rewind.** Only after an entry of a later term has committed. Before that, an unacknowledged transaction can still commit, and an acknowledged one may be missing from the local committed log.
+- **When to rewind.** The first rewind compared the binlog with the log, and so had to wait for an entry of a later term. The current one needs no log: see primary-without-fsync.md.
 - **How to clone.** `CLONE INSTANCE` in place needs the old data to start, and destroys it before the copy is complete. A temporary empty server receives the clone into a staging directory instead. That costs one `mysqld --initialize` (3 to 4 s), and a bad option or a port conflict fails before anything is deleted.
 - **Switchover order.** Step-down sets `offline_mode` first, which turns every running commit into an unknown outcome. A switchover still has its quorum, so it sets `super_read_only` first and lets them finish.
 - **A changed safety setting.** Killing the primary at once would lose the commits that MySQL confirmed by itself. `Draining` fences it and captures its binlog first.

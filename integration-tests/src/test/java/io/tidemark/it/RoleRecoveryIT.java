@@ -69,7 +69,7 @@ class RoleRecoveryIT {
     cluster.startNode(primary.id());
     compareCopies();
     assertThat(readLog(primary).substring(logOffset))
-        .containsPattern("Rewind removed [1-9]")
+        .contains("rewinding")
         .doesNotContain("cloning");
   }
 

@@ -39,21 +39,30 @@ public final class MysqlAdmin {
   }
 
   /**
-   * Makes all applied transactions durable, and all later commits durable and dependent on an
-   * acknowledgment. The new binlog file spares the acknowledger a scan of older transactions.
+   * Makes all later commits wait for an acknowledgment. The new binlog file spares the acknowledger
+   * a scan of older transactions.
    */
   public void enableSemiSync() throws SQLException {
-    session.execute(TIMEOUT, "SET GLOBAL innodb_flush_log_at_trx_commit = 1");
-    session.execute(TIMEOUT, "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS, BINARY LOGS");
+
+    flushLogs();
     session.execute(TIMEOUT, "SET GLOBAL rpl_semi_sync_source_enabled = ON");
   }
 
   /** Call only after {@link #refuseWrites} returned, because this confirms any waiting commit. */
   public void disableSemiSync() throws SQLException {
-    session.execute(
-        TIMEOUT,
-        "SET GLOBAL rpl_semi_sync_source_enabled = OFF, GLOBAL innodb_flush_log_at_trx_commit = "
-            + MysqlOptions.REPLICA_FLUSH_MODE);
+    session.execute(TIMEOUT, "SET GLOBAL rpl_semi_sync_source_enabled = OFF");
+  }
+
+  /**
+   * Fsyncs the redo log and the binlog, so that they agree after a crash, and rotates the binlog.
+   */
+  public void flushLogs() throws SQLException {
+    session.execute(TIMEOUT, "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS, BINARY LOGS");
+  }
+
+  /** Marks {@code gtids} as executed without executing them. */
+  public void addExecutedGtids(GtidSet gtids) throws SQLException {
+    session.execute(TIMEOUT, "SET GLOBAL gtid_purged = ?", "+" + gtids);
   }
 
   /** Discards any relay log and inherited channel, and replicates from {@code source}. */

@@ -22,7 +22,6 @@ public final class MysqlOptions {
           entry("binlog_order_commits", "1"),
           entry("binlog_encryption", "0"),
           entry("binlog_error_action", "ABORT_SERVER"),
-          entry("sync_binlog", "1"),
           entry("replica_preserve_commit_order", "1"),
           entry("replica_exec_mode", "STRICT"),
           entry("show_gipk_in_create_table_and_information_schema", "1"),
@@ -35,7 +34,6 @@ public final class MysqlOptions {
   static final Map<String, String> PRIMARY_SETTINGS =
       Map.of(
           "rpl_semi_sync_source_enabled", "1",
-          "innodb_flush_log_at_trx_commit", "1",
           "read_only", "0",
           "offline_mode", "0");
 
@@ -43,19 +41,12 @@ public final class MysqlOptions {
   static final Map<String, String> REPLICA_SETTINGS =
       Map.of("rpl_semi_sync_source_enabled", "0", "super_read_only", "1");
 
-  /**
-   * A replica does not fsync its commits. It has no binlog and stores each GTID in the transaction
-   * itself, so a crash leaves a prefix of the log and the feed supplies the rest.
-   */
-  static final String REPLICA_FLUSH_MODE = "0";
-
   /** Further owned options. They start the server fenced. */
   static final Map<String, String> STARTUP_OPTIONS =
       Map.ofEntries(
           entry("offline_mode", "1"),
           entry("skip_replica_start", "1"),
           entry("persisted_globals_load", "0"),
-          entry("innodb_flush_log_at_trx_commit", REPLICA_FLUSH_MODE),
           entry("log_bin", "binlog"),
           entry("relay_log", "relay"),
           entry("log_replica_updates", "0"),
@@ -77,7 +68,14 @@ public final class MysqlOptions {
           entry("max_allowed_packet", "256M"),
           entry("max_binlog_size", "128M"),
           entry("binlog_expire_logs_seconds", "3600"),
+          // The Raft log is the durable record, and recovery relies on no fsync in MySQL. Set the
+          // next
+          // two to 1 only if another tool needs a crashed server's files to be complete: they make
+          // commits slower. See journal/primary-without-fsync.md.
+          entry("sync_binlog", "0"),
+          entry("innodb_flush_log_at_trx_commit", "0"),
           entry("sync_relay_log", "0"),
+          entry("innodb_log_writer_threads", "0"),
           entry("replica_parallel_workers", "4"));
 
   /** Options that bypass a safety setting, or that move files or listeners that the node owns. */

@@ -1,157 +1,75 @@
 package io.tidemark.server.replication;
 
-import io.tidemark.mysql.binlog.BinlogFileReader;
-import io.tidemark.mysql.binlog.BinlogFormatException;
-import io.tidemark.mysql.binlog.TransactionInfo;
-import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.sql.SQLException;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Removes from a killed primary's binlog the transactions that the shard did not commit. They were
- * never acknowledged, so InnoDB holds them as prepared, and crash recovery rolls back prepared
- * transactions that the binlog lacks. Thread-safe: each call uses an instance of its own.
+ * Returns a former primary to a prefix of the committed log.
+ *
+ * <p>A primary fsyncs neither its binlog nor its redo log, so after a crash the binlog can hold
+ * transactions that the shard did not commit and ones that InnoDB lost. InnoDB alone is consistent:
+ * it commits only acknowledged transactions, in log order, each with its GTID. Without a binlog,
+ * crash recovery keeps those and rolls back the prepared ones. Stateless.
  */
 public final class BinlogRewinder {
   private static final Logger LOG = LoggerFactory.getLogger(BinlogRewinder.class);
 
-  /** MySQL replaces the index by deleting it and then renaming the second file. */
-  private static final List<String> INDEX_FILE_NAMES =
-      List.of("binlog.index", "binlog.index_crash_safe");
+  private BinlogRewinder() {}
 
-  private final CommittedLog log;
-  private @Nullable LogCursor cursor;
-
-  private BinlogRewinder(CommittedLog log) {
-    this.log = log;
+  /** Deletes the stopped server's binlog. After a crash during the call, call it again. */
+  public static void discardBinlog(Path dataDirectory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(dataDirectory, "binlog.*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+    DurableFiles.sync(dataDirectory);
   }
 
   /**
-   * Truncates the last binlog file before its first transaction that is torn or not in {@code log},
-   * and returns the number of bytes removed. The single truncation is atomic and repeatable.
+   * Records the GTIDs that a started server has lost although it has later ones. A statement
+   * without an InnoDB commit, such as {@code DROP TABLE IF EXISTS} of a missing table, has its GTID
+   * only in the binlog, and applying it after later transactions could destroy their data.
    *
-   * <p>MySQL must be stopped, and {@code log} must include an entry of a term after the one in
-   * which this server was primary. Verify {@code gtid_executed} after the next start.
-   *
-   * @throws RebuildRequiredException if InnoDB may have committed a transaction outside the log
+   * @param log a log that contains all of the server's GTIDs
+   * @throws RebuildRequiredException if another kind of transaction is missing
    */
-  public static long rewind(Path binlogDirectory, CommittedLog log)
-      throws IOException, RebuildRequiredException {
-    Path file = findLastFile(binlogDirectory);
-    if (file == null) {
-      return 0;
-    }
-    long retainedBytes;
-    try (BinlogFileReader reader = BinlogFileReader.open(file)) {
-      GtidSet errant = reader.getPreviousGtidSet().subtract(log.getEnd().gtidSet());
-      if (!errant.isEmpty()) {
+  public static void restoreLostGtids(MysqlAdmin admin, CommittedLog log)
+      throws SQLException, RebuildRequiredException {
+    GtidSet executed = admin.readExecutedGtids();
+    LogCursor cursor = ReplicationTask.openCursorAfter(log, executed);
+    long prefixCount =
+        Objects.requireNonNull(log.getGenesis()).baseGtidSet().count() + cursor.getPosition();
+    GtidSet lost = GtidSet.EMPTY;
+    for (long laterCount = executed.count() - prefixCount; laterCount > 0; ) {
+      LoggedTransaction transaction = cursor.poll();
+      if (transaction == null) {
+        throw new RebuildRequiredException("MySQL has transactions outside the log: " + executed);
+      } else if (executed.contains(transaction.getGtid())) {
+        laterCount--;
+      } else if (transaction.getKind() == TransactionKind.DDL) {
+        lost = lost.with(transaction.getGtid());
+      } else {
         throw new RebuildRequiredException(
-            "Binlog files before " + file + " hold uncommitted transactions: " + errant);
-      }
-      String reason = new BinlogRewinder(log).findUncommitted(reader);
-      retainedBytes = reader.getTransactionOffsetBytes();
-      if (reason == null) {
-        return 0;
-      }
-      if (!reader.isInUse()) {
-        throw new RebuildRequiredException("MySQL closed " + file + " cleanly, but: " + reason);
-      }
-      LOG.info("Rewinding {} to offset {}: {}", file, retainedBytes, reason);
-    } catch (BinlogFormatException | EOFException | NoSuchFileException e) {
-      throw new RebuildRequiredException("Cannot read " + file + ": " + e, e);
-    }
-    return truncateFile(file, retainedBytes);
-  }
-
-  private static @Nullable Path findLastFile(Path binlogDirectory) throws IOException {
-    for (String indexFileName : INDEX_FILE_NAMES) {
-      Path indexFile = binlogDirectory.resolve(indexFileName);
-      List<String> names = Files.exists(indexFile) ? Files.readAllLines(indexFile) : List.of();
-      if (!names.isEmpty()) {
-        return binlogDirectory.resolve(Path.of(names.get(names.size() - 1)).getFileName());
+            "MySQL lacks transaction " + transaction.getGtid() + " but has later ones");
       }
     }
-    return null;
-  }
-
-  /** Reads up to the first transaction to remove and describes it, or returns null at the end. */
-  private @Nullable String findUncommitted(BinlogFileReader reader)
-      throws IOException, RebuildRequiredException {
-    TransactionInfo info = null;
-    while (true) {
-      try {
-        info = reader.readTransaction();
-      } catch (EOFException | UnsupportedTransactionException e) {
-        return e.toString();
-      } catch (BinlogFormatException e) {
-        // Corrupt bytes are a torn write only if no committed transaction can follow them.
-        if (info == null || !isLastCommittedOfServer(info)) {
-          throw e;
-        }
-        return e.toString();
-      }
-      if (info == null) {
-        return null;
-      }
-      if (!isCommitted(info)) {
-        return "transaction " + info.gtid() + " is not in the committed log";
-      }
-    }
-  }
-
-  private boolean isCommitted(TransactionInfo info) throws RebuildRequiredException {
-    LoggedTransaction logged = cursor == null ? null : cursor.poll();
-    if (logged == null || !logged.getGtid().equals(info.gtid())) {
-      long position = log.findPosition(info.gtid());
-      if (position < log.getFirstPosition()) {
-        checkNotSuperseded(info);
-        return position != CommittedLog.NO_POSITION;
-      }
-      cursor = log.openCursor(position - 1);
-      logged = cursor.poll();
-    }
-    return logged != null && logged.getChecksum() == info.checksum();
-  }
-
-  /**
-   * Detects an old disk whose last GTID was rewound and then reused. A server that ends before the
-   * last expired transaction needs no check, because it is behind the log and is cloned.
-   */
-  private void checkNotSuperseded(TransactionInfo info) throws RebuildRequiredException {
-    TransactionInfo expired = log.getLastExpiredInfo();
-    if (expired != null
-        && expired.gtid().equals(info.gtid())
-        && expired.checksum() != info.checksum()) {
-      throw new RebuildRequiredException("The log committed other content as " + info.gtid());
-    }
-  }
-
-  private boolean isLastCommittedOfServer(TransactionInfo info) {
-    if (cursor == null) {
-      return false;
-    }
-    LoggedTransaction next = cursor.poll();
-    return next == null || !next.getGtid().uuid().equals(info.gtid().uuid());
-  }
-
-  private static long truncateFile(Path file, long retainedBytes) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      long removedBytes = channel.size() - retainedBytes;
-      channel.truncate(retainedBytes).force(true);
-      return removedBytes;
+    if (!lost.isEmpty()) {
+      LOG.info("Restoring the GTIDs of statements without an InnoDB commit: {}", lost);
+      admin.addExecutedGtids(lost);
     }
   }
 }

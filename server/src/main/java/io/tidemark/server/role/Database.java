@@ -20,7 +20,9 @@ public interface Database {
   /** Creates empty data. The server stays stopped. */
   CompletableFuture<Void> initialize();
 
-  /** Truncates the stopped server's binlog before its first transaction outside the log. */
+  /**
+   * Makes the stopped server's next start roll back every transaction that it had not committed.
+   */
   CompletableFuture<Void> rewind();
 
   /** Starts the server offline, read-only and without replication. */
@@ -53,7 +55,10 @@ public interface Database {
   /** Makes every commit wait until {@code writer} has committed it to the log. */
   void attachAcknowledger(LogWriter writer) throws DatabaseException;
 
-  /** Undoes {@link #attachAcknowledger}. Safe only after {@link #refuseWrites} has returned. */
+  /**
+   * Undoes {@link #attachAcknowledger} and makes all commits durable. Safe only after {@link
+   * #refuseWrites} has returned.
+   */
   void detachAcknowledger() throws DatabaseException;
 
   /** Admits users and their writes. */

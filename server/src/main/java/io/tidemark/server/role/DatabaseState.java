@@ -6,8 +6,8 @@ import io.tidemark.server.log.Genesis;
  * What a node records durably about its MySQL data. Immutable.
  *
  * @param historyId the history that the data belongs to or that the seed has proposed; otherwise 0
- * @param primaryTerm the term in which the server was primary, while its binlog may hold
- *     transactions outside the committed log; otherwise 0
+ * @param primaryTerm the term in which the server was primary, while its binlog may disagree with
+ *     InnoDB or with the committed log; otherwise 0
  */
 public record DatabaseState(Origin origin, long historyId, long primaryTerm) {
   /** Where the data came from. */

@@ -16,7 +16,7 @@ record SteppingDown(RoleContext context, String reason) implements RoleState {
     }
     database.detachAcknowledger();
     context.watermarks().setPrimary(false);
-    // Every transaction in the binlog is committed, so there is nothing to rewind.
+    // Every transaction in the binlog is committed and durable, so there is nothing to rewind.
     database.writeState(DatabaseState.createJoined(context.getHistoryId(), 0));
     database.startApplier();
     return Replica.start(context);

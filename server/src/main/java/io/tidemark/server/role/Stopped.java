@@ -38,17 +38,10 @@ final class Stopped implements RoleState {
     if (state.primaryTerm() == 0) {
       return startServer();
     }
-    // Once an entry of a later term is committed, the log holds every transaction that this node
-    // acknowledged, and no other transaction of its term can commit.
-    if (context.isLogCurrent()
-        && context.consensus().getState().committedTerm() > state.primaryTerm()
-        && genesis != null) {
-      return new AwaitingOperation(
-          "rewinding the binlog of term " + state.primaryTerm(),
-          database.rewind(),
-          this::startServer);
-    }
-    return this;
+    return new AwaitingOperation(
+        "rewinding the binlog of term " + state.primaryTerm(),
+        database.rewind(),
+        this::startServer);
   }
 
   private RoleState startServer() {

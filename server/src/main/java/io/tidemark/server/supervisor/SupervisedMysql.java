@@ -38,7 +38,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SupervisedMysql implements Database {
   private static final Logger LOG = LoggerFactory.getLogger(SupervisedMysql.class);
+  private static final long MAX_DEFAULT_BUFFER_POOL_BYTES = 4L << 30;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration KILL_RETRY_INTERVAL = Duration.ofMillis(20);
 
@@ -99,6 +102,12 @@ public final class SupervisedMysql implements Database {
   public static MysqlServerConfig createServerConfig(NodeConfig node) throws IOException {
     Credentials credentials = node.credentials();
     CertificateFiles files = CertificateFiles.of(node);
+    Map<String, String> options = new LinkedHashMap<>();
+    // MySQL's own default is 128 MiB. The default heap limit is a quarter of the memory.
+    options.put(
+        "innodb_buffer_pool_size",
+        Long.toString(Math.min(Runtime.getRuntime().maxMemory(), MAX_DEFAULT_BUFFER_POOL_BYTES)));
+    options.putAll(node.getMysqlOptions());
     return new MysqlServerConfig(
         MysqlInstallation.locate(),
         node.self().bindHost(),
@@ -110,7 +119,7 @@ public final class SupervisedMysql implements Database {
             credentials.applicationPassword()),
         new MysqlServerConfig.TlsFiles(
             files.authorityFile(), files.identityFile(), files.identityFile()),
-        node.getMysqlOptions());
+        options);
   }
 
   /** Sets the callback for the end of an operation and the failure of a replication task. */
@@ -152,9 +161,7 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public CompletableFuture<Void> rewind() {
-    return runAsync(
-        "rewind",
-        () -> LOG.info("Rewind removed {} bytes", BinlogRewinder.rewind(directory.getPath(), log)));
+    return runAsync("rewind", () -> BinlogRewinder.discardBinlog(directory.getPath()));
   }
 
   @Override
@@ -256,6 +263,8 @@ public final class SupervisedMysql implements Database {
       if (current != null && current.isAlive() && operation.isDone() && capture == null) {
         admin.setOffline(true, timeout);
         closeTask(tracker);
+        // A shutdown can wait 10 s for an applier that has only just started.
+        admin.stopReplica();
         current.shutDown(SHUTDOWN_TIMEOUT);
       }
     } catch (SQLException e) {
@@ -283,6 +292,7 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public void startTracking() throws DatabaseException {
+    run("restoring lost GTIDs", () -> BinlogRewinder.restoreLostGtids(admin, log));
     tracker =
         call(
             "starting the visibility tracker",
@@ -340,6 +350,7 @@ public final class SupervisedMysql implements Database {
     run("disabling semi-sync", admin::disableSemiSync);
     closeTask(attached);
     capture = null;
+    run("flushing the logs", admin::flushLogs);
   }
 
   @Override

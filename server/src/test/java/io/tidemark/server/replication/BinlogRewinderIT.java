@@ -4,18 +4,14 @@ import static io.tidemark.server.replication.ReplicatedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.server.watermark.Watermark;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class BinlogRewinderIT extends ReplicationFixture {
   @Test
@@ -86,43 +82,38 @@ class BinlogRewinderIT extends ReplicationFixture {
   }
 
   @Test
-  void removesATornTailAtAnyOffsetAndIsRepeatable(@TempDir Path directory) throws Exception {
-    byte[] binlog = readNewBinlog();
-    long lastOffset = binlog.length - readLogAfter(getLastPosition() - 1).get(0).getSizeBytes();
-    assertThat(rewindCopy(directory, binlog)).isZero();
-    assertThat(rewindCopy(directory, Arrays.copyOf(binlog, binlog.length + 99))).isEqualTo(99);
-    for (int length = (int) lastOffset; length < binlog.length; length++) {
-      assertThat(rewindCopy(directory, Arrays.copyOf(binlog, length)))
-          .isEqualTo(length - lastOffset);
-      assertThat(BinlogRewinder.rewind(directory, log.getCommitted())).isZero();
-    }
+  void doesNotRepeatAStatementWhoseGtidWasOnlyInTheBinlog() throws Exception {
+    write(
+        "DROP TABLE IF EXISTS shop.recreated",
+        "CREATE TABLE shop.recreated (id INT)",
+        "CREATE TABLE IF NOT EXISTS shop.recreated (id INT)",
+        "ANALYZE TABLE shop.recreated",
+        "OPTIMIZE TABLE shop.recreated",
+        "FLUSH PRIVILEGES",
+        "INSERT INTO shop.recreated VALUES (1)",
+        "SET gtid_next = 'AUTOMATIC:tagged'",
+        "INSERT INTO shop.recreated VALUES (2)",
+        "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS");
+    failOver();
+    assertCopiesEqual();
+    assertThat(replica.queryValue("SELECT SUM(id) FROM shop.recreated")).isEqualTo("3");
   }
 
+  /** The table has no key, so a commit that is lost or applied twice changes its checksum. */
   @Test
-  void requiresARebuildIfTruncationCannotBeTrusted(@TempDir Path directory) throws Exception {
-    byte[] binlog = readNewBinlog();
-    int lastBytes = (int) readLogAfter(getLastPosition() - 1).get(0).getSizeBytes();
-    byte[] corruptBeforeACommit = binlog.clone();
-    corruptBeforeACommit[binlog.length - lastBytes - 1]++;
-    byte[] closedCleanly = Arrays.copyOf(binlog, binlog.length - 1);
-    closedCleanly[BinlogEvent.FIRST_EVENT_OFFSET + BinlogEvent.FLAGS_OFFSET] = 0;
-
-    for (byte[] bytes : List.of(corruptBeforeACommit, closedCleanly, new byte[0])) {
-      assertThatThrownBy(() -> rewindCopy(directory, bytes))
-          .isInstanceOf(RebuildRequiredException.class);
+  void appliesExactlyTheCommitsThatInnodbLost() throws Exception {
+    write("CREATE TABLE shop.keyless (amount INT)");
+    String[] inserts =
+        Collections.nCopies(100_000, "INSERT INTO shop.keyless VALUES (1)").toArray(String[]::new);
+    for (int round = 1; round <= 3; round++) {
+      long crashPosition = getLastPosition() + 700L * round;
+      for (int writer = 0; writer < 4; writer++) {
+        startWrite(inserts);
+      }
+      waitUntil(() -> getLastPosition() >= crashPosition);
+      primary.mysql.kill();
+      failOver();
+      assertCopiesEqual();
     }
-  }
-
-  /** Returns an open binlog file that holds three committed transactions. */
-  private byte[] readNewBinlog() throws Exception {
-    write(("FLUSH BINARY LOGS" + ";DROP TABLE IF EXISTS shop.missing".repeat(3)).split(";"));
-    String name = primary.query("SHOW BINARY LOG STATUS").get(0).get("File");
-    return Files.readAllBytes(primary.mysql.getDataDirectory().resolve(name));
-  }
-
-  private long rewindCopy(Path directory, byte[] binlog) throws Exception {
-    Files.writeString(directory.resolve("binlog.index"), "./binlog.000009\n");
-    Files.write(directory.resolve("binlog.000009"), binlog);
-    return BinlogRewinder.rewind(directory, log.getCommitted());
   }
 }

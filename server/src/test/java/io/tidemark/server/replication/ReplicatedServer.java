@@ -73,6 +73,7 @@ final class ReplicatedServer implements AutoCloseable {
     mysql.getAdmin().refuseWrites(TIMEOUT);
     getCapture().close();
     mysql.getAdmin().disableSemiSync();
+    mysql.getAdmin().flushLogs();
     startReplica();
   }
 
@@ -86,8 +87,9 @@ final class ReplicatedServer implements AutoCloseable {
   /** Kills the server, rewinds its binlog and starts it fenced. */
   void rewindAndRestart() throws Exception {
     kill();
-    BinlogRewinder.rewind(mysql.getDataDirectory(), log.getCommitted());
+    BinlogRewinder.discardBinlog(mysql.getDataDirectory());
     mysql.restartFenced();
+    BinlogRewinder.restoreLostGtids(mysql.getAdmin(), log.getCommitted());
     startTracker();
   }
 

@@ -79,7 +79,6 @@ final class MysqlModel {
     } while (data.getTable().gtidSet().contains(gtid));
     Transaction transaction = transactionByGtid.apply(gtid);
     data.prepared.add(transaction);
-    data.syncedPosition = data.getPosition();
     long term = captureTerm;
     if (term == 0) {
       confirmUpTo(transaction);
@@ -152,7 +151,6 @@ final class MysqlModel {
       history.checkCommitted(
           Invariant.CONFIRMED_WRITE_IS_COMMITTED, data.getPosition() + 1, transaction);
       commitRows(transaction);
-      data.syncedPosition = data.getPosition();
       history.recordPrimaryVisible(data.getPosition());
       schedulePublication();
     }
@@ -160,10 +158,7 @@ final class MysqlModel {
 
   private void commitRows(Transaction transaction) {
     data.states.add(data.getTable().applyTransaction(transaction));
-    // A rewind cannot verify a transaction that is older. Such a copy is checked before its use.
-    if (data.getPosition() >= log.getFirstPosition() - 1) {
-      history.checkCommitted(Invariant.MYSQL_HOLDS_LOG_PREFIX, data.getPosition(), transaction);
-    }
+    history.checkCommitted(Invariant.MYSQL_HOLDS_LOG_PREFIX, data.getPosition(), transaction);
   }
 
   private void schedulePublication() {

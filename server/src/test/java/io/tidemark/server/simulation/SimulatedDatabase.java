@@ -2,10 +2,8 @@ package io.tidemark.server.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.role.Database;
 import io.tidemark.server.role.DatabaseException;
@@ -58,10 +56,9 @@ final class SimulatedDatabase implements Database {
   public CompletableFuture<Void> rewind() {
     return startOperation(
         () -> {
-          List<Transaction> binlog = getData().prepared;
-          int keptCount = (int) binlog.stream().takeWhile(this::isCommitted).count();
-          machine.history.incrementCount(keptCount < binlog.size() ? "rewinds" : "empty rewinds");
-          binlog.subList(keptCount, binlog.size()).clear();
+          List<Transaction> prepared = getData().prepared;
+          machine.history.incrementCount(prepared.isEmpty() ? "empty rewinds" : "rewinds");
+          prepared.clear();
         });
   }
 
@@ -151,6 +148,7 @@ final class SimulatedDatabase implements Database {
     MysqlModel mysql = runStatement();
     machine.history.incrementCount("step-downs without restart");
     mysql.disableSemiSync();
+    mysql.data.syncedPosition = mysql.data.getPosition();
   }
 
   @Override
@@ -182,18 +180,6 @@ final class SimulatedDatabase implements Database {
 
   private MysqlData getData() {
     return requireNonNull(machine.mysqlData);
-  }
-
-  private boolean isCommitted(Transaction transaction) {
-    SimulatedLog log = node.consensus.getLog();
-    TransactionInfo expired = log.getLastExpiredInfo();
-    if (expired != null && expired.gtid().equals(transaction.gtid())) {
-      return expired.checksum() == transaction.id();
-    }
-    long position = log.findPosition(transaction.gtid());
-    return position < log.getFirstPosition()
-        ? position != CommittedLog.NO_POSITION
-        : transaction.equals(log.findTransaction(position));
   }
 
   private MysqlModel runStatement() throws DatabaseException {
