@@ -20,19 +20,26 @@ build_variant() {
     exit 1
   fi
   javac -nowarn -proc:none -cp "$(get_classpath)" -d "$directory" "$directory/$2.java"
-  cp -r "$directory/io" "$output_directory/stock/"
 }
 
 if [[ $1 == build ]]; then
   mvn -B -q -Dquick -pl server -am test-compile dependency:build-classpath \
     -Dmdep.outputFile=target/test.classpath
   rm -rf "$output_directory"
-  mkdir -p "$output_directory/stock"
   build_variant wheel-timers JraftTimerFactory 's/new DefaultTimer(1, name)/super.createTimer(name)/'
   build_variant pooled-send JraftThreads 's/task.run();/super.execute(task);/'
   build_variant pooled-acknowledgment JraftRpcClient 's/(call.isInline())/(false)/'
   build_variant no-entry-cache EntryCache 's/CAPACITY_BYTES = .*;/CAPACITY_BYTES = 0;/'
   build_variant no-commit-notice CommitNotifier '/durable().addListener/d'
+  mkdir "$output_directory/stock"
+  cp -r "$output_directory"/*/io "$output_directory/stock/"
+  # These two were not adopted: one node waits 2 ms before each fsync, so that it needs fewer.
+  delay='java.util.concurrent.locks.LockSupport.parkNanos(2_000_000);'
+  state='context.tracker().getState()'
+  build_variant delayed-leader JraftLogStorage "s/long startNs/if ($state.isLeader()) $delay &/"
+  build_variant delayed-follower JraftLogStorage "s/long startNs/if (context.getMembers().stream()\
+    .map(member -> member.getIp()).filter(id -> !id.equals($state.leaderId())).findFirst()\
+    .orElseThrow().equals(context.config().nodeId())) $delay &/"
   exit
 fi
 

@@ -14,6 +14,7 @@ git -C "$(dirname "$0")/../.." archive HEAD | tar -x -C "$work_directory"
 cd "$work_directory"
 
 run_test() {
+  rm -rf ./*/target/failsafe-reports # Failsafe would report an earlier failure again.
   if [[ ${1%#*} == *IT ]]; then
     mvn -B -q -Dquick -pl integration-tests -am verify -Dtest=None "-Dit.test=$1"
   else
