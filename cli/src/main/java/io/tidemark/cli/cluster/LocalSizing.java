@@ -21,7 +21,9 @@ record LocalSizing(int nodeCount, int coreCount, long memoryMib) {
   List<String> getJavaOptions() {
     return List.of(
         "-Xmx" + clamp(memoryMib / 4 / nodeCount, 256, 2048) + "m",
-        "-XX:ActiveProcessorCount=" + clamp(2L * coreCount / nodeCount, 2, coreCount));
+        "-XX:ActiveProcessorCount=" + clamp(2L * coreCount / nodeCount, 2, coreCount),
+        // With many more nodes than cores, the optimizing compilers alone occupy several cores.
+        "-XX:TieredStopAtLevel=" + (nodeCount > Math.max(MANY_NODES, 2 * coreCount) ? 1 : 4));
   }
 
   Map<String, String> getMysqlOptions() {

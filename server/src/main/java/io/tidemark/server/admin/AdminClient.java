@@ -15,15 +15,15 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -83,38 +83,24 @@ public final class AdminClient {
 
   private List<NodeStatus> fetchStatuses(List<ClientConfig.Node> nodes)
       throws InterruptedException {
-    try {
-      return queryNodes(nodes, this::fetchStatus).get();
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    List<Future<NodeStatus>> futures =
+        nodes.stream().map(node -> EXECUTOR.submit(() -> fetchStatus(node.id()))).toList();
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (Future<NodeStatus> future : futures) {
+      try {
+        statuses.add(future.get());
+      } catch (ExecutionException e) {
+        throw new IllegalStateException("a status request failed unexpectedly", e);
+      }
     }
-  }
-
-  /** Runs a blocking {@code query} for the id of each node concurrently. Does not block. */
-  static <T> CompletableFuture<List<T>> queryNodes(
-      List<ClientConfig.Node> nodes, Function<String, T> query) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          List<CompletableFuture<T>> results =
-              nodes.stream()
-                  .map(
-                      node -> CompletableFuture.supplyAsync(() -> query.apply(node.id()), EXECUTOR))
-                  .toList();
-          return results.stream().map(CompletableFuture::join).toList();
-        },
-        EXECUTOR);
-  }
-
-  /** Sends a GET request with the API key and the timeout of a status request. */
-  <T> T fetchJson(String nodeId, String path, Class<T> type) throws IOException {
-    return Json.MAPPER.treeToValue(
-        sendRequest(nodeId, path, null, config.apiKey(), STATUS_TIMEOUT), type);
+    return statuses;
   }
 
   /** Returns {@link #fetchStatuses()} for one node. */
   public NodeStatus fetchStatus(String nodeId) {
     try {
-      NodeStatus status = fetchJson(nodeId, "/v1/status", NodeStatus.class);
+      JsonNode body = sendRequest(nodeId, "/v1/status", null, config.apiKey(), STATUS_TIMEOUT);
+      NodeStatus status = Json.MAPPER.treeToValue(body, NodeStatus.class);
       return nodeId.equals(status.id())
           ? status
           : createDownStatus(nodeId, "node " + status.id() + " answers at this address");
@@ -210,11 +196,14 @@ public final class AdminClient {
     }
   }
 
-  NodeStatus createDownStatus(String nodeId, String detail) {
-    ClientConfig.Node node = getNode(nodeId);
+  private NodeStatus createDownStatus(String nodeId, String detail) {
+    return createDownStatus(getShardOf(nodeId), getNode(nodeId), detail);
+  }
+
+  static NodeStatus createDownStatus(int shard, ClientConfig.Node node, String detail) {
     return new NodeStatus(
-        nodeId,
-        getShardOf(nodeId),
+        node.id(),
+        shard,
         NodeRole.DOWN,
         null,
         null,

@@ -16,6 +16,7 @@ public final class AdminServices implements AutoCloseable {
   private final ApiKeys apiKeys;
   private final ServiceKeyStore keyStore;
   private final ConfigReloader reloader;
+  private final OverviewCollector collector;
   private final MeterRegistry registry;
 
   /** Creates the parts that the consensus layer needs. Starts no thread. */
@@ -23,6 +24,7 @@ public final class AdminServices implements AutoCloseable {
     this.apiKeys = new ApiKeys(config.credentials());
     this.keyStore = new ServiceKeyStore(apiKeys);
     this.reloader = new ConfigReloader(config, tls, registry);
+    this.collector = new OverviewCollector(reloader::getClientConfig);
     this.registry = registry;
     apiKeys.setLoadedCondition(() -> false);
   }
@@ -46,12 +48,13 @@ public final class AdminServices implements AutoCloseable {
       throws IOException {
     apiKeys.setLoadedCondition(() -> consensus.getState().isCaughtUp());
     new ServiceKeyRoutes(keyStore, consensus).addTo(router);
-    new ConsoleRoutes(control, registry, reloader::getAdminClient).addTo(router);
+    new ConsoleRoutes(control, registry, collector).addTo(router);
     reloader.start(mysql);
   }
 
   @Override
   public void close() {
     reloader.close();
+    collector.close();
   }
 }

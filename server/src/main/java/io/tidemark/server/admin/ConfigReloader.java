@@ -3,6 +3,7 @@ package io.tidemark.server.admin;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.server.config.ClusterConfig;
@@ -38,14 +39,14 @@ final class ConfigReloader implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("config-reloader", true));
   private volatile NodeConfig config;
-  private volatile AdminClient adminClient;
+  private volatile ClientConfig clientConfig;
   private volatile String lastProblems = "";
   private byte[] appliedConfigBytes = new byte[0];
   private boolean isMysqlReloadPending;
 
   /** Restricts {@code tls} to the peers of {@code config}. Starts no thread. */
   ConfigReloader(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
-    this.adminClient = new AdminClient(config.createClientConfig());
+    this.clientConfig = config.createClientConfig();
 
     this.config = config;
     this.tls = tls;
@@ -72,9 +73,9 @@ final class ConfigReloader implements AutoCloseable {
     return current.self().getRaftAddressOf(current.cluster().getNode(peerId));
   }
 
-  /** Returns a client with the current addresses and authorities. */
-  AdminClient getAdminClient() {
-    return adminClient;
+  /** Returns the current addresses and authorities. */
+  ClientConfig getClientConfig() {
+    return clientConfig;
   }
 
   private void reloadFiles(MysqlEndpoint mysql) {
@@ -83,7 +84,7 @@ final class ConfigReloader implements AutoCloseable {
       if (tls.reloadIfChanged()) {
         LOG.info("Loaded changed certificates; this node's expires at {}", tls.getExpiryTime());
         isMysqlReloadPending = true;
-        adminClient = new AdminClient(config.createClientConfig());
+        clientConfig = config.createClientConfig();
       }
     } catch (IOException e) {
       problems.add(e.toString());
@@ -123,7 +124,7 @@ final class ConfigReloader implements AutoCloseable {
     }
     tls.setPeers(newConfig.getPeers());
     config = newConfig;
-    adminClient = new AdminClient(newConfig.createClientConfig());
+    clientConfig = newConfig.createClientConfig();
     appliedConfigBytes = configBytes;
   }
 

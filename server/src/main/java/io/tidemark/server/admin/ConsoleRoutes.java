@@ -2,7 +2,6 @@ package io.tidemark.server.admin;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
-import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.http.HttpRouter.Access;
@@ -13,11 +12,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /** Serves the console's files, and the overview of all nodes that it polls. Thread-safe. */
 final class ConsoleRoutes {
-  private static final String NODE_PATH = "/v1/console/node";
+
   private static final long MAX_AGE_NS = TimeUnit.MILLISECONDS.toNanos(900);
   private static final List<String> SCRIPT_NAMES =
       List.of("api", "chart", "dom", "main", "model", "tail", "views");
@@ -28,16 +26,15 @@ final class ConsoleRoutes {
 
   private final NodeControl control;
   private final MeterRegistry registry;
-  private final Supplier<AdminClient> clients;
+  private final OverviewCollector collector;
   private CompletableFuture<ApiResponse> latestOverview = new CompletableFuture<>();
   private long latestStartNs;
   private long overviewCount;
 
-  /** {@code clients} gives a client for the current addresses of the nodes. */
-  ConsoleRoutes(NodeControl control, MeterRegistry registry, Supplier<AdminClient> clients) {
+  ConsoleRoutes(NodeControl control, MeterRegistry registry, OverviewCollector collector) {
     this.control = control;
     this.registry = registry;
-    this.clients = clients;
+    this.collector = collector;
   }
 
   void addTo(HttpRouter router) throws IOException {
@@ -48,7 +45,7 @@ final class ConsoleRoutes {
     }
     router.addRoute(
         HttpMethod.GET,
-        NODE_PATH,
+        OverviewCollector.NODE_PATH,
         Access.API_KEY,
         request ->
             ApiResponse.ofJson(NodeOverview.capture(control.getStatus(), registry)).toFuture());
@@ -63,23 +60,15 @@ final class ConsoleRoutes {
     long nowNs = System.nanoTime();
     if (overviewCount == 0 || (latestOverview.isDone() && nowNs - latestStartNs > MAX_AGE_NS)) {
       long sequence = ++overviewCount;
-      AdminClient client = clients.get();
+
       latestStartNs = nowNs;
       latestOverview =
-          AdminClient.queryNodes(client.getNodes(), nodeId -> fetchOverview(client, nodeId))
+          collector
+              .collectOverviews()
               .thenApply(nodes -> ApiResponse.ofJson(new ClusterOverview(sequence, nodes)));
     }
     // A copy, because a closed connection cancels its future.
     return latestOverview.copy();
-  }
-
-  private static NodeOverview fetchOverview(AdminClient client, String nodeId) {
-    try {
-      return client.fetchJson(nodeId, NODE_PATH, NodeOverview.class);
-    } catch (IOException | TidemarkException e) {
-      return new NodeOverview(
-          client.createDownStatus(nodeId, String.valueOf(e.getMessage())), null);
-    }
   }
 
   private static void addFile(HttpRouter router, String path, String fileName, String mediaType)

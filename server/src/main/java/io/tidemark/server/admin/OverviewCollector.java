@@ -1,0 +1,122 @@
+package io.tidemark.server.admin;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientTls;
+import io.tidemark.protocol.json.Json;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the overview of every node of the cluster. Thread-safe.
+ *
+ * <p>It paces its requests and runs them on one thread, because a burst of one thread per node
+ * competes with this node's Raft threads.
+ */
+final class OverviewCollector implements AutoCloseable {
+  static final String NODE_PATH = "/v1/console/node";
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final long REQUEST_SPACING_MS = 3;
+
+  private final Supplier<ClientConfig> configs;
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("console", true));
+
+  // Confined to the executor, and created on first use.
+  private @Nullable HttpClient client;
+  private @Nullable String trustedAuthorities;
+
+  /** {@code configs} gives the current addresses and authorities. */
+  OverviewCollector(Supplier<ClientConfig> configs) {
+    this.configs = configs;
+  }
+
+  /** Returns one overview per node, in the order of the configuration. Does not block. */
+  CompletableFuture<List<NodeOverview>> collectOverviews() {
+    return CompletableFuture.completedFuture(configs.get())
+        .thenComposeAsync(this::queryNodes, executor);
+  }
+
+  private CompletableFuture<List<NodeOverview>> queryNodes(ClientConfig config) {
+    List<CompletableFuture<NodeOverview>> results = new ArrayList<>();
+    for (ClientConfig.Shard shard : config.shards()) {
+      for (ClientConfig.Node node : shard.nodes()) {
+        Executor delayed =
+            CompletableFuture.delayedExecutor(
+                results.size() * REQUEST_SPACING_MS, TimeUnit.MILLISECONDS, executor);
+        results.add(
+            CompletableFuture.completedFuture(node)
+                .thenComposeAsync(target -> fetchOverview(config, target), delayed)
+                .exceptionally(
+                    failure ->
+                        new NodeOverview(
+                            AdminClient.createDownStatus(
+                                shard.shard(), node, String.valueOf(failure.getMessage())),
+                            null)));
+      }
+    }
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  private CompletableFuture<NodeOverview> fetchOverview(
+      ClientConfig config, ClientConfig.Node node) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(node.httpUrl()).resolve(NODE_PATH))
+            .header("Authorization", "Bearer " + config.apiKey())
+            .timeout(TIMEOUT)
+            .build();
+    return getClient(config)
+        .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        .thenApply(OverviewCollector::parseResponse)
+        // The request's own timeout ends when the response's headers arrive.
+        .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private HttpClient getClient(ClientConfig config) {
+    if (client == null || !Objects.equals(trustedAuthorities, config.caCertificate())) {
+      trustedAuthorities = config.caCertificate();
+      client =
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .proxy(HttpClient.Builder.NO_PROXY)
+              .sslContext(ClientTls.createSslContext(config))
+              .executor(executor)
+              .build();
+    }
+    return client;
+  }
+
+  private static NodeOverview parseResponse(HttpResponse<byte[]> response) {
+    try {
+      if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+        throw new IOException("unexpected HTTP status " + response.statusCode());
+      }
+      return Json.MAPPER.readValue(response.body(), NodeOverview.class);
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}
