@@ -39,7 +39,7 @@ public class FaultCampaignIT {
   private static final int FAULTS_PER_CLUSTER = 20;
   private static final int SHARD_COUNT = 2;
   private static final int RATE_PER_SECOND = 200;
-  private static final int CONSUMER_COUNT = 2;
+  private static final int CONSUMER_COUNT = 3;
 
   /** The entry point of {@code bundle-fault-tests.sh}. */
   public static void main(String[] arguments) throws Exception {
@@ -84,7 +84,8 @@ public class FaultCampaignIT {
                 runs.size(),
                 outcomes.stream().filter(FaultRun.Outcome::isFailover).count(),
                 recordCounts);
-    Files.writeString(Path.of("target", "fault-campaign.txt"), report);
+    Files.writeString(
+        Files.createDirectories(Path.of("target")).resolve("fault-campaign.txt"), report);
     LOGGER.info("\n{}", report);
     assertThat(failures).isEmpty();
   }
@@ -120,12 +121,13 @@ public class FaultCampaignIT {
       if (scenarios.stream().anyMatch(Scenario::needsLoopDisks)) {
         cluster.mountDisks();
       }
+      cluster.startGateway();
       return new FaultRun(
               cluster,
               LoadSettings.createSmall(
                   SHARD_COUNT, RATE_PER_SECOND, CONSUMER_COUNT, FaultRun.MAX_DURATION, seed))
           .runScenarios(scenarios);
-    } catch (Exception | AssertionError e) {
+    } catch (Exception | Error e) {
       LOGGER.error("The cluster with seed {} failed", seed, e);
       throw e;
     }

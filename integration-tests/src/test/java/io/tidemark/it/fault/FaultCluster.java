@@ -1,6 +1,10 @@
 package io.tidemark.it.fault;
 
+import io.tidemark.client.ClientConfig;
+import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.ChildProcesses;
+import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.HostPort;
 import io.tidemark.server.config.NodeConfig;
@@ -9,7 +13,9 @@ import io.tidemark.testkit.fault.LoopDisk;
 import io.tidemark.testkit.fault.ProxyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A test cluster whose Raft traffic passes through proxies, optionally on loop disks. */
@@ -18,6 +24,8 @@ final class FaultCluster implements AutoCloseable {
 
   private final ProxyNetwork network = new ProxyNetwork();
   private final Map<String, LoopDisk> disks = new HashMap<>();
+  private final List<Process> gateways = new ArrayList<>();
+  private final List<ClientConfig.Gateway> gatewayAddresses = new ArrayList<>();
   private final TestCluster cluster;
 
   FaultCluster(TestCluster.Builder builder) throws IOException {
@@ -33,6 +41,26 @@ final class FaultCluster implements AutoCloseable {
       Files.createDirectories(node.dataDirectory().getParent());
       Files.createSymbolicLink(node.dataDirectory(), disk.getDataDirectory());
     }
+  }
+
+  /** Starts a gateway, which {@link FaultRun} uses for every second consumer. */
+  void startGateway() throws IOException, InterruptedException {
+    String address = "127.0.0.1:" + TestPorts.reservePort();
+    gateways.add(
+        ChildProcesses.start(
+            Launcher.createProcessBuilder(
+                    "gateway",
+                    "--client-config",
+                    cluster.getClientConfigFile(),
+                    "--listen",
+                    address)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)));
+    gatewayAddresses.add(new ClientConfig.Gateway(address, false));
+  }
+
+  /** Returns a configuration that uses the gateways, or the nodes if there is no gateway. */
+  ClientConfig getGatewayConfig() {
+    return cluster.getClientConfig().withGateways(gatewayAddresses);
   }
 
   TestCluster getCluster() {
@@ -53,6 +81,7 @@ final class FaultCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    gateways.forEach(Process::destroyForcibly);
     try (network) {
       cluster.close();
     } finally {

@@ -21,7 +21,7 @@ import io.tidemark.testkit.load.LocalWorker;
 import io.tidemark.testkit.load.RunClock;
 import io.tidemark.testkit.load.Tasks;
 import io.tidemark.testkit.load.WorkerRole;
-import io.tidemark.testkit.observe.NodeObservers;
+import io.tidemark.testkit.observe.Observers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -151,10 +151,14 @@ final class FaultRun {
   private BenchReport recordHistory(List<Scenario> scenarios, Path historyFile) throws Exception {
     ClientConfig config = cluster.getClientConfig();
     try (HistoryWriter history = new HistoryWriter(historyFile);
-        LocalWorker worker = new LocalWorker(config, WorkerRole.BOTH, 4, clock, history);
-        LoadRun run = new LoadRun(config, settings, List.of(worker), clock, history);
-        NodeObservers observers =
-            new NodeObservers(config, run.getSchema(), run.prepareRun(), clock, history)) {
+        LocalWorker worker = new LocalWorker(config, WorkerRole.BOTH, 2, clock, history);
+        LocalWorker gatewayWorker =
+            new LocalWorker(
+                faultCluster.getGatewayConfig(), WorkerRole.CONSUMER, 2, clock, history);
+        LoadRun run =
+            new LoadRun(config, settings, List.of(worker, gatewayWorker), clock, history);
+        Observers observers =
+            new Observers(config, run.getSchema(), run.prepareRun(), clock, history)) {
       Future<BenchReport> load = Tasks.startTask("fault-load", run::executeRun);
       // A cold JVM starts with a backlog, which must not be attributed to the first fault.
       Thread.sleep(QUIET_TIME_MS);
@@ -164,6 +168,7 @@ final class FaultRun {
         history.append(injectFault(scenario, random.nextInt(settings.countShards())));
       }
       worker.stopLoad();
+      gatewayWorker.stopLoad();
       BenchReport report = load.get();
       observers.awaitEnd();
       return report;

@@ -5,9 +5,11 @@ import io.tidemark.testkit.history.HistoryRecord;
 import io.tidemark.testkit.history.HistoryRecord.Copy;
 import io.tidemark.testkit.history.HistoryRecord.Event;
 import io.tidemark.testkit.history.HistoryRecord.Fault;
+import io.tidemark.testkit.history.HistoryRecord.GroupEvent;
 import io.tidemark.testkit.history.HistoryRecord.Header;
 import io.tidemark.testkit.history.HistoryRecord.Read;
 import io.tidemark.testkit.history.HistoryRecord.Refusal;
+import io.tidemark.testkit.history.HistoryRecord.Snapshot;
 import io.tidemark.testkit.history.HistoryRecord.StreamEnd;
 import io.tidemark.testkit.history.HistoryRecord.Subscribe;
 import io.tidemark.testkit.history.HistoryRecord.Write;
@@ -31,6 +33,8 @@ import java.util.function.Predicate;
 public final class HistoryChecker {
   /** The default for the longest delay that a shard may show while another shard has a fault. */
   public static final Duration DEFAULT_MAX_DELAY = Duration.ofSeconds(1);
+
+  private static final String GROUP_EVENTS = "group_events";
 
   private record StreamId(String consumer, int shard) {}
 
@@ -68,6 +72,9 @@ public final class HistoryChecker {
     checker.logs.values().forEach(ShardLog::checkLog);
     history.forEachRecord(checker::checkRecord);
     checker.cursors.values().forEach(StreamCursor::checkComplete);
+    if (checker.recordCounts.containsKey(GROUP_EVENTS)) {
+      checker.logs.values().forEach(ShardLog::checkGroupComplete);
+    }
     return checker.createVerdict();
   }
 
@@ -97,6 +104,14 @@ public final class HistoryChecker {
       checkEvent(event);
     } else if (record instanceof Read read) {
       checkRead(read);
+    } else if (record instanceof GroupEvent event) {
+      countRecord(GROUP_EVENTS);
+      countCheck(Promise.EVENT_ORDER);
+      getLog(event.shard()).checkGroupEvent(event);
+    } else if (record instanceof Snapshot snapshot) {
+      countRecord("snapshots");
+      countCheck(Promise.SAVED_EVENTS);
+      getLog(snapshot.shard()).checkSnapshot(snapshot);
     } else if (record instanceof Refusal refusal) {
       checkRefusal(refusal);
     } else if (record instanceof Subscribe subscribe) {

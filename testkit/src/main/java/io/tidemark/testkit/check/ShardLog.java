@@ -2,8 +2,11 @@ package io.tidemark.testkit.check;
 
 import io.tidemark.testkit.history.HistoryRecord.Copy;
 import io.tidemark.testkit.history.HistoryRecord.Event;
+import io.tidemark.testkit.history.HistoryRecord.GroupEvent;
 import io.tidemark.testkit.history.HistoryRecord.Read;
+import io.tidemark.testkit.history.HistoryRecord.Snapshot;
 import io.tidemark.testkit.history.HistoryRecord.Write;
+import io.tidemark.testkit.history.RowDigest;
 import io.tidemark.testkit.history.RowId;
 import io.tidemark.testkit.history.RowImage;
 import io.tidemark.testkit.history.WriteOutcome;
@@ -26,6 +29,7 @@ final class ShardLog {
   private final Map<RowId, NavigableMap<Long, Event>> changesByRow = new HashMap<>();
   private final Map<Long, Write> writes = new HashMap<>();
   private final WriteOutcomes.Builder outcomes = new WriteOutcomes.Builder();
+  private final Map<RowId, Long> groupPositions = new HashMap<>();
   private final List<Copy> copies = new ArrayList<>();
 
   ShardLog(int shard, Violations violations) {
@@ -111,6 +115,53 @@ final class ShardLog {
     if (!isRight) {
       violations.add(
           Promise.FRESH_READS, shard, read + " matches no committed state between its tokens");
+    }
+  }
+
+  /** Checks that the group skips no change of a row. It may repeat changes. */
+  void checkGroupEvent(GroupEvent event) {
+    NavigableMap<Long, Event> changes = getChanges(event.row());
+    Long nextPosition = changes.higherKey(groupPositions.getOrDefault(event.row(), 0L));
+    if (!changes.containsKey(event.position())) {
+      violations.add(Promise.SAVED_EVENTS, shard, event + " is not in the log");
+    } else if (nextPosition != null && event.position() > nextPosition) {
+      violations.add(Promise.EVENT_ORDER, shard, event + " skips position " + nextPosition);
+    }
+    groupPositions.merge(event.row(), event.position(), Math::max);
+  }
+
+  /** Checks that the group has handled the last change of every row. */
+  void checkGroupComplete() {
+    changesByRow.forEach(
+        (row, changes) -> {
+          if (groupPositions.getOrDefault(row, 0L) < changes.lastKey()) {
+            violations.add(
+                Promise.EVENT_ORDER,
+                shard,
+                "the group never handled " + changes.lastEntry().getValue());
+          }
+        });
+  }
+
+  /** Compares {@code snapshot} with a copy's final rows, with all later events undone. */
+  void checkSnapshot(Snapshot snapshot) {
+    if (snapshot.regressionCount() > 0) {
+      violations.add(Promise.EVENT_ORDER, shard, "a key went backwards in " + snapshot);
+    }
+    if (!copies.isEmpty()) {
+      List<Event> laterEvents =
+          events.descendingKeySet().stream()
+              .takeWhile(event -> event.position() > snapshot.position())
+              .toList();
+      RowDigest expected =
+          copies
+              .get(0)
+              .allRows()
+              .minus(RowDigest.of(laterEvents.stream().map(Event::after).filter(Objects::nonNull)))
+              .plus(RowDigest.of(laterEvents.stream().map(Event::before).filter(Objects::nonNull)));
+      if (!expected.equals(snapshot.allRows())) {
+        violations.add(Promise.SAVED_EVENTS, shard, snapshot + " differs from " + expected);
+      }
     }
   }
 

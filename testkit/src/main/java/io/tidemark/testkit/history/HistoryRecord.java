@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = HistoryRecord.StreamEnd.class, name = "stream_end"),
   @JsonSubTypes.Type(value = HistoryRecord.Read.class, name = "read"),
   @JsonSubTypes.Type(value = HistoryRecord.Refusal.class, name = "refusal"),
+  @JsonSubTypes.Type(value = HistoryRecord.GroupEvent.class, name = "group_event"),
+  @JsonSubTypes.Type(value = HistoryRecord.Snapshot.class, name = "snapshot"),
   @JsonSubTypes.Type(value = HistoryRecord.Fault.class, name = "fault"),
   @JsonSubTypes.Type(value = HistoryRecord.Copy.class, name = "copy")
 })
@@ -127,6 +129,17 @@ public sealed interface HistoryRecord {
 
   /** A valid read or subscription that ended with an error. */
   record Refusal(String consumer, int shard, String error, boolean retryable, long timeUs)
+      implements HistoryRecord {}
+
+  /** A handler of the run's consumer group processed the change of {@code row} at a position. */
+  record GroupEvent(int shard, long position, RowId row) implements HistoryRecord {}
+
+  /**
+   * A consumer applied a snapshot and the stream up to {@code position}.
+   *
+   * @param regressionCount how often a row arrived that was older than an earlier one of its key
+   */
+  record Snapshot(int shard, long position, RowDigest allRows, long regressionCount)
       implements HistoryRecord {}
 
   /** An injected fault, from its start until every copy of the shard served again. */

@@ -12,6 +12,11 @@ public record RowDigest(long rowCount, long checksumSum) {
     return images.map(image -> new RowDigest(1, image.checksum())).reduce(EMPTY, RowDigest::plus);
   }
 
+  /** Returns the digest without the subset {@code other}. */
+  public RowDigest minus(RowDigest other) {
+    return new RowDigest(rowCount - other.rowCount, checksumSum - other.checksumSum);
+  }
+
   /** Returns the digest of the union with the disjoint set {@code other}. */
   public RowDigest plus(RowDigest other) {
     return new RowDigest(rowCount + other.rowCount, checksumSum + other.checksumSum);

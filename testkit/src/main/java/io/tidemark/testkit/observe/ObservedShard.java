@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the HTTP observers of one shard share. Thread-safe.
+ * What the observers of one shard share. Thread-safe.
  *
  * @param newestChange the newest token that any copy has returned, and a recently changed row
  */

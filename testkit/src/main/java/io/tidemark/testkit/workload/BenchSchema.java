@@ -40,6 +40,9 @@ public record BenchSchema(String database) {
   /** Rows whose events delimit the run in each shard's stream. */
   public static final String MARKERS = "markers";
 
+  /** The tables that transactions change. */
+  public static final List<String> WRITTEN_TABLES = List.of(ORDERS, PAYMENTS, SHIPMENTS);
+
   /** The marker that precedes the run's first write. */
   public static final long START_MARKER_ID = 1;
 
@@ -119,7 +122,7 @@ public record BenchSchema(String database) {
   /** Lets MySQL compute the digest of the workload's rows with {@code write_id >= minWriteId}. */
   public RowDigest queryDigest(Connection connection, long minWriteId) throws SQLException {
     RowDigest digest = RowDigest.EMPTY;
-    for (String table : List.of(ORDERS, PAYMENTS, SHIPMENTS)) {
+    for (String table : WRITTEN_TABLES) {
       String sql =
           "SELECT COUNT(*), SUM(%s) FROM %s WHERE write_id >= %d"
               .formatted(formatChecksum(table), getTable(table).toSql(), minWriteId);

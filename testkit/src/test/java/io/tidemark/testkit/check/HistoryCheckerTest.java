@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -197,6 +198,28 @@ class HistoryCheckerTest {
     assertViolations(Promise.SHARD_ISOLATION);
     otherRecords.add(new Fault(0, "pause", 0, 3_000_000));
     assertViolations();
+  }
+
+  @Test
+  void rejectsSnapshotOfAnotherPosition() throws IOException {
+    RowDigest rowsAtPosition12 = new RowDigest(3, 500 - 103 + 102 + 202);
+    otherRecords.add(new HistoryRecord.Snapshot(0, 12, rowsAtPosition12, 0));
+    assertViolations();
+    otherRecords.add(new HistoryRecord.Snapshot(0, 13, rowsAtPosition12, 0));
+    assertViolations(Promise.SAVED_EVENTS);
+  }
+
+  @Test
+  void acceptsGroupThatRepeatsButNotOneThatSkips() throws IOException {
+    LongStream.of(11, 12, 11, 12, 13)
+        .forEach(position -> otherRecords.add(new HistoryRecord.GroupEvent(0, position, ORDER)));
+    HistoryRecord firstPayment = new HistoryRecord.GroupEvent(0, 12, PAYMENT);
+    otherRecords.add(firstPayment);
+    assertViolations(Promise.EVENT_ORDER);
+    otherRecords.add(new HistoryRecord.GroupEvent(0, 13, PAYMENT));
+    assertViolations();
+    otherRecords.remove(firstPayment);
+    assertViolations(Promise.EVENT_ORDER);
   }
 
   @Test

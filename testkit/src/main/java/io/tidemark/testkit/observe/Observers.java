@@ -2,6 +2,7 @@ package io.tidemark.testkit.observe;
 
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.JdbcClient;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Token;
 import io.tidemark.testkit.cluster.NodeHttp;
 import io.tidemark.testkit.history.HistoryWriter;
@@ -19,19 +20,21 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Records events and reads from every node over HTTP. The Java client avoids a faulty node, so only
- * these observers see what such a node answers. Not thread-safe.
+ * Records the access paths that the load's consumers do not use: snapshots, a consumer group, and
+ * HTTP and SQL on every node. The Java client avoids a faulty node, so only these observers see
+ * what such a node answers. Not thread-safe.
  */
-public final class NodeObservers implements AutoCloseable {
+public final class Observers implements AutoCloseable {
   private static final Duration END_TIMEOUT = Duration.ofMinutes(2);
 
   private final JdbcClient jdbc;
+  private final TidemarkClient client;
   private final List<Future<?>> tasks = new ArrayList<>();
   private final List<StreamObserver> streams = new ArrayList<>();
   private volatile boolean isStopped;
 
   /** Starts observing the shard of each of {@code startTokens}. */
-  public NodeObservers(
+  public Observers(
       ClientConfig config,
       BenchSchema schema,
       List<Token> startTokens,
@@ -39,29 +42,21 @@ public final class NodeObservers implements AutoCloseable {
       HistoryWriter history) {
     NodeHttp http = new NodeHttp(config);
     jdbc = JdbcClient.connect(config);
+    client = TidemarkClient.connect(config);
+    startObserver(new GroupObserver(client, startTokens, history), GroupObserver::recordGroup);
     for (Token token : startTokens) {
       var firstChange = new ObservedShard.ObservedChange(token, new RowId(BenchSchema.ORDERS, 1));
       ObservedShard shard =
           new ObservedShard(
               config, http, schema, token, clock, history, new AtomicReference<>(firstChange));
+      startObserver(shard, this::recordSnapshots);
       for (ClientConfig.Node node : config.getNodes(token.shard())) {
         StreamObserver stream = new StreamObserver(shard, node);
         streams.add(stream);
-        tasks.add(
-            Tasks.startTask(
-                "observe-stream",
-                () -> {
-                  stream.recordStream();
-                  return node;
-                }));
-        tasks.add(
-            Tasks.startTask(
-                "observe-reads",
-                () -> {
-                  new ReadObserver(shard, node, jdbc.getNodeDataSource(node))
-                      .recordReads(() -> isStopped);
-                  return node;
-                }));
+        startObserver(stream, StreamObserver::recordStream);
+        startObserver(
+            new ReadObserver(shard, node, jdbc.getNodeDataSource(node)),
+            reads -> reads.recordReads(() -> isStopped));
       }
     }
   }
@@ -72,7 +67,9 @@ public final class NodeObservers implements AutoCloseable {
         .allMatch(stream -> stream.getLagUs() <= TimeUnit.MICROSECONDS.convert(maxLag));
   }
 
-  /** Stops the reads, and waits until every stream has reached the run's end marker. */
+  /**
+   * Stops the reads and snapshots, and waits until every stream has reached the run's end marker.
+   */
   public void awaitEnd() throws InterruptedException, ExecutionException, TimeoutException {
     isStopped = true;
     for (Future<?> task : tasks) {
@@ -85,5 +82,22 @@ public final class NodeObservers implements AutoCloseable {
     isStopped = true;
     tasks.forEach(task -> task.cancel(true));
     jdbc.close();
+    client.close();
+  }
+
+  private <T> void startObserver(T observer, Tasks.Action<T> action) {
+    tasks.add(
+        Tasks.startTask(
+            "observer",
+            () -> {
+              action.accept(observer);
+              return observer;
+            }));
+  }
+
+  private void recordSnapshots(ObservedShard shard) throws InterruptedException {
+    while (!isStopped) {
+      new SnapshotObserver(shard, client).recordSnapshot(() -> isStopped);
+    }
   }
 }
