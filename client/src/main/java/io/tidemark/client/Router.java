@@ -93,7 +93,7 @@ final class Router {
     if (primaryListener != null && primaryNode != NodeSelector.NO_NODE) {
       activeMask |= 1 << primaryNode;
     }
-    nodes.onTick(activeMask);
+    nodes.onTick(activeMask, !streams.isEmpty());
     TidemarkException rejection = nodes.findRejection();
     if (rejection != null) {
       failAll(rejection);
@@ -151,7 +151,7 @@ final class Router {
   private void connectOnce() {
     if (!started) {
       started = true;
-      nodes.onTick(0);
+      nodes.onTick(0, false);
     }
   }
 

@@ -147,9 +147,12 @@ final class MockNode implements AutoCloseable {
         subscription = null;
       } else if (message instanceof Message.WaitForToken wait) {
         sendMessage(
-            mysqlPaused || readError != null
+            mysqlPaused || readError != null || wait.token().position() > logPosition
                 ? new Message.Failure(wait.id(), ErrorCode.NOT_VISIBLE_YET, "injected")
-                : new Message.WaitResult(wait.id(), wait.token(), getConfig().mysqlAddress()));
+                : new Message.WaitResult(
+                    wait.id(),
+                    Token.endOf(1, wait.token().shard(), logPosition),
+                    getConfig().mysqlAddress()));
       }
     }
 

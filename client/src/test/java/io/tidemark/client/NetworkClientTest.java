@@ -31,6 +31,7 @@ class NetworkClientTest {
   enum Fault {
     KILLED,
     FROZEN,
+    PARTITIONED,
     RECOVERING
   }
 
@@ -85,6 +86,7 @@ class NetworkClientTest {
     switch (fault) {
       case KILLED -> failed.close();
       case FROZEN -> failed.frozen = true;
+      case PARTITIONED -> {} // It still responds, but its log does not advance.
       case RECOVERING -> failed.role = NodeRole.RECOVERING;
     }
     nodes.stream().filter(node -> node != failed).forEach(node -> node.logPosition = 20);
@@ -111,6 +113,7 @@ class NetworkClientTest {
 
   @Test
   void usesThePrimaryOnlyWhileNoReplicaCanServe() throws Exception {
+    setLogPosition(5);
     replicas.forEach(node -> node.readError = ErrorCode.NOT_VISIBLE_YET);
     assertThat(readNodeId()).isEqualTo(primary.id);
     replicas.get(1).readError = null;
