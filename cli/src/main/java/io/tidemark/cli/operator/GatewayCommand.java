@@ -29,6 +29,12 @@ public final class GatewayCommand extends BaseCommand {
   private String listenAddress;
 
   @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "Serve /metrics and /health/replica on this port of the same host.")
+  private @Nullable Integer httpPort;
+
+  @Option(
       names = "--certificates",
       paramLabel = "DIRECTORY",
       description =
@@ -40,7 +46,11 @@ public final class GatewayCommand extends BaseCommand {
     NodeTls tls =
         certificateDirectory == null ? null : NodeTls.load(getFiles(certificateDirectory));
     try {
-      Gateway gateway = Gateway.start(clientConfig.load(), HostPort.parse(listenAddress), tls);
+      HostPort address = HostPort.parse(listenAddress);
+      Gateway gateway = Gateway.start(clientConfig.load(), address, tls);
+      if (httpPort != null) {
+        gateway.startMonitoring(new HostPort(address.host(), httpPort));
+      }
       Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "gateway-shutdown"));
     } catch (IllegalArgumentException e) {
       checkUsage(false, String.valueOf(e.getMessage()));

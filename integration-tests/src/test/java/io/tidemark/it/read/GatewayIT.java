@@ -20,6 +20,7 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs consumers through two gateway processes with TLS, in front of two shards. */
 @Timeout(300)
 class GatewayIT {
+  private static final int FIRST_HTTP_PORT = TestPorts.reserveRange(2);
   private static final List<Process> GATEWAYS = new ArrayList<>();
   private static final List<ClientConfig.Gateway> ADDRESSES = new ArrayList<>();
 
@@ -151,6 +153,12 @@ class GatewayIT {
       assertThatThrownBy(() -> restricted.readRow(events.get(0).token(), "shop.secret", Key.of(1)))
           .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
     }
+    var metrics =
+        cluster
+            .newHttpRequest("s0-a", "/")
+            .uri(URI.create("https://127.0.0.1:" + FIRST_HTTP_PORT + "/metrics"));
+    assertThat(cluster.sendHttpRequest(metrics).body())
+        .contains("tidemark_read_failures_total{code=\"PERMISSION_DENIED\"} 1.0");
     cluster.runCommand("keys", "revoke", "search").assertSuccess();
     cluster.waitUntil("the gateway refuses the key", () -> !isAuthenticated(config));
   }
@@ -181,6 +189,7 @@ class GatewayIT {
                 "gateway",
                 "--client-config=" + cluster.getClientConfigFile(),
                 "--listen=" + ADDRESSES.get(index).address(),
+                "--http-port=" + (FIRST_HTTP_PORT + index),
                 "--certificates=" + certificateDirectory)
             .redirectErrorStream(true)
             .redirectOutput(

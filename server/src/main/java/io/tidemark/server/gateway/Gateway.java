@@ -11,6 +11,9 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.admin.ServiceKeyPoller;
 import io.tidemark.server.config.HostPort;
+import io.tidemark.server.http.HttpListener;
+import io.tidemark.server.http.HttpSettings;
+import io.tidemark.server.http.MonitoringEndpoints;
 import io.tidemark.server.net.BinaryServer;
 import io.tidemark.server.net.ListenerContext;
 import io.tidemark.server.net.ListenerSettings;
@@ -45,13 +48,17 @@ public final class Gateway implements AutoCloseable {
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final ApiKeys apiKeys;
+  private final @Nullable NodeTls tls;
   private final ServingState servingState = new ServingState();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private final ScheduledExecutorService scheduler =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("tidemark-gateway", true));
 
-  private Gateway() {
+  private Gateway(ApiKeys apiKeys, @Nullable NodeTls tls) {
+    this.apiKeys = apiKeys;
+    this.tls = tls;
     closeActions.push(scheduler::shutdownNow);
   }
 
@@ -64,17 +71,14 @@ public final class Gateway implements AutoCloseable {
    */
   public static Gateway start(ClientConfig config, HostPort address, @Nullable NodeTls tls)
       throws IOException {
-    if (tls == null && !HostPort.isLoopback(address.host())) {
-      throw new IllegalArgumentException(address + " is not a loopback address, so it needs TLS");
-    }
+    checkTls(address, tls);
     if (config.adminKey() == null) {
       throw new IllegalArgumentException(
           "a gateway needs admin_key to load the services' API keys");
     }
-    Gateway gateway = new Gateway();
+    Gateway gateway = new Gateway(new ApiKeys(config.apiKey(), config.adminKey()), tls);
     try {
-      gateway.startComponents(
-          config, new ApiKeys(config.apiKey(), config.adminKey()), address, tls);
+      gateway.startComponents(config, address);
     } catch (IOException | RuntimeException e) {
       gateway.close();
       throw e;
@@ -82,9 +86,22 @@ public final class Gateway implements AutoCloseable {
     return gateway;
   }
 
-  private void startComponents(
-      ClientConfig config, ApiKeys apiKeys, HostPort address, @Nullable NodeTls tls)
-      throws IOException {
+  /** Also serves {@code /metrics} and {@code /health/replica} on {@code address}. */
+  public synchronized void startMonitoring(HostPort address) throws IOException {
+    checkTls(address, tls);
+    HttpListener listener = new HttpListener(apiKeys, null, HttpSettings.DEFAULTS, registry);
+    closeActions.push(listener::close);
+    new MonitoringEndpoints(servingState, registry).addRoutes(listener.getRouter());
+    listener.start(address, tls);
+  }
+
+  private static void checkTls(HostPort address, @Nullable NodeTls tls) {
+    if (tls == null && !HostPort.isLoopback(address.host())) {
+      throw new IllegalArgumentException(address + " is not a loopback address, so it needs TLS");
+    }
+  }
+
+  private void startComponents(ClientConfig config, HostPort address) throws IOException {
     closeActions.push(ServiceKeyPoller.start(config, apiKeys)::close);
     // The cache is correct only if the subscription omits no table, which the admin key ensures.
     ClientConfig nodes =
