@@ -25,10 +25,10 @@ final class ErrorReporter {
     CommandLine command = error.getCommandLine();
     PrintWriter errorOutput = command.getErr();
     errorOutput.println("tidemark: " + error.getMessage());
-    if (!CommandLine.UnmatchedArgumentException.printSuggestions(error, errorOutput)
-        && !command.getSubcommands().isEmpty()) {
+    if (!command.getSubcommands().isEmpty()) {
       command.usage(errorOutput);
     } else {
+      CommandLine.UnmatchedArgumentException.printSuggestions(error, errorOutput);
       errorOutput.printf("Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
     }
     return CommandLine.ExitCode.USAGE;

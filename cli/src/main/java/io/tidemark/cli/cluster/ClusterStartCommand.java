@@ -3,6 +3,8 @@ package io.tidemark.cli.cluster;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.SettingsBinder;
+import io.tidemark.server.node.NodeSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -40,7 +42,10 @@ final class ClusterStartCommand extends LocalClusterCommand {
   protected void run() throws IOException, InterruptedException {
     ClusterDirectory directory = new ClusterDirectory(dataDirectory);
     if (directory.isInitialized()) {
-      checkOptionsMatch(directory.loadConfig());
+      ClusterConfig config = directory.loadConfig();
+      checkOptionsMatch(config);
+      // Reports an invalid setting here, before each node would report it in its log.
+      SettingsBinder.bind(config.settings(), NodeSettings.DEFAULTS);
     } else {
       initializeCluster();
     }

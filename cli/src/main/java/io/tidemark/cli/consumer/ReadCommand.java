@@ -8,10 +8,10 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.json.ReadResultJson;
 import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.io.IOException;
@@ -85,15 +85,7 @@ public final class ReadCommand extends BaseCommand {
   private String formatResult(ReadResult result) throws IOException {
     StringWriter text = new StringWriter();
     try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
-      generator.writeStartObject();
-      generator.writeArrayFieldStart("rows");
-      for (Row row : result.rows()) {
-        RowJson.writeRow(generator, row, isInt64AsString);
-      }
-      generator.writeEndArray();
-      generator.writeStringField("token", result.token().toString());
-      generator.writeStringField("node", result.nodeId());
-      generator.writeEndObject();
+      ReadResultJson.writeResult(generator, result, isInt64AsString);
     }
     return text.toString();
   }

@@ -12,9 +12,11 @@ import io.tidemark.server.config.PrivateFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Changes of certificates and addresses that running nodes apply by themselves. */
+@Tag("long")
 class ConfigReloadIT {
   @Test
   void rotatesAuthorityAndMovesPeerWithoutRestart() throws Exception {

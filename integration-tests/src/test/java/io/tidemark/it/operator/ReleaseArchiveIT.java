@@ -17,9 +17,10 @@ import io.tidemark.server.config.NodeSpec;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,69 +28,77 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the release archive outside the checkout. */
 class ReleaseArchiveIT {
-  @TempDir private static Path directory;
+  @TempDir private static Path installationDirectory;
   private static Path homeDirectory;
+
+  private final Map<String, Process> processByNodeId = new HashMap<>();
+  @TempDir private Path directory;
 
   @BeforeAll
   static void extractArchive() throws Exception {
     String name = "tidemark-" + System.getProperty("tidemark.version");
     Path archive = Launcher.PROJECT_DIRECTORY.resolve("target").resolve(name + ".tar.gz");
     Launcher.runProcess(
-            new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()))
+            new ProcessBuilder(
+                "tar", "-xzf", archive.toString(), "-C", installationDirectory.toString()))
         .assertSuccess();
-    homeDirectory = directory.resolve(name);
-    Files.createSymbolicLink(directory.resolve("tidemark"), homeDirectory.resolve("bin/tidemark"));
+    homeDirectory = installationDirectory.resolve(name);
+    Files.createSymbolicLink(
+        installationDirectory.resolve("tidemark"), homeDirectory.resolve("bin/tidemark"));
+  }
+
+  @AfterEach
+  void stopNodes() throws Exception {
+    processByNodeId.values().forEach(Process::destroy);
+    for (Process node : processByNodeId.values()) {
+      assertThat(node.waitFor(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    }
+    if (!processByNodeId.isEmpty()) {
+      DurableFiles.deleteRecursively(loadConfig().markerDirectory());
+    }
   }
 
   @Test
   void runsNodesFromTheirBundles() throws Exception {
-    int firstPort = TestPorts.reserveRange(30);
-    Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1 127.0.0.1 127.0.0.1\n");
-    runCommand(
-            "cluster",
-            "init",
-            "--hosts=hosts.txt",
-            "--output-dir=cluster",
-            "--node-data-dir",
-            directory.resolve("data"),
-            "--mysql-port",
-            firstPort,
-            "--http-port",
-            firstPort + 1)
-        .assertSuccess();
-    ClusterConfig config = ClusterConfig.load(directory.resolve("cluster/cluster.yaml"));
-    List<Process> nodes = new ArrayList<>();
-    try {
-      for (NodeSpec node : config.getNodes()) {
-        ProcessBuilder builder =
-            createProcessBuilder(
-                "node",
-                "--config=cluster/bundles/" + node.id() + "/cluster.yaml",
-                "--node-id",
-                node.id());
-        nodes.add(
-            ChildProcesses.start(
-                builder.redirectError(new File("target/release-" + node.id() + ".log"))));
-      }
-      AdminClient client = new AdminClient(config.createClientConfig());
-      assertThat(
-              Polling.waitUntil(
-                  TestCluster.TIMEOUT, () -> StatusReport.isHealthy(client.fetchStatuses())))
-          .isTrue();
+    startCluster();
 
-      runCommand("sql", "--client-config=cluster/client.json", "CREATE DATABASE shop")
-          .assertSuccess();
-      JsonNode event =
-          runCommand("tail", "--client-config=cluster/client.json", "--from=earliest", "--limit=1")
-              .parseJson();
-      assertThat(event.path("ddl").asText()).isEqualTo("CREATE DATABASE shop");
-    } finally {
-      nodes.forEach(Process::destroy);
-      for (Process node : nodes) {
-        assertThat(node.waitFor(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
-      }
-      DurableFiles.deleteRecursively(config.markerDirectory());
-    }
+    runCommand("sql", "CREATE DATABASE shop").assertSuccess();
+
+    JsonNode event = runCommand("tail", "--from=earliest", "--limit=1").parseJson();
+    assertThat(event.path("ddl").asText()).isEqualTo("CREATE DATABASE shop");
+  }
+
+  @Test
+  @Tag("long")
+  void rebuildsReplacedNodeFromItsNewBundle() throws Exception {
+    startCluster();
+    runCommand("sql", "CREATE DATABASE shop").assertSuccess();
+    Process lostNode = processByNodeId.remove("s0-a");
+    lostNode.destroy();
+    lostNode.waitFor();
+    DurableFiles.deleteRecursively(loadConfig().getNode("s0-a").dataDirectory());
+
+    runCommand("replace-node", "--node-id=s0-a", "--host=127.0.0.2").assertSuccess();
+    startNode("s0-a");
+    waitUntilHealthy();
+
+    runCommand("switchover", "--shard=0", "--to=s0-a").assertSuccess();
+    runCommand("sql", "--node-id=s0-a", "CREATE TABLE shop.orders (id INT PRIMARY KEY)")
+        .assertSuccess();
+    assertThat(
+            runCommand("status", "--json")
+                .parseJson()
+                .at("/shards/0/nodes/0/mysql_address")
+                .asText())
+        .startsWith("127.0.0.2:");
+  }
+
+  @Test
+  void containsDeploymentFilesAndConnector() {
+    assertThat(homeDirectory.resolve("deploy/systemd/tidemark@.service")).isRegularFile();
+    assertThat(homeDirectory.resolve("deploy/prometheus/alerts.yaml")).isRegularFile();
+    assertThat(homeDirectory.resolve("kafka-connect/tidemark-kafka-connect"))
+        .isDirectoryContaining("glob:**/tidemark-kafka-connect*.jar");
   }
 
   @Test
@@ -98,13 +107,53 @@ class ReleaseArchiveIT {
     assertThat(runCommand("demo").assertSuccess().stdout()).contains("Tidemark");
   }
 
-  private static CommandResult runCommand(Object... arguments) throws Exception {
+  private void startCluster() throws Exception {
+    int firstPort = TestPorts.reserveRange(30);
+    Files.writeString(directory.resolve("hosts.txt"), "127.0.0.1 127.0.0.1 127.0.0.1\n");
+    runCommand(
+            "cluster",
+            "init",
+            "--hosts=hosts.txt",
+            "--output-dir=cluster",
+            "--node-data-dir=" + directory.resolve("data"),
+            "--mysql-port=" + firstPort,
+            "--http-port=" + (firstPort + 1))
+        .assertSuccess();
+    for (NodeSpec node : loadConfig().getNodes()) {
+      startNode(node.id());
+    }
+    waitUntilHealthy();
+  }
+
+  private void startNode(String nodeId) throws Exception {
+    ProcessBuilder builder =
+        createProcessBuilder(
+            "node", "--config=cluster/bundles/" + nodeId + "/cluster.yaml", "--node-id", nodeId);
+    builder.redirectError(new File("target/release-" + nodeId + ".log"));
+    processByNodeId.put(nodeId, ChildProcesses.start(builder));
+  }
+
+  private void waitUntilHealthy() throws Exception {
+    AdminClient client = new AdminClient(loadConfig().createClientConfig());
+    assertThat(
+            Polling.waitUntil(
+                TestCluster.TIMEOUT, () -> StatusReport.isHealthy(client.fetchStatuses())))
+        .as("all nodes serve: %s", client.fetchStatuses())
+        .isTrue();
+  }
+
+  private ClusterConfig loadConfig() {
+    return ClusterConfig.load(directory.resolve("cluster/cluster.yaml"));
+  }
+
+  private CommandResult runCommand(Object... arguments) throws Exception {
     return Launcher.runProcess(createProcessBuilder(arguments));
   }
 
-  private static ProcessBuilder createProcessBuilder(Object... arguments) {
+  private ProcessBuilder createProcessBuilder(Object... arguments) {
     ProcessBuilder builder = Launcher.createProcessBuilder(arguments).directory(directory.toFile());
-    builder.command().set(0, directory.resolve("tidemark").toString());
+    builder.command().set(0, installationDirectory.resolve("tidemark").toString());
+    builder.environment().put("TIDEMARK_CLIENT_CONFIG", "cluster/client.json");
     return builder;
   }
 }
