@@ -59,6 +59,9 @@ public final class MysqlOptions {
   private static final Map<String, String> TUNING_DEFAULTS =
       Map.ofEntries(
           entry("character_set_server", "utf8mb4"),
+          // With SYSTEM, DDL would fill temporal columns differently on machines in different
+          // zones.
+          entry("default_time_zone", "+00:00"),
           entry("skip_name_resolve", "1"),
           entry("partial_revokes", "1"),
           entry("log_bin_trust_function_creators", "1"),
