@@ -34,3 +34,7 @@ The first rewind truncated the binlog before its first uncommitted transaction a
 Deleting the binlog has one hazard. A statement without an InnoDB commit, such as `DROP TABLE IF EXISTS` of a missing table, loses its GTID, and the feed would apply it again after later transactions. Such a gap is filled when it is DDL and leads to a clone otherwise. A step-down now fsyncs both logs before it clears "was primary".
 
 The fsyncing design remains available: set `sync_binlog` and `innodb_flush_log_at_trx_commit` to 1 in `mysql_options`.
+
+## Power loss
+
+Five shards on separate machines, 300 order tx/s each for 10 minutes, with 50 power losses of one node, 35 of all three and 55 partitions. A power loss dropped unsynced writes and cleared the recovery marker. There were 75 rewinds and no clone. `verify` found no violation in 903,717 acknowledged writes and 7,197,060 events and reads, and all copies were equal at the end. This run had no DDL; `BinlogRewinderIT` covers DDL after SIGKILL.
