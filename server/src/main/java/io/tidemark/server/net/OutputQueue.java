@@ -20,12 +20,13 @@ final class OutputQueue {
   private static final int CONGESTION_BYTES = 128 << 10;
 
   private static final int LARGE_ARRAY_BYTES = 2 << 20;
-  private static final int INITIAL_BUFFER_BYTES = 8 << 10;
+  private static final int MIN_BUFFER_BYTES = 8 << 10;
 
   private final Channel channel;
   private final ListenerResources resources;
   private final Queue<Segment> backlog = new ArrayDeque<>();
   private @Nullable ByteBuf openBuffer;
+  private int nextBufferBytes = MIN_BUFFER_BYTES;
   private long backlogBytes;
   private long copiedBacklogBytes;
   private long accountedBytes;
@@ -42,7 +43,7 @@ final class OutputQueue {
   /** Returns the buffer to append to. It is valid until the next call of another method. */
   ByteBuf getBuffer() {
     if (openBuffer == null) {
-      openBuffer = channel.alloc().directBuffer(INITIAL_BUFFER_BYTES);
+      openBuffer = channel.alloc().directBuffer(nextBufferBytes);
     }
     return openBuffer;
   }
@@ -132,6 +133,9 @@ final class OutputQueue {
 
   private void sealBuffer() {
     if (openBuffer != null) {
+      // Growing a buffer copies it, so the next one is sized for a batch like this one.
+      int batchBytes = Math.min(CHUNK_BYTES, openBuffer.readableBytes());
+      nextBufferBytes = Math.max(MIN_BUFFER_BYTES, 2 * Integer.highestOneBit(batchBytes));
       backlogBytes += openBuffer.readableBytes();
       copiedBacklogBytes += openBuffer.readableBytes();
       backlog.add(new Segment(openBuffer, null));

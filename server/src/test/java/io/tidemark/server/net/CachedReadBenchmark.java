@@ -34,14 +34,18 @@ import org.openjdk.jmh.annotations.Warmup;
  */
 @State(Scope.Benchmark)
 @Threads(6)
-@Fork(value = 1, jvmArgs = "-Xmx2g")
+@Fork(
+    value = 1,
+    jvmArgs = {"-Xmx2g", "-Dio.netty.leakDetection.level=disabled"})
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 3, time = 1)
 public class CachedReadBenchmark {
-  private static final int ROW_COUNT = 100_000;
+  /** Read-backs concern the rows of the last second; 100,000 rows exceed the CPU's caches. */
+  @Param({"1500", "100000"})
+  public int rowCount;
 
   /** The number of requests in one socket write. */
-  @Param({"1", "8", "256"})
+  @Param({"8", "256"})
   public int pipelineDepth;
 
   private final TestShard shard = new TestShard();
@@ -76,7 +80,7 @@ public class CachedReadBenchmark {
   @Setup
   public void startServer() throws IOException {
 
-    long[] ids = LongStream.range(0, ROW_COUNT).toArray();
+    long[] ids = LongStream.range(0, rowCount).toArray();
     token = shard.reader.createToken(shard.commitChange("x".repeat(275), ids));
     keys = TestShard.createKeys(ids);
     rows = shard.getRows(token.position(), keys);
@@ -111,7 +115,7 @@ public class CachedReadBenchmark {
   public void readRows(ClientState state) throws IOException {
     for (int count = 0; count < pipelineDepth; count++) {
       // Log-uniform, which approximates Zipf with exponent 1. The key's index is the request id.
-      int index = (int) Math.pow(ROW_COUNT, state.random.nextDouble());
+      int index = (int) Math.pow(rowCount, state.random.nextDouble());
       state.client.addRead(index, token, 0, List.of(keys.get(index)));
     }
     for (int count = 0; count < pipelineDepth; count++) {
