@@ -140,11 +140,11 @@ public final class EventStream implements Closeable {
   }
 
   /**
-   * Discards the unread part of the body and returns the event's CRC-32.
+   * Discards the unread part of the body and verifies the event's CRC-32.
    *
    * @throws BinlogFormatException if it differs from the stored checksum
    */
-  public int finishEvent() throws IOException {
+  public void finishEvent() throws IOException {
     body.skipNBytes(remainingBytes);
     int computed = (int) crc.getValue();
     if (checksumBytes > 0) {
@@ -152,7 +152,6 @@ public final class EventStream implements Closeable {
       BinlogEvent.verifyChecksum(BinlogEvent.readInt(trailer, 0), computed);
       copyBytes(trailer, 0, CHECKSUM_BYTES);
     }
-    return computed;
   }
 
   @Override

@@ -11,12 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param xid for the three XA kinds, the ASCII identifier {@code X'gtrid',X'bqual',formatId}
  * @param commitTimeMicros the primary's commit time, in microseconds since the epoch
  * @param sizeBytes the total length of the transaction's events
- * @param checksum a hash of the events, equal in the binlog file and in the replication stream
  */
 public record TransactionInfo(
-    Gtid gtid,
-    TransactionKind kind,
-    @Nullable String xid,
-    long commitTimeMicros,
-    long sizeBytes,
-    long checksum) {}
+    Gtid gtid, TransactionKind kind, @Nullable String xid, long commitTimeMicros, long sizeBytes) {}

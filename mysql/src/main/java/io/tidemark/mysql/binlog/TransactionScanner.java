@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * memory. Thread-safe: each call uses an instance of its own.
  */
 public final class TransactionScanner {
-  private static final long CHECKSUM_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int TABLE_ID_AND_FLAGS_BYTES = 8;
   private static final int COLUMN_NAME_METADATA = 4;
   private static final Pattern CREATE_KEYWORD =
@@ -32,7 +31,6 @@ public final class TransactionScanner {
   private boolean isComplete;
   private boolean mayHaveLostLabels;
   private long sizeBytes;
-  private long checksum;
 
   private TransactionScanner(GtidEvent gtidEvent) {
     this.gtidEvent = gtidEvent;
@@ -67,7 +65,7 @@ public final class TransactionScanner {
         !mayHaveLostLabels,
         "MySQL logs '?' for a character above U+FFFF in an ENUM or SET label of a copied table; create the table with its own CREATE TABLE statement");
     return new TransactionInfo(
-        gtidEvent.gtid(), kind, xid, gtidEvent.commitTimeMicros(), sizeBytes, checksum);
+        gtidEvent.gtid(), kind, xid, gtidEvent.commitTimeMicros(), sizeBytes);
   }
 
   private void scanPayload(EventStream events) throws IOException {
@@ -80,7 +78,7 @@ public final class TransactionScanner {
   }
 
   private void finishEvent(EventStream events) throws IOException {
-    checksum = checksum * CHECKSUM_MULTIPLIER + Integer.toUnsignedLong(events.finishEvent());
+    events.finishEvent();
     sizeBytes += BinlogEvent.HEADER_BYTES + events.getBodyLength() + BinlogEvent.CHECKSUM_BYTES;
   }
 

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param leaderId the current leader's node id, or null while none is known
  * @param isLeader whether this node leads {@code term} and has applied an entry of that term, so
  *     that its committed log is complete
- * @param committedTerm the term of the last applied entry; no entry of a lower term can commit
- *     later
  * @param isRecovering whether the node started with an old or empty disk and has not caught up
  * @param isCaughtUp whether the node has applied a current leader's commit index since its start
  * @param failure the storage error that has stopped Raft until its automatic restart, or null
@@ -19,7 +17,6 @@ public record ConsensusState(
     long term,
     @Nullable String leaderId,
     boolean isLeader,
-    long committedTerm,
     boolean isRecovering,
     boolean isCaughtUp,
     @Nullable String failure) {}

@@ -9,13 +9,7 @@ import io.tidemark.protocol.NodeRole;
  * @param role its role
  * @param hasBase whether its MySQL server holds the data of this history
  * @param visiblePosition its {@code visible} watermark, negative while void
- * @param firstPosition the lowest position that its log retains
  * @param ageMillis the time since the report arrived; a reachable peer reports every 100 ms
  */
 public record PeerStatus(
-    String nodeId,
-    NodeRole role,
-    boolean hasBase,
-    long visiblePosition,
-    long firstPosition,
-    long ageMillis) {}
+    String nodeId, NodeRole role, boolean hasBase, long visiblePosition, long ageMillis) {}

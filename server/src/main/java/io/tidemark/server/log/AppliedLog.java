@@ -1,6 +1,5 @@
 package io.tidemark.server.log;
 
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -67,11 +66,6 @@ final class AppliedLog implements CommittedLog {
   @Override
   public long getFirstPosition() {
     return seekIndex.getBase().getPosition() + 1;
-  }
-
-  @Override
-  public @Nullable TransactionInfo getLastExpiredInfo() {
-    return seekIndex.getBase().prefix().lastInfo();
   }
 
   @Override

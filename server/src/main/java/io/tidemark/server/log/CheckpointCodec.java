@@ -3,7 +3,6 @@ package io.tidemark.server.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.server.log.store.EntryId;
 import java.nio.ByteBuffer;
@@ -29,11 +28,7 @@ final class CheckpointCodec {
     output.writeLong(state.getPosition());
     FieldCodec.writeGtidSet(output, state.prefix().gtidSet());
     output.writeLong(state.prefix().maxCommitTimeMicros());
-    TransactionInfo lastInfo = state.prefix().lastInfo();
-    output.writeBoolean(lastInfo != null);
-    if (lastInfo != null) {
-      FieldCodec.writeInfo(output, lastInfo);
-    }
+
     output.writeInt(state.prepared().size());
     for (TransactionLocation location : state.prepared().values()) {
       output.writeLong(location.position());
@@ -58,11 +53,7 @@ final class CheckpointCodec {
             input.readLong(),
             FieldCodec.readGenesis(input, this::decodeCatalog),
             decodeCatalog(FieldCodec.readBytes(input)),
-            new PrefixSummary(
-                input.readLong(),
-                FieldCodec.readGtidSet(input),
-                input.readLong(),
-                input.readBoolean() ? FieldCodec.readInfo(input) : null),
+            new PrefixSummary(input.readLong(), FieldCodec.readGtidSet(input), input.readLong()),
             0,
             readPrepared(input));
     Map<String, byte[]> snapshots = new HashMap<>();

@@ -1,6 +1,5 @@
 package io.tidemark.server.log;
 
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -25,9 +24,6 @@ public interface CommittedLog {
    * Returns the lowest readable position: 1 until retention or a Raft snapshot removes a prefix.
    */
   long getFirstPosition();
-
-  /** Returns the metadata of the transaction just before the first position, if there is one. */
-  @Nullable TransactionInfo getLastExpiredInfo();
 
   /** Returns the position of the last committed transaction, or 0 if there is none. */
   long getLastPosition();

@@ -60,7 +60,6 @@ final class FieldCodec {
     output.writeLong(gtid.number()).writeByte(KINDS.indexOf(info.kind()));
     writeName(output, Objects.requireNonNullElse(info.xid(), ""));
     output.writeLong(info.commitTimeMicros()).writeLong(info.sizeBytes());
-    output.writeLong(info.checksum());
   }
 
   static TransactionInfo readInfo(ByteBuf input) {
@@ -69,12 +68,7 @@ final class FieldCodec {
     TransactionKind kind = KINDS.get(input.readByte());
     String xid = readName(input);
     return new TransactionInfo(
-        gtid,
-        kind,
-        xid.isEmpty() ? null : xid,
-        input.readLong(),
-        input.readLong(),
-        input.readLong());
+        gtid, kind, xid.isEmpty() ? null : xid, input.readLong(), input.readLong());
   }
 
   static void writeGenesis(ByteBuf output, Genesis genesis) {

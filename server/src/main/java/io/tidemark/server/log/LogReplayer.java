@@ -90,7 +90,7 @@ final class LogReplayer {
       case EntryCodec.GENESIS -> {
         genesis = FieldCodec.readGenesis(body, Catalog::fromByteArray);
         catalog = genesis.catalog();
-        prefix = new PrefixSummary(0, genesis.baseGtidSet(), 0, null);
+        prefix = new PrefixSummary(0, genesis.baseGtidSet(), 0);
       }
       case EntryCodec.CATALOG -> catalog = Catalog.fromByteArray(FieldCodec.readBytes(body));
       case EntryCodec.TRANSACTIONS -> {

@@ -27,7 +27,7 @@ record LogState(
           0,
           null,
           Catalog.EMPTY,
-          new PrefixSummary(0, GtidSet.EMPTY, 0, null),
+          new PrefixSummary(0, GtidSet.EMPTY, 0),
           0,
           Map.of());
 

@@ -43,11 +43,6 @@ public interface LoggedTransaction {
     return getInfo().gtid();
   }
 
-  /** Returns the digest of the events that the capture computed. */
-  default long getChecksum() {
-    return getInfo().checksum();
-  }
-
   /** Returns the kind of transaction. */
   default TransactionKind getKind() {
     return getInfo().kind();

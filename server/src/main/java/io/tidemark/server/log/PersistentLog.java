@@ -127,10 +127,10 @@ public final class PersistentLog implements Closeable {
   /**
    * Saves due checkpoints, and moves the base past expired or corrupt entries.
    *
-   * @param visiblePosition what the local MySQL server has applied, negative if unknown
+   * @param mysqlPosition what the local MySQL server has synced, negative if unknown
    * @throws CorruptLogException if the log must be opened again to remove a corrupt suffix
    */
-  public synchronized void maintainCheckpoints(long visiblePosition) throws IOException {
+  public synchronized void maintainCheckpoints(long mysqlPosition) throws IOException {
     saveCheckpoints();
     int corruptCount = countCorruptCheckpoints();
     if (corruptCount == checkpoints.size()) {
@@ -138,7 +138,7 @@ public final class PersistentLog implements Closeable {
     }
     int expiredCount =
         RetentionPolicy.countExpiredCheckpoints(
-            checkpoints, settings, getStore()::getSizeBytesFrom, visiblePosition, clock.millis());
+            checkpoints, settings, getStore()::getSizeBytesFrom, mysqlPosition, clock.millis());
     if (corruptCount + expiredCount > 0) {
       removeOldestCheckpoints(Math.max(corruptCount, expiredCount));
     }

@@ -14,13 +14,13 @@ final class RetentionPolicy {
    * Returns how many of the oldest checkpoints to remove.
    *
    * @param sizeBytesFromIndex gives the size of the log from an entry on
-   * @param visiblePosition what the local MySQL server has applied, negative if unknown
+   * @param mysqlPosition what the local MySQL server has synced, negative if unknown
    */
   static int countExpiredCheckpoints(
       List<Checkpoint> checkpoints,
       LogSettings settings,
       LongUnaryOperator sizeBytesFromIndex,
-      long visiblePosition,
+      long mysqlPosition,
       long nowMillis) {
     int expiredCount = 0;
     while (expiredCount + 1 < checkpoints.size()) {
@@ -28,7 +28,7 @@ final class RetentionPolicy {
       long remainingBytes = sizeBytesFromIndex.applyAsLong(nextBase.getIndex() + 1);
       long ageMillis = nowMillis - nextBase.getCommitTimeBoundMillis();
       boolean isExpired =
-          nextBase.state().getPosition() <= visiblePosition
+          nextBase.state().getPosition() <= mysqlPosition
               ? remainingBytes >= settings.retentionBytes()
                   || ageMillis > settings.retentionAge().toMillis()
               : remainingBytes / UNAPPLIED_SIZE_FACTOR >= settings.retentionBytes();

@@ -93,8 +93,7 @@ class PersistentLogTest {
       }
     }
     long firstPosition = log.getLog().getFirstPosition();
-    assertThat(requireNonNull(log.getLog().getLastExpiredInfo()).gtid().number())
-        .isEqualTo(firstPosition - 1);
+    assertThat(firstPosition).isGreaterThan(1);
     assertThat(readNumbers(log.getLog()))
         .isEqualTo(LongStream.rangeClosed(firstPosition, catalogs.size()).boxed().toList());
   }
@@ -144,7 +143,7 @@ class PersistentLogTest {
 
     log.runMaintenance(10);
     assertThat(log.getLog().getFirstPosition()).isEqualTo(11);
-    assertThat(log.getLog().getLastExpiredInfo()).isEqualTo(createTransaction(10, 100).info());
+
     assertThatThrownBy(() -> log.getLog().openCursor(9))
         .isInstanceOf(PositionExpiredException.class);
     assertThat(log.getLog().findPosition(new Gtid(SERVER_UUID, 3))).isEqualTo(10);

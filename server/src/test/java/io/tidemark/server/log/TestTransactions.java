@@ -36,7 +36,7 @@ public final class TestTransactions {
     new SplittableRandom(number).nextBytes(bytes);
     Gtid gtid = new Gtid(SERVER_UUID, number);
     return new BinlogTransaction(
-        new TransactionInfo(gtid, kind, xid, number * 1_000_000, sizeBytes, ~number), bytes);
+        new TransactionInfo(gtid, kind, xid, number * 1_000_000, sizeBytes), bytes);
   }
 
   public static void verifyContent(LoggedTransaction transaction) throws IOException {

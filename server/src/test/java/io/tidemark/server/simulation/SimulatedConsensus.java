@@ -34,7 +34,7 @@ final class SimulatedConsensus implements Consensus {
   private final List<Runnable> listeners = new ArrayList<>();
   private final Map<String, ReceivedStatus> statusesByPeer = new TreeMap<>();
   private final Map<EntryId, CompletableFuture<Void>> proposals = new TreeMap<>();
-  private ConsensusState state = new ConsensusState(0, null, false, 0, true, false, null);
+  private ConsensusState state = new ConsensusState(0, null, false, true, false, null);
   private long catchUpIndex = Long.MAX_VALUE;
   private NodeRole role = NodeRole.RECOVERING;
   private long writerTerm;
@@ -194,7 +194,6 @@ final class SimulatedConsensus implements Consensus {
         leaderId == null ? state.term() : raft.getTerm(),
         leaderId,
         isLeader,
-        appliedId.term(),
         isRecovering,
         !isRecovering && appliedId.index() >= catchUpIndex,
         null);
@@ -240,9 +239,8 @@ final class SimulatedConsensus implements Consensus {
     NodeRole currentRole = role;
     boolean currentHasBase = hasBase;
     long visiblePosition = watermarks.visible().get();
-    long firstPosition = log.getFirstPosition();
+
     return ageMillis ->
-        new PeerStatus(
-            machine.id, currentRole, currentHasBase, visiblePosition, firstPosition, ageMillis);
+        new PeerStatus(machine.id, currentRole, currentHasBase, visiblePosition, ageMillis);
   }
 }

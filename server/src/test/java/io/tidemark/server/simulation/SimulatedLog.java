@@ -1,7 +1,5 @@
 package io.tidemark.server.simulation;
 
-import io.tidemark.mysql.binlog.TransactionInfo;
-import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -71,16 +69,6 @@ final class SimulatedLog implements CommittedLog {
     return positionsByIndex.get(Math.min(disk.baseIndex, getAppliedIndex())) + 1L;
   }
 
-  /** A transaction's id stands for its checksum. */
-  @Override
-  public @Nullable TransactionInfo getLastExpiredInfo() {
-    if (getFirstPosition() == 1) {
-      return null;
-    }
-    Transaction expired = transactions.get((int) getFirstPosition() - 2);
-    return new TransactionInfo(expired.gtid(), TransactionKind.ROWS, null, 0, 0, expired.id());
-  }
-
   @Override
   public long getLastPosition() {
     return transactions.size();
@@ -103,12 +91,7 @@ final class SimulatedLog implements CommittedLog {
 
   @Override
   public long findPosition(Gtid gtid) {
-    for (int position = (int) getFirstPosition() - 1; position <= transactions.size(); position++) {
-      if (gtidSetsByPosition.get(position).contains(gtid)) {
-        return position;
-      }
-    }
-    return NO_POSITION;
+    throw new AssertionError("waits for a GTID are not modelled");
   }
 
   @Override

@@ -34,7 +34,7 @@ final class SyntheticTransactions {
     byte[] bytes = ByteBufUtil.getBytes(output);
     Gtid gtid = new Gtid(TestTransactions.SERVER_UUID, number);
     return new BinlogTransaction(
-        new TransactionInfo(gtid, kind, xid, number * 1000, bytes.length, number), bytes);
+        new TransactionInfo(gtid, kind, xid, number * 1000, bytes.length), bytes);
   }
 
   private static void writeTableMap(ByteBuf body, TableName table) {

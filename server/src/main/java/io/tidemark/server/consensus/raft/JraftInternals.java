@@ -73,6 +73,12 @@ final class JraftInternals {
         || id.index() < logManager.getFirstLogIndex();
   }
 
+  /** Returns whether the log holds an entry of another term at the index of {@code id}. */
+  boolean conflictsWith(EntryId id) {
+    long term = logManager.getTerm(id.index());
+    return term != 0 && term != id.term();
+  }
+
   /** Commits up to {@code id}, which a leader has committed, if the log already holds it. */
   void commitIfPresent(EntryId id) {
     if (id.index() > ballotBox.getLastCommittedIndex()

@@ -13,6 +13,7 @@ import com.google.protobuf.Message;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.recovery.VoteStore;
 import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.SegmentStore;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +23,19 @@ final class JraftRequestHandler {
   private final RaftContext context;
   private final NodeImpl node;
   private final JraftInternals internals;
+  private final SegmentStore store;
   private final VoteStore votes;
 
   JraftRequestHandler(
-      RaftContext context, NodeImpl node, JraftInternals internals, VoteStore votes) {
+      RaftContext context,
+      NodeImpl node,
+      JraftInternals internals,
+      SegmentStore store,
+      VoteStore votes) {
     this.context = context;
     this.node = node;
     this.internals = internals;
+    this.store = store;
     this.votes = votes;
   }
 
@@ -58,8 +65,12 @@ final class JraftRequestHandler {
   private @Nullable Message dispatchRequest(byte type, byte[] body, Responder responder)
       throws IOException {
     return switch (type) {
-      case MessageType.APPEND_ENTRIES ->
-          node.handleAppendEntriesRequest(AppendEntriesRequest.parseFrom(body), responder);
+      case MessageType.APPEND_ENTRIES -> {
+        AppendEntriesRequest request = AppendEntriesRequest.parseFrom(body);
+        checkLeaderEntry(
+            request.getTerm(), new EntryId(request.getPrevLogTerm(), request.getPrevLogIndex()));
+        yield node.handleAppendEntriesRequest(request, responder);
+      }
       case MessageType.REQUEST_VOTE -> handleVoteRequest(RequestVoteRequest.parseFrom(body));
       case MessageType.TIMEOUT_NOW -> {
         if (votes.getRecovery() != null) {
@@ -77,6 +88,23 @@ final class JraftRequestHandler {
     };
   }
 
+  /** A current leader's log contradicts an applied entry only after a forced recovery. */
+  private void checkLeaderEntry(long leaderTerm, EntryId id) throws IOException {
+    EntryId appliedId = context.log().getAppliedId();
+    // Until the store has caught up, it can hold overwritten entries at applied indexes.
+    if (id.index() <= appliedId.index()
+        && store.hasEntry(appliedId)
+        && leaderTerm >= votes.getVote().term()
+        && internals.conflictsWith(id)) {
+      String message =
+          "the shard has discarded committed entry "
+              + id.index()
+              + ", as after force-recover; stop the node, move its data directory away and start it again";
+      context.tracker().setDiverged(message);
+      throw new IOException(message);
+    }
+  }
+
   private Message handleVoteRequest(RequestVoteRequest request) {
     RecoveryRule recovery = votes.getRecovery();
     EntryId candidateLastId = new EntryId(request.getLastLogTerm(), request.getLastLogIndex());
@@ -92,10 +120,11 @@ final class JraftRequestHandler {
   }
 
   private @Nullable Message handleSnapshotRequest(
-      InstallSnapshotRequest request, Responder responder) {
+      InstallSnapshotRequest request, Responder responder) throws IOException {
     EntryId lastId =
         new EntryId(
             request.getMeta().getLastIncludedTerm(), request.getMeta().getLastIncludedIndex());
+    checkLeaderEntry(request.getTerm(), lastId);
     if (!internals.hasCommittedEntry(lastId)) {
       return node.handleInstallSnapshot(request, responder);
     }

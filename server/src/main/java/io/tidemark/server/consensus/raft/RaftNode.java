@@ -46,7 +46,7 @@ final class RaftNode {
     }
     internals = new JraftInternals(node);
     internals.addAppliedListener(stateMachine::handleApplied);
-    requestHandler = new JraftRequestHandler(context, node, internals, votes);
+    requestHandler = new JraftRequestHandler(context, node, internals, store, votes);
   }
 
   EntryId getLastId() {
@@ -69,7 +69,7 @@ final class RaftNode {
   void handleCommitNotice(EntryId id) {
     if (id.term() >= votes.getVote().term()) {
       announcedId = id;
-      context.tracker().recordLeaderCommit(id.index());
+      context.tracker().recordLeaderCommit(id);
       internals.commitIfPresent(id);
     }
   }
@@ -82,7 +82,7 @@ final class RaftNode {
       return;
     }
     writer = new TermWriter(term, proposal -> proposal.submitTo(node, term), this::getStoredIndex);
-    context.tracker().recordLeaderCommit(context.log().getAppliedId().index());
+    context.tracker().recordLeaderCommit(context.log().getAppliedId());
     context.tracker().setLeader(term, context.config().nodeId());
   }
 

@@ -8,7 +8,11 @@ import io.tidemark.server.log.PersistentLog;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.SegmentStore;
 import io.tidemark.server.log.store.UnsupportedFormatException;
+import io.tidemark.server.watermark.Watermark;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Queue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +47,11 @@ final class RaftSupervisor {
   private final StateTracker tracker;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("raft-supervisor", true));
+
+  /** The {@code visible} watermark at each of the last deletion times, oldest first. */
+  private final Queue<Long> visibleSamples =
+      new ArrayDeque<>(Collections.nCopies(3, Watermark.VOID));
+
   private volatile @Nullable Session session;
   private long restartTimeNs = System.nanoTime();
   private long deletionTimeNs = System.nanoTime();
@@ -103,7 +112,7 @@ final class RaftSupervisor {
       Session current = session;
       String failure = tracker.getState().failure();
       if (current == null) {
-        if (System.nanoTime() - restartTimeNs >= 0) {
+        if (System.nanoTime() - restartTimeNs >= 0 && !tracker.hasDiverged()) {
           openSession();
         }
       } else if (failure != null) {
@@ -125,7 +134,7 @@ final class RaftSupervisor {
     SegmentStore store = log.open();
     context.advanceDurable();
     // Retention comes first, because it may be what makes a full disk usable again.
-    log.maintainCheckpoints(context.watermarks().visible().get());
+    log.maintainCheckpoints(getSyncedMysqlPosition());
     store.truncatePrefix(log.getBaseId().index());
     store.prepareSpareSegment();
     VoteStore votes = VoteStore.open(context.config(), store);
@@ -152,15 +161,22 @@ final class RaftSupervisor {
       current.votes().endRecoveryIfComplete();
       tracker.setRecovering(current.votes().getRecovery() != null);
     }
-    log.maintainCheckpoints(context.watermarks().visible().get());
+    log.maintainCheckpoints(getSyncedMysqlPosition());
     node.maintain();
     // JRaft treats a missing entry as fatal, so reads that began before the base moved get time.
     if (System.nanoTime() - deletionTimeNs >= 0) {
       current.store().truncatePrefix(deletableIndex);
       deletableIndex = log.getBaseId().index();
+      visibleSamples.remove();
+      visibleSamples.add(context.watermarks().visible().get());
       deletionTimeNs = System.nanoTime() + DELETION_DELAY_NS;
     }
     current.store().prepareSpareSegment();
+  }
+
+  /** MySQL fsyncs about once a second, and needs the log again for what a crash loses. */
+  private long getSyncedMysqlPosition() {
+    return Math.min(Collections.min(visibleSamples), context.watermarks().visible().get());
   }
 
   private void handleFailure(String message) {

@@ -12,7 +12,6 @@ import org.slf4j.LoggerFactory;
 /** Derives the {@link ConsensusState} from Raft's events, and notifies listeners. Thread-safe. */
 final class StateTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTracker.class);
-  private static final long UNKNOWN_INDEX = Long.MAX_VALUE;
 
   private final String nodeId;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -21,7 +20,8 @@ final class StateTracker {
   private EntryId appliedId = EntryId.NONE;
   private boolean isRecovering = true;
   private @Nullable String failure;
-  private volatile long catchUpIndex = UNKNOWN_INDEX;
+  private volatile @Nullable EntryId catchUpId;
+  private volatile boolean hasDiverged;
   private volatile ConsensusState state;
 
   StateTracker(String nodeId) {
@@ -57,9 +57,9 @@ final class StateTracker {
   }
 
   /** Records a current leader's commit index. Applying the first one completes catching up. */
-  void recordLeaderCommit(long index) {
-    if (catchUpIndex == UNKNOWN_INDEX) {
-      updateState(() -> catchUpIndex = Math.min(catchUpIndex, index));
+  void recordLeaderCommit(EntryId id) {
+    if (catchUpId == null) {
+      updateState(() -> catchUpId = Objects.requireNonNullElse(catchUpId, id));
     }
   }
 
@@ -72,13 +72,23 @@ final class StateTracker {
     updateState(() -> failure = Objects.requireNonNullElse(failure, message));
   }
 
+  /** Records a failure that no restart repairs, and after which the node must not serve. */
+  void setDiverged(String message) {
+    hasDiverged = true;
+    setFailure(message);
+  }
+
+  boolean hasDiverged() {
+    return hasDiverged;
+  }
+
   /** Forgets the failure, and what was learned before it. */
   void resetAfterOpening(boolean newIsRecovering) {
     updateState(
         () -> {
           failure = null;
           leaderId = null;
-          catchUpIndex = UNKNOWN_INDEX;
+          catchUpId = null;
           isRecovering = newIsRecovering;
         });
   }
@@ -101,9 +111,8 @@ final class StateTracker {
         term,
         activeLeaderId,
         nodeId.equals(activeLeaderId),
-        appliedId.term(),
-        isRecovering,
-        failure == null && !isRecovering && appliedId.index() >= catchUpIndex,
+        isRecovering || hasDiverged,
+        failure == null && !isRecovering && catchUpId != null && appliedId.isAtLeast(catchUpId),
         failure);
   }
 }

@@ -27,11 +27,10 @@ final class StatusExchange {
 
   private record LocalStatus(NodeRole role, boolean hasBase) {}
 
-  private record ReceivedStatus(
-      long visiblePosition, long firstPosition, boolean hasBase, NodeRole role, long timeNs) {
+  private record ReceivedStatus(long visiblePosition, boolean hasBase, NodeRole role, long timeNs) {
     PeerStatus toPeerStatus(String peerId) {
       long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timeNs);
-      return new PeerStatus(peerId, role, hasBase, visiblePosition, firstPosition, ageMillis);
+      return new PeerStatus(peerId, role, hasBase, visiblePosition, ageMillis);
     }
   }
 
@@ -70,7 +69,7 @@ final class StatusExchange {
       output.writeLong(report.lastId().term()).writeLong(report.lastId().index());
     }
     output.writeLong(context.watermarks().visible().get());
-    output.writeLong(context.log().getCommittedLog().getFirstPosition());
+
     output.writeBoolean(status.hasBase()).writeCharSequence(status.role().name(), UTF_8);
     return ByteBufUtil.getBytes(output);
   }
@@ -100,7 +99,6 @@ final class StatusExchange {
 
   private static ReceivedStatus decodeStatus(ByteBuf input) {
     return new ReceivedStatus(
-        input.readLong(),
         input.readLong(),
         input.readBoolean(),
         NodeRole.valueOf(input.toString(UTF_8)),

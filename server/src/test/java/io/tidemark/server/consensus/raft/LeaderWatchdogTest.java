@@ -38,6 +38,6 @@ class LeaderWatchdogTest {
   }
 
   private static ConsensusState createState(long term, @Nullable String leaderId) {
-    return new ConsensusState(term, leaderId, false, term, false, true, null);
+    return new ConsensusState(term, leaderId, false, false, true, null);
   }
 }

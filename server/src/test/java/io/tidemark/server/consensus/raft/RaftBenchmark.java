@@ -133,7 +133,7 @@ public final class RaftBenchmark {
     appendInClosedLoop(
         sizeBytes / chunk.length, 32, index -> writer.appendChunk(index == 0, chunk));
     Gtid gtid = new Gtid(SERVER_UUID, ++lastNumber);
-    TransactionInfo info = new TransactionInfo(gtid, TransactionKind.ROWS, null, 0, sizeBytes, 0);
+    TransactionInfo info = new TransactionInfo(gtid, TransactionKind.ROWS, null, 0, sizeBytes);
     writer.appendLastChunk(info, new byte[0]).get();
     System.out.printf("1 GiB transaction: %.2f s%n", getSecondsSince(startNs));
   }

@@ -205,6 +205,29 @@ class RaftConsensusIT {
   }
 
   @Test
+  void stopsNodeWhoseCommitsForcedRecoveryDiscarded() throws Exception {
+    Member formerLeader = leader;
+    otherFollower.stop();
+    leader.getWriter().appendTransactions(List.of(createTransaction(999, 300_000))).get();
+    group.waitUntil(
+        () -> !TestFiles.listFiles(leader.config.logDirectory(), ".checkpoint").isEmpty());
+    follower.stop();
+    leader.stop();
+    follower.deleteLog();
+    follower.start();
+    otherFollower.start();
+    follower.getConsensus().forceRecover();
+    findLeader();
+    appendTransactions(10, 500);
+
+    formerLeader.start();
+    group.waitUntil(() -> formerLeader.getState().failure() != null);
+    assertThat(formerLeader.getState().failure()).contains("force-recover");
+    assertThat(formerLeader.getState().isRecovering()).isTrue();
+    verifyCopies(group.getOthers(formerLeader));
+  }
+
+  @Test
   void rebuildsFollowerBeyondRetentionFromSnapshot() throws Exception {
     follower.stop();
     submitCommand(leader);
