@@ -5,6 +5,8 @@
 # with "-", measurements are read from stdin, one per line.
 # Environment: JAVA_HOME (JDK 21+), CPU_LIST (default: all), VALKEY_DIRECTORY (for "valkey").
 # Listens on 127.0.0.1:13400-13420. Latencies are printed as p50/p99/p99.9.
+# Lists of JVM options, measurement arguments and pids are split into words on purpose.
+# shellcheck disable=SC2046,SC2086,SC2206
 set -euo pipefail
 source_directory=$(dirname "$(realpath "$0")")
 mysql_directory=$(realpath "$1")

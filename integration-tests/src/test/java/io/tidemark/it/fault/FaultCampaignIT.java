@@ -125,7 +125,8 @@ public class FaultCampaignIT {
       return new FaultRun(
               cluster,
               LoadSettings.createSmall(
-                  SHARD_COUNT, RATE_PER_SECOND, CONSUMER_COUNT, FaultRun.MAX_DURATION, seed))
+                  SHARD_COUNT, RATE_PER_SECOND, CONSUMER_COUNT, FaultRun.MAX_DURATION, seed),
+              /* hasSchemaChanges= */ true)
           .runScenarios(scenarios);
     } catch (Exception | Error e) {
       LOGGER.error("The cluster with seed {} failed", seed, e);

@@ -21,7 +21,10 @@ class FaultIT {
             "empty-disk-without-leader");
     try (FaultCluster cluster = new FaultCluster(TestCluster.builder())) {
       FaultRun.Result result =
-          new FaultRun(cluster, LoadSettings.createSmall(1, 100, 2, FaultRun.MAX_DURATION, 1))
+          new FaultRun(
+                  cluster,
+                  LoadSettings.createSmall(1, 100, 2, FaultRun.MAX_DURATION, 1),
+                  /* hasSchemaChanges= */ false)
               .runScenarios(scenarios);
 
       assertThat(result.outcomes().get(0).isFailover()).isTrue();

@@ -1,6 +1,7 @@
 package io.tidemark.it.fault;
 
 import io.tidemark.cli.cluster.ProcessIdentity;
+import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.DurableFiles;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -118,6 +120,21 @@ record FaultNode(TestCluster cluster, ProxyNetwork network, NodeConfig config, L
   /** Deletes what a reboot loses. */
   void deleteMarker() throws IOException {
     DurableFiles.deleteRecursively(config.getMarkerDirectory());
+  }
+
+  /** Makes about half of the files durable, as the kernel's writeback can in any order. */
+  void syncRandomFiles(Random random) throws IOException {
+    try (Stream<Path> files = Files.walk(getDataDirectory())) {
+      for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+        if (random.nextBoolean()) {
+          DurableFiles.sync(file);
+        }
+      }
+    }
+  }
+
+  CommandResult runSwitchover() throws IOException, InterruptedException {
+    return cluster.runCommand("switchover", "--shard", config.self().shard());
   }
 
   void eraseDisk() throws IOException {

@@ -73,12 +73,15 @@ final class FaultRun {
   private final FaultCluster faultCluster;
   private final TestCluster cluster;
   private final LoadSettings settings;
+  private final boolean hasSchemaChanges;
   private final Random random;
   private final RunClock clock = new RunClock();
   private final List<String> oldPrimaryIds = new ArrayList<>();
   private final List<String> newPrimaryIds = new ArrayList<>();
 
-  FaultRun(FaultCluster faultCluster, LoadSettings settings) {
+  /** With {@code hasSchemaChanges}, a {@link SchemaChurn} runs on shard 0. */
+  FaultRun(FaultCluster faultCluster, LoadSettings settings, boolean hasSchemaChanges) {
+    this.hasSchemaChanges = hasSchemaChanges;
     this.faultCluster = faultCluster;
     this.settings = settings;
     cluster = faultCluster.getCluster();
@@ -164,8 +167,14 @@ final class FaultRun {
       Thread.sleep(QUIET_TIME_MS);
       cluster.waitUntil(
           "the observers have caught up", () -> observers.areCaughtUp(MAX_INITIAL_LAG));
-      for (Scenario scenario : scenarios) {
-        history.append(injectFault(scenario, random.nextInt(settings.countShards())));
+      try (SchemaChurn churn =
+          hasSchemaChanges ? new SchemaChurn(cluster, 0, settings.seed()) : null) {
+        for (Scenario scenario : scenarios) {
+          history.append(injectFault(scenario, random.nextInt(settings.countShards())));
+        }
+        if (churn != null) {
+          churn.verifyCopies();
+        }
       }
       worker.stopLoad();
       gatewayWorker.stopLoad();

@@ -59,7 +59,7 @@ class RecoveryTimeIT {
     try (FaultCluster cluster =
         new FaultCluster(TestCluster.builder().nodeJavaOptions("-XX:TieredStopAtLevel=4"))) {
       List<FaultRun.Outcome> outcomes =
-          new FaultRun(cluster, settings)
+          new FaultRun(cluster, settings, /* hasSchemaChanges= */ false)
               .runScenarios(
                   Collections.nCopies(REPEAT_COUNT, round).stream().flatMap(List::stream).toList())
               .outcomes();

@@ -7,6 +7,7 @@ import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.fault.FaultNode.Victim;
 import io.tidemark.it.fault.Scenario.Roles;
+import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.testkit.fault.ProxyNetwork;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -198,21 +200,19 @@ final class Scenarios {
         });
     addForBothRoles(
         "disk-stalled", (roles, node) -> node.disk().stallWrites(Duration.ofMillis(LONG_FAULT_MS)));
-    addForBothRoles("disk-power-loss", (roles, node) -> cutPower(node));
+    addForBothRoles("disk-power-loss", Scenarios::cutPower);
     addScenario(
         "disk-power-loss-all",
-        roles -> Tasks.runInParallel(roles.listNodes(), Scenarios::cutPower));
+        roles -> Tasks.runInParallel(roles.listNodes(), node -> cutPower(roles, node)));
+    addScenario(
+        "disk-power-loss-in-switchover", roles -> interruptSwitchover(roles, Scenarios::cutPower));
   }
 
   private void addOperations() {
+    addScenario("switchover", roles -> roles.primary().runSwitchover().assertSuccess());
     addScenario(
-        "switchover",
-        roles ->
-            roles
-                .primary()
-                .cluster()
-                .runCommand("switchover", "--shard", roles.primary().config().self().shard())
-                .assertSuccess());
+        "kill-in-switchover",
+        roles -> interruptSwitchover(roles, (unused, node) -> node.killProcesses()));
     for (String setting :
         List.of(
             "rpl_semi_sync_source_enabled=OFF",
@@ -271,10 +271,22 @@ final class Scenarios {
     Thread.sleep(5000);
   }
 
-  private static void cutPower(FaultNode node) throws Exception {
+  private static void cutPower(Roles roles, FaultNode node) throws Exception {
     node.killProcesses();
     node.deleteMarker();
+    if (roles.random().nextBoolean()) {
+      node.syncRandomFiles(roles.random());
+    }
     node.disk().dropUnsyncedWrites();
+  }
+
+  /** Injects {@code fault} into the old primary just after it has stepped down. */
+  private static void interruptSwitchover(Roles roles, NodeFault fault) throws Exception {
+    Future<CommandResult> command = Tasks.startTask("switchover", roles.primary()::runSwitchover);
+    FaultNode.awaitStep(List.of(roles.primary()), "(?!leader of)");
+    Thread.sleep(roles.random().nextInt(100));
+    fault.inject(roles, roles.primary());
+    command.get();
   }
 
   private static void changeSetting(FaultNode node, String assignment) throws Exception {

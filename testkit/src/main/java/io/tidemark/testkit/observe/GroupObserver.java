@@ -29,7 +29,8 @@ final class GroupObserver {
   private final Set<Integer> unfinishedShards = ConcurrentHashMap.newKeySet();
   private final CountDownLatch finished = new CountDownLatch(1);
 
-  GroupObserver(TidemarkClient client, List<Token> startTokens, HistoryWriter history) {
+  GroupObserver(
+      TidemarkClient client, BenchSchema schema, List<Token> startTokens, HistoryWriter history) {
     this.client = client;
     this.history = history;
     SubscriptionRequest.Builder builder = SubscriptionRequest.builder();
@@ -37,7 +38,8 @@ final class GroupObserver {
       builder.shard(token.shard()).from(token);
       unfinishedShards.add(token.shard());
     }
-    request = builder.build();
+    BenchSchema.WRITTEN_TABLES.forEach(table -> builder.table(schema.getTable(table)));
+    request = builder.table(schema.getTable(BenchSchema.MARKERS)).build();
   }
 
   /** Returns once the group has handled every shard's end marker. */

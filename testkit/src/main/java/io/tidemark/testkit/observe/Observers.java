@@ -43,7 +43,8 @@ public final class Observers implements AutoCloseable {
     NodeHttp http = new NodeHttp(config);
     jdbc = JdbcClient.connect(config);
     client = TidemarkClient.connect(config);
-    startObserver(new GroupObserver(client, startTokens, history), GroupObserver::recordGroup);
+    startObserver(
+        new GroupObserver(client, schema, startTokens, history), GroupObserver::recordGroup);
     for (Token token : startTokens) {
       var firstChange = new ObservedShard.ObservedChange(token, new RowId(BenchSchema.ORDERS, 1));
       ObservedShard shard =
