@@ -26,13 +26,12 @@ public final class ExecutedGtidReader {
     return queryGtidSet("SELECT @@global.gtid_executed", 1);
   }
 
-  /** Returns the set once it contains {@code gtid} or {@code timeout} has passed. */
-  public GtidSet awaitExecuted(Gtid gtid, Duration timeout) throws SQLException {
+  /** Returns the set once it contains {@code expected} or {@code timeout} has passed. */
+  public GtidSet awaitExecuted(GtidSet expected, Duration timeout) throws SQLException {
     double timeoutSeconds = Math.max(1, timeout.toMillis()) / 1000.0;
     return queryGtidSet(
         "SELECT WAIT_FOR_EXECUTED_GTID_SET('"
-            + gtid
-            + "',"
+            + expected + "',"
             + timeoutSeconds
             + ") w,@@global.gtid_executed e",
         2);

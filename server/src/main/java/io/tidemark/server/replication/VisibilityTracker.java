@@ -1,5 +1,8 @@
 package io.tidemark.server.replication;
 
+import io.tidemark.mysql.binlog.TransactionKind;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.replication.ExecutedGtidReader;
@@ -21,6 +24,17 @@ public final class VisibilityTracker extends ReplicationTask {
   /** How often an idle or stalled server is checked for a lost connection and errant GTIDs. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
+  /**
+   * One query waits for this many small transactions at most. MySQL finishes them within about the
+   * time of another round trip. See journal/replica-apply-cost.md.
+   */
+  private static final int MAX_BATCH_COUNT = 16;
+
+  private static final int MAX_BATCHED_TRANSACTION_BYTES = 16 << 10;
+
+  /** Bounds how long a blocked transaction delays the earlier ones of its batch. */
+  private static final Duration BATCH_TIMEOUT = Duration.ofMillis(20);
+
   /** A fresh clone can be ahead of this node's log by the replication delay. */
   private static final Duration LOG_CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
 
@@ -29,8 +43,8 @@ public final class VisibilityTracker extends ReplicationTask {
   private final ExecutedGtidReader gtidReader;
   private final Object publicationLock = new Object();
 
-  /** The first transaction that is not known to be visible, if the log has one. */
-  private @Nullable LoggedTransaction pending;
+  /** The first committed transactions that are not known to be visible, at most one batch. */
+  private final Deque<LoggedTransaction> pending = new ArrayDeque<>();
 
   private VisibilityTracker(
       MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Runnable failureListener)
@@ -69,25 +83,53 @@ public final class VisibilityTracker extends ReplicationTask {
   }
 
   private long findVisiblePosition(LogCursor cursor, GtidSet executed) {
-    if (pending == null) {
-      pending = cursor.poll();
+    while (fillPending(cursor) && executed.contains(pending.getFirst().getGtid())) {
+      pending.removeFirst();
     }
-    while (pending != null && executed.contains(pending.getGtid())) {
-      pending = cursor.poll();
+    return cursor.getPosition() - pending.size();
+  }
+
+  /** Returns whether any transaction is pending. */
+  private boolean fillPending(LogCursor cursor) {
+    while (pending.size() < MAX_BATCH_COUNT) {
+      LoggedTransaction next = cursor.poll();
+      if (next == null) {
+        break;
+      }
+      pending.add(next);
     }
-    return pending == null ? cursor.getPosition() : pending.getPosition() - 1;
+    return !pending.isEmpty();
   }
 
   private GtidSet awaitProgress(LogCursor cursor) throws SQLException {
-    if (pending == null) {
-      if (watermarks.durable().get() <= cursor.getPosition()) {
-        parkThread(CHECK_INTERVAL);
-      }
-      pending = cursor.poll();
+    if (!fillPending(cursor)) {
+      awaitCommit(cursor.getPosition() + 1);
     }
-    return pending == null
-        ? gtidReader.readExecuted()
-        : gtidReader.awaitExecuted(pending.getGtid(), CHECK_INTERVAL);
+    if (!fillPending(cursor)) {
+      return gtidReader.readExecuted();
+    }
+    GtidSet expected = GtidSet.EMPTY;
+    for (LoggedTransaction transaction : pending) {
+      if (expected.isEmpty() || isBatchable(transaction)) {
+        expected = expected.with(transaction.getGtid());
+      } else {
+        break;
+      }
+    }
+    return gtidReader.awaitExecuted(expected, BATCH_TIMEOUT);
+  }
+
+  private static boolean isBatchable(LoggedTransaction transaction) {
+    return transaction.getKind() == TransactionKind.ROWS
+        && transaction.getSizeBytes() <= MAX_BATCHED_TRANSACTION_BYTES;
+  }
+
+  /** Loops because a commit during the last query leaves a wake-up that would cost another query. */
+  private void awaitCommit(long position) {
+    long deadlineNs = System.nanoTime() + CHECK_INTERVAL.toNanos();
+    while (isRunning() && watermarks.durable().get() < position && System.nanoTime() - deadlineNs < 0) {
+      parkThread(CHECK_INTERVAL);
+    }
   }
 
   private LogPrefix awaitLogContaining(GtidSet executed, Duration timeout)
