@@ -46,4 +46,5 @@ Tests with unusual statements from an ordinary account found three cases that a 
   replicas got other `ENUM` labels. The feed corrects the label of the character set.
 - That text has `?` for characters above U+FFFF. The information is lost, so the capture refuses the transaction.
 - An event schedule with a user variable logs a `USER_VAR` event in row format too. `GTID_ONLY=1` requires `REQUIRE_ROW_FORMAT=1`,
-  under which a replica rejects that event type, so the capture refuses it.
+  under which a replica rejects that event type, so the capture refused it until the applier stopped using `GTID_ONLY`
+  (see [replica-apply-cost.md](replica-apply-cost.md)).

@@ -96,7 +96,7 @@ class AdoptionIT {
     source.execute(
         "ALTER TABLE shop.orders ENGINE = InnoDB",
         "INSTALL PLUGIN clone SONAME 'mysql_clone.so'",
-        "SET GLOBAL time_zone = SYSTEM",
+        "SET GLOBAL time_zone = '+00:00'",
         "REVOKE ALL ON `sh%`.* FROM clerk",
         "GRANT ALL ON shop.* TO clerk");
     source.execute("XA START 'x'", INSERT, "XA END 'x'", "XA PREPARE 'x'");

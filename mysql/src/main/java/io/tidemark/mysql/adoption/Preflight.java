@@ -86,8 +86,8 @@ final class Preflight {
 
   private void checkSettings() throws SQLException {
     for (String name : MATCHING_VARIABLES) {
-      String sourceValue = source.readVariable(name);
-      String targetValue = target.readVariable(name);
+      String sourceValue = readSetting(source, name);
+      String targetValue = readSetting(target, name);
       if (!sourceValue.equals(targetValue)) {
         addObstacle(
             "%s is '%s', but the nodes would use '%s'".formatted(name, sourceValue, targetValue),
@@ -154,6 +154,15 @@ final class Preflight {
             "grant the privileges on each schema by its unescaped name, and revoke this grant");
       }
     }
+  }
+
+  private static String readSetting(SqlRunner server, String name) throws SQLException {
+    String value = server.readVariable(name);
+    boolean isSystemUtc =
+        name.equals("time_zone")
+            && value.equals("SYSTEM")
+            && server.readVariable("system_time_zone").equals("UTC");
+    return isSystemUtc ? "+00:00" : value;
   }
 
   private static List<String> listActivePlugins(SqlRunner server) throws SQLException {

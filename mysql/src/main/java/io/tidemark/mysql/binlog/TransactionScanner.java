@@ -94,10 +94,9 @@ public final class TransactionScanner {
         boolean isOnePhase = event.parseBody(body -> body.get() != 0);
         completeAs(isOnePhase ? kind : TransactionKind.XA_PREPARE, isOnePhase ? null : xid);
       }
+      // These also precede a CREATE EVENT whose schedule uses a user variable or RAND().
       case EventType.INTVAR, EventType.RAND, EventType.USER_VAR ->
-          throw createUnsupportedError(
-              STATEMENT_FORMAT
-                  + ", and the schedule of an event cannot use RAND() or a user variable");
+          checkSupported(!hasBegun, STATEMENT_FORMAT);
       case EventType.INCIDENT ->
           throw createUnsupportedError("MySQL reports changes that are missing from the binlog");
       default -> throw createUnsupportedError("it has an unexpected " + event);

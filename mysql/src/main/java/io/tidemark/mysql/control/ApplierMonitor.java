@@ -31,6 +31,17 @@ public final class ApplierMonitor {
     this.timeout = timeout;
   }
 
+  public int readWorkerCount() throws SQLException {
+    return Integer.parseInt(
+        session.execute(timeout, "SELECT @@global.replica_parallel_workers AS n").get(0).get("n"));
+  }
+
+  /** Returns how many pages InnoDB has had to read from disk since the server started. */
+  public long readPageReadCount() throws SQLException {
+    String sql = "SHOW GLOBAL STATUS LIKE 'Innodb_buffer_pool_reads'";
+    return Long.parseLong(session.execute(timeout, sql).get(0).get("Value"));
+  }
+
   public Optional<StopReason> findStopReason() throws SQLException {
     List<ResultRow> channels = session.execute(timeout, "SHOW REPLICA STATUS");
     if (channels.size() != 1) {

@@ -68,15 +68,22 @@ public final class MysqlAdmin {
   /** Discards any relay log and inherited channel, and replicates from {@code source}. */
   public void startReplica(MysqlEndpoint source) throws SQLException {
     session.execute(TIMEOUT, "RESET REPLICA ALL");
+    // GTID_ONLY would force a coordinator thread, which spins while its workers are busy.
     session.execute(
         TIMEOUT,
         "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_AUTO_POSITION = 1,"
-            + " GTID_ONLY = 1, REQUIRE_ROW_FORMAT = 1, SOURCE_CONNECT_RETRY = 1,"
-            + " SOURCE_RETRY_COUNT = 10",
+            + " SOURCE_CONNECT_RETRY = 1, SOURCE_RETRY_COUNT = 10",
         source.host(),
         source.port());
     session.execute(
         TIMEOUT, "START REPLICA USER = ? PASSWORD = ?", source.user(), source.password());
+  }
+
+  /** Restarts the applier with {@code workerCount} parallel workers, or single-threaded for 0. */
+  public void setApplierWorkerCount(int workerCount) throws SQLException {
+    session.execute(TIMEOUT, "STOP REPLICA SQL_THREAD");
+    session.execute(TIMEOUT, "SET GLOBAL replica_parallel_workers = ?", workerCount);
+    session.execute(TIMEOUT, "START REPLICA SQL_THREAD");
   }
 
   public void stopReplica() throws SQLException {

@@ -79,7 +79,9 @@ public final class MysqlOptions {
           entry("innodb_flush_log_at_trx_commit", "0"),
           entry("sync_relay_log", "0"),
           entry("innodb_log_writer_threads", "0"),
-          entry("replica_parallel_workers", "4"));
+          entry("sync_source_info", "0"),
+          // The node starts workers while disk reads limit the applier.
+          entry("replica_parallel_workers", "0"));
 
   /** Options that bypass a safety setting, or that move files or listeners that the node owns. */
   private static final Pattern UNSAFE_OPTIONS =

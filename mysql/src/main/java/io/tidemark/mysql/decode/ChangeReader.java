@@ -119,6 +119,9 @@ public final class ChangeReader implements AutoCloseable {
           EventType.GTID_TAGGED,
           EventType.XID,
           EventType.XA_PREPARE,
+          EventType.INTVAR,
+          EventType.RAND,
+          EventType.USER_VAR,
           EventType.ROWS_QUERY -> {}
       default -> throw new IllegalArgumentException("unsupported event type " + event.getType());
     }

@@ -1,6 +1,5 @@
 package io.tidemark.mysql.replication;
 
-import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -31,7 +30,8 @@ public final class ExecutedGtidReader {
     double timeoutSeconds = Math.max(1, timeout.toMillis()) / 1000.0;
     return queryGtidSet(
         "SELECT WAIT_FOR_EXECUTED_GTID_SET('"
-            + expected + "',"
+            + expected
+            + "',"
             + timeoutSeconds
             + ") w,@@global.gtid_executed e",
         2);

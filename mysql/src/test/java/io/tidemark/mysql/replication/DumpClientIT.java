@@ -169,8 +169,7 @@ class DumpClientIT {
         "SET binlog_row_image = MINIMAL, binlog_transaction_compression = ON; UPDATE shop.orders SET amount = 2 | binlog_row_image",
         "SET GLOBAL binlog_row_metadata = MINIMAL; DELETE FROM shop.orders | binlog_row_metadata",
         "INSERT INTO shop.legacy VALUES (1) | InnoDB",
-        "CREATE TABLE shop.emoji (e ENUM('a','😀')) SELECT 'a' e | U+FFFF",
-        "SET @n = 1; CREATE EVENT shop.e ON SCHEDULE EVERY @n DAY DISABLE DO DO 1 | user variable"
+        "CREATE TABLE shop.emoji (e ENUM('a','😀')) SELECT 'a' e | U+FFFF"
       })
   void refusesTransactionsThatGiveNoCorrectEvents(String statements, String expectedReason)
       throws Exception {

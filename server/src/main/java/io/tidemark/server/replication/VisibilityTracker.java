@@ -1,8 +1,6 @@
 package io.tidemark.server.replication;
 
 import io.tidemark.mysql.binlog.TransactionKind;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.replication.ExecutedGtidReader;
@@ -13,7 +11,8 @@ import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.watermark.Watermarks;
 import java.sql.SQLException;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Publishes the {@code visible} watermark of one MySQL process, in any role. It voids the watermark
@@ -124,10 +123,14 @@ public final class VisibilityTracker extends ReplicationTask {
         && transaction.getSizeBytes() <= MAX_BATCHED_TRANSACTION_BYTES;
   }
 
-  /** Loops because a commit during the last query leaves a wake-up that would cost another query. */
+  /**
+   * Loops because a commit during the last query leaves a wake-up that would cost another query.
+   */
   private void awaitCommit(long position) {
     long deadlineNs = System.nanoTime() + CHECK_INTERVAL.toNanos();
-    while (isRunning() && watermarks.durable().get() < position && System.nanoTime() - deadlineNs < 0) {
+    while (isRunning()
+        && watermarks.durable().get() < position
+        && System.nanoTime() - deadlineNs < 0) {
       parkThread(CHECK_INTERVAL);
     }
   }

@@ -2,15 +2,20 @@ package io.tidemark.server.supervisor;
 
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
+import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.SafetySettingsCheck;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.watermark.Watermarks;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The periodic checks of one MySQL process and its disk. Not thread-safe. */
 final class HealthCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(HealthCheck.class);
+
   /** On a full disk MySQL waits without an error, so the node stops it just before that. */
   private static final long MIN_FREE_BYTES = 8 << 20;
 
@@ -22,9 +27,12 @@ final class HealthCheck {
   private final MysqlDataDirectory directory;
   private final Watermarks watermarks;
   private final Duration timeout;
+  private final ApplierScaling scaling = new ApplierScaling();
   private long lastCostlyCheckNs = System.nanoTime();
   private long lastProgressNs = System.nanoTime();
+  private long lastScalingSampleNs = System.nanoTime();
   private long lastVisiblePosition;
+  private boolean isApplierStalled;
 
   HealthCheck(
       AdminSession session, MysqlDataDirectory directory, Watermarks watermarks, Duration timeout) {
@@ -52,6 +60,7 @@ final class HealthCheck {
       checkFreeSpace();
       if (isApplying) {
         checkApplier();
+        scaleApplier();
       }
     }
   }
@@ -90,12 +99,34 @@ final class HealthCheck {
           null);
     }
     long visiblePosition = watermarks.visible().get();
-    if (visiblePosition != lastVisiblePosition || visiblePosition >= watermarks.fed().get()) {
+    isApplierStalled =
+        visiblePosition == lastVisiblePosition && visiblePosition < watermarks.fed().get();
+    if (!isApplierStalled) {
       lastVisiblePosition = visiblePosition;
       lastProgressNs = System.nanoTime();
     } else if (System.nanoTime() - lastProgressNs > MAX_APPLIER_STALL.toNanos()) {
       applier.killBlockers(MAX_APPLIER_STALL);
       lastProgressNs = System.nanoTime();
+    }
+  }
+
+  private void scaleApplier() throws SQLException {
+    long nowNs = System.nanoTime();
+    // Stopping a stalled applier would roll back its large transaction.
+    if (nowNs - lastScalingSampleNs < ApplierScaling.SAMPLE_INTERVAL.toNanos()
+        || isApplierStalled) {
+      return;
+    }
+    lastScalingSampleNs = nowNs;
+    ApplierScaling.Sample sample =
+        new ApplierScaling.Sample(
+            watermarks.durable().get(), lastVisiblePosition, applier.readPageReadCount());
+    int workerCount = applier.readWorkerCount();
+    int newCount = scaling.chooseWorkerCount(workerCount, sample);
+    if (newCount != workerCount) {
+      LOG.info(
+          "Setting replica_parallel_workers to {} for the current rate of disk reads", newCount);
+      new MysqlAdmin(session).setApplierWorkerCount(newCount);
     }
   }
 }

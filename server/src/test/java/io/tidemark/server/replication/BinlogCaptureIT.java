@@ -91,7 +91,8 @@ class BinlogCaptureIT extends ReplicationFixture {
         "XA START 'e'; SELECT * FROM t; XA END 'e'; XA PREPARE 'e'; XA ROLLBACK 'e'",
         "CREATE TABLE u (id INT PRIMARY KEY, a INT, v INT AS (a + 1), KEY ((a * 2))); INSERT INTO u (id, a) VALUES (1, 1); UPDATE u SET a = 2; DELETE FROM u",
         "CREATE TABLE u (id INT PRIMARY KEY, j JSON, KEY ((CAST(j AS UNSIGNED ARRAY)))); INSERT INTO u VALUES (1, '[1]'); REPLACE INTO u VALUES (1, '[2]'); DELETE FROM u",
-        "LOCK TABLES t WRITE; INSERT INTO t VALUES (1); UNLOCK TABLES; OPTIMIZE TABLE t; TRUNCATE t"
+        "LOCK TABLES t WRITE; INSERT INTO t VALUES (1); UNLOCK TABLES; OPTIMIZE TABLE t; TRUNCATE t",
+        "SET @delay = 5; CREATE EVENT e ON SCHEDULE EVERY @delay + RAND() DAY DISABLE DO DO 1; DROP EVENT e"
       })
   void capturesUnusualStatements(String statements) throws Exception {
     write(

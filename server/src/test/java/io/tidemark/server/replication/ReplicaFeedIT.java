@@ -40,7 +40,11 @@ class ReplicaFeedIT extends ReplicationFixture {
       for (Future<?> writer : writers) {
         writer.get();
       }
-      replica.query("START REPLICA SQL_THREAD");
+      for (int workerCount : new int[] {16, 0, 16}) {
+        long position = Math.min(getLastPosition(), replica.watermarks.visible().get() + 100);
+        replica.mysql.getAdmin().setApplierWorkerCount(workerCount);
+        assertThat(replica.watermarks.visible().await(position, ReplicatedServer.TIMEOUT)).isTrue();
+      }
       switchOver();
     }
     assertCopiesEqual();
@@ -87,6 +91,26 @@ class ReplicaFeedIT extends ReplicationFixture {
         "CREATE TABLE typed (\n  label ENUM('é'))");
     assertCopiesEqual();
     assertThat(replica.queryValue("SELECT label FROM shop.selected")).isEqualTo("é");
+  }
+
+  @Test
+  void killedReplicaAppliesEachTransactionExactlyOnce() throws Exception {
+    write("CREATE TABLE shop.keyless (amount INT)");
+    String cycle =
+        "INSERT INTO shop.keyless (amount) VALUES (1);".repeat(50)
+            + "ALTER TABLE shop.keyless ADD KEY k (amount); DROP INDEX k ON shop.keyless;";
+
+    for (int round = 0; round < 2; round++) {
+      long killPosition = getLastPosition() + 300 + 25 * round;
+      Future<?> writer = startWrite(cycle.repeat(10).split(";"));
+      assertThat(replica.watermarks.visible().await(killPosition, ReplicatedServer.TIMEOUT))
+          .isTrue();
+      replica.rewindAndRestart();
+      replica.startReplica();
+      writer.get();
+    }
+    assertCopiesEqual();
+    assertThat(replica.queryValue("SELECT COUNT(*) FROM shop.keyless")).isEqualTo("1000");
   }
 
   @Test
