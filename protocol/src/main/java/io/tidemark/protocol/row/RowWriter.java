@@ -193,9 +193,12 @@ public final class RowWriter {
     return Arrays.copyOf(buffer, length);
   }
 
-  /** Returns a copy of the written values as a row, which needs one value for each column. */
+  /** Returns the written values as a row, which needs one value for each column. */
   public Row toRow(TableSchema schema) {
-    return Row.wrap(schema, toByteArray());
+    // A large buffer is shared, not copied: later writes only append, and reset() replaces it.
+    return length > MAX_RETAINED_CAPACITY_BYTES
+        ? Row.wrap(schema, buffer, 0, length)
+        : Row.wrap(schema, toByteArray());
   }
 
   /** Returns a copy of the written values as a key. */

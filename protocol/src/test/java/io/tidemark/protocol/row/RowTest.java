@@ -36,6 +36,19 @@ class RowTest {
   }
 
   @Test
+  void largeRowIsUnchangedWhenItsWriterIsReused() {
+    TableSchema schema =
+        new TableSchema(SCHEMA.getTable(), List.of(Column.of("data", ColumnType.BLOB)), List.of());
+    byte[] value = new byte[2 << 20];
+    RowWriter writer = new RowWriter();
+    writer.writeBytes(value);
+    Row row = writer.toRow(schema);
+    writer.reset();
+    writer.writeString("next row");
+    assertThat(row.getBytes("data")).isEqualTo(value);
+  }
+
+  @Test
   void rejectsConversionsThatLoseInformation() {
     assertThatIllegalArgumentException().isThrownBy(() -> ROW.getLong("id"));
     assertThatIllegalArgumentException()
