@@ -7,9 +7,9 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.json.ReadResultJson;
 import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.read.ReadService;
@@ -153,16 +153,6 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
 
   private static ApiResponse formatRows(ReadResult result, boolean isInt64AsString) {
     return ApiResponse.writeJson(
-        generator -> {
-          generator.writeStartObject();
-          generator.writeArrayFieldStart("rows");
-          for (Row row : result.rows()) {
-            RowJson.writeRow(generator, row, isInt64AsString);
-          }
-          generator.writeEndArray();
-          generator.writeStringField("token", result.token().toString());
-          generator.writeStringField("node", result.nodeId());
-          generator.writeEndObject();
-        });
+        generator -> ReadResultJson.writeResult(generator, result, isInt64AsString));
   }
 }

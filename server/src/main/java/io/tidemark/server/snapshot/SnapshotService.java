@@ -176,7 +176,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     } catch (PositionExpiredException e) {
       result.completeExceptionally(
           TidemarkException.of(ErrorCode.POSITION_EXPIRED, String.valueOf(e.getMessage())));
-    } catch (RuntimeException | OutOfMemoryError e) {
+    } catch (RuntimeException e) {
       result.completeExceptionally(e);
     }
   }

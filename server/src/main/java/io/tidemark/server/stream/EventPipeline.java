@@ -74,7 +74,8 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     var failures = new DecodeFailures(log, registry);
     this.tail = new EventTail(shard, log, failures, settings.tailBytes());
     this.replayCache =
-        new ReplayCache(log, failures, watermarks.emittable(), replayExecutor, settings);
+        new ReplayCache(
+            log, failures, watermarks.emittable(), tail::isRecent, replayExecutor, settings);
     this.metrics = StreamMetrics.register(registry, tail, replayCache);
   }
 
@@ -88,6 +89,7 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     checkAccess(request.principal());
     StartPosition from = request.from();
     Token startToken = resolveStart(from);
+    tail.initializeStart(getLatestPosition());
     var logReader =
         new LogEventReader(
             tail, replayCache, watermarks.emittable(), request, startToken, onReadable);

@@ -58,6 +58,7 @@ final class EventTail implements DecodedTransactionSource {
   private long retainedBytes;
   // Every entry's position is in (evictedPosition, evictedPosition + CAPACITY].
   private volatile long evictedPosition;
+  private volatile long startPosition = Long.MAX_VALUE;
 
   EventTail(int shard, CommittedLog log, DecodeFailures failures, long maxBytes) {
     this.shard = shard;
@@ -74,12 +75,24 @@ final class EventTail implements DecodedTransactionSource {
 
   /** Returns the events of the committed {@code position}, or null if they must be replayed. */
   @Nullable EncodedBatch getBatch(long position, EventFormat format) {
-    Entry entry = getEntry(position);
+    Entry entry = position > startPosition ? getEntry(position) : findEntry(position);
     if (entry == null) {
       return null;
     }
     EncodedBatch batch = entry.batchesByFormat.get(Entry.getIndex(format));
     return batch != null ? batch : addFormat(entry, format);
+  }
+
+  /**
+   * Leaves the log through the first call's {@code position} to replay, since it can be on disk.
+   */
+  synchronized void initializeStart(long position) {
+    startPosition = Math.min(startPosition, position);
+  }
+
+  /** Returns whether {@link #getBatch} serves {@code position} unless its transaction is large. */
+  boolean isRecent(long position) {
+    return findEntry(position) != null || (position > startPosition && isLoadable(position));
   }
 
   synchronized long getRetainedBytes() {
@@ -98,10 +111,7 @@ final class EventTail implements DecodedTransactionSource {
 
   private synchronized @Nullable Entry loadEntry(long position) {
     Entry entry = findEntry(position);
-    if (entry != null
-        || position <= evictedPosition
-        || position < log.getFirstPosition()
-        || log.getLastPosition() - position > MAX_DECODE_DISTANCE) {
+    if (entry != null || !isLoadable(position)) {
       return entry;
     }
     evictThrough(position - CAPACITY);
@@ -115,6 +125,12 @@ final class EventTail implements DecodedTransactionSource {
     entries.set(getSlot(position), entry);
     evictToLimit();
     return entry;
+  }
+
+  private boolean isLoadable(long position) {
+    return position > evictedPosition
+        && position >= log.getFirstPosition()
+        && log.getLastPosition() - position <= MAX_DECODE_DISTANCE;
   }
 
   private LoggedTransaction readTransaction(long position) {

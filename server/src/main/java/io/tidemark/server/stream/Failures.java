@@ -22,9 +22,8 @@ public final class Failures {
       return translate(failure.getCause());
     }
     LOG.error("Request failed unexpectedly", failure);
-    ErrorCode code =
-        failure instanceof OutOfMemoryError ? ErrorCode.OVERLOADED : ErrorCode.INTERNAL;
-    return TidemarkException.of(code, failure.toString(), failure);
+
+    return TidemarkException.of(ErrorCode.INTERNAL, failure.toString(), failure);
   }
 
   /** Returns the result of the completed {@code future}, or throws its translated failure. */

@@ -21,6 +21,7 @@ public final class LogEventReader implements EventReader {
   private final Runnable onReadable;
   private EventFilter filter;
   private Token resumeToken;
+  private long lastLoadedBytes;
   private long limitPosition = Long.MAX_VALUE;
   private @Nullable CompletableFuture<EncodedBatch> pendingLoad;
   // Soft, so that subscribers that stop reading cannot exhaust the heap.
@@ -95,7 +96,7 @@ public final class LogEventReader implements EventReader {
       if (batch != null) {
         return batch;
       }
-      pendingLoad = replayCache.loadBatch(resumeToken, format);
+      pendingLoad = replayCache.loadBatch(new BatchKey(resumeToken, format));
       if (!pendingLoad.isDone()) {
         pendingLoad.whenComplete((loaded, error) -> onReadable.run());
       }
@@ -111,9 +112,9 @@ public final class LogEventReader implements EventReader {
     }
     EncodedBatch batch = Failures.getResult(load);
     pendingLoad = null;
-    if (!LargeEventLimiter.isLarge(batch)) {
-      replayCache.prefetch(batch.getEndToken(), format);
-    }
+    long loadedBytes = replayCache.getLoadedBytes();
+    replayCache.prefetch(batch, format, loadedBytes - lastLoadedBytes);
+    lastLoadedBytes = loadedBytes;
     return batch;
   }
 

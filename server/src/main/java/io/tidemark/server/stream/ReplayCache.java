@@ -2,162 +2,184 @@ package io.tidemark.server.stream;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.tidemark.protocol.Token;
 import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.watermark.Watermark;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Loads batches for subscribers that are behind the tail or inside a large transaction. Batches
- * never cross a multiple of {@link #RANGE_POSITIONS}, so subscribers with different starts converge
- * on the same batches, and several ranges can be decoded in parallel. Eviction is first-in,
- * first-out, because the access pattern is a scan. Thread-safe.
+ * Loads and shares batches for subscribers that are behind the tail or inside a large transaction.
+ * A load reads its {@link LogRange}, starts the next range's load and only then decodes, so the log
+ * is read sequentially and decoded in parallel. Eviction is first-in, first-out, because the access
+ * pattern is a scan. Thread-safe.
  */
 final class ReplayCache {
-  static final int RANGE_POSITIONS = 256;
-
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long MAX_SUSPENDED_BYTES = HEAP_BYTES / 8;
 
-  /** A suspended decoder holds one log chunk, in addition to its current binlog event. */
-  private static final long DECODER_OVERHEAD_BYTES = 1 << 20;
+  /** A pending or cached batch. The cache's lock guards the mutable fields. */
+  private static final class Load {
+    final BatchKey key;
+    final CompletableFuture<EncodedBatch> result = new CompletableFuture<>();
+    // Set once this load has read a range of small transactions.
+    @Nullable BatchKey nextRangeKey;
+    int prefetchCount;
+    long retainedBytes;
 
-  private record SuspendedDecoder(ReplayDecoder decoder, long retainedBytes) {}
+    Load(BatchKey key) {
+      this.key = key;
+    }
+  }
 
-  private record BatchKey(Token afterToken, EventFormat format) {}
-
-  private final CommittedLog log;
   private final DecodeFailures failures;
   private final Watermark emittable;
+  private final LongPredicate isInTail;
   private final Executor executor;
   private final StreamSettings settings;
-  // Bounded by one load per subscription and by hasPrefetchCapacity().
-  private final Map<BatchKey, CompletableFuture<EncodedBatch>> pendingLoads = new HashMap<>();
-  // Weak, so that a batch stays shared after its eviction for as long as a subscriber holds it.
-  private final Cache<BatchKey, EncodedBatch> reachableBatches =
-      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
-  private final Queue<EncodedBatch> retainedBatches = new ArrayDeque<>();
+  private final SuspendedReaders readers;
   private final LargeEventLimiter limiter =
       new LargeEventLimiter(HEAP_BYTES / 4, Duration.ofSeconds(10));
-  private final Map<BatchKey, SuspendedDecoder> suspendedDecoders = new LinkedHashMap<>();
+  // Pending loads are bounded by one per subscription, and by getMaxPrefetchCount().
+  private final Map<BatchKey, Load> loads = new HashMap<>();
+  private final Queue<Load> completedLoads = new ArrayDeque<>();
+  // Weak, so that a large batch stays shared after its eviction while any subscriber holds it.
+  private final Cache<BatchKey, EncodedBatch> largeBatches =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
   private long retainedBytes;
-  private long suspendedBytes;
+  private long loadedBytes;
   private long decodedEventCount;
 
   ReplayCache(
       CommittedLog log,
       DecodeFailures failures,
       Watermark emittable,
+      LongPredicate isInTail,
       Executor executor,
       StreamSettings settings) {
-    this.log = log;
     this.failures = failures;
     this.emittable = emittable;
+    this.isInTail = isInTail;
     this.executor = executor;
     this.settings = settings;
+    this.readers = new SuspendedReaders(log, HEAP_BYTES / 8);
   }
 
-  /** Returns the batch that follows {@code afterToken}, whose next position must be emittable. */
-  CompletableFuture<EncodedBatch> loadBatch(Token afterToken, EventFormat format) {
-    var key = new BatchKey(afterToken, format);
-    var load = new CompletableFuture<EncodedBatch>();
-    synchronized (this) {
-      EncodedBatch cached = reachableBatches.getIfPresent(key);
-      if (cached != null) {
-        return CompletableFuture.completedFuture(cached);
-      }
-      CompletableFuture<EncodedBatch> pending = pendingLoads.putIfAbsent(key, load);
-      if (pending != null) {
-        return pending;
-      }
+  /** Returns the batch of {@code key}, whose first position must be emittable. */
+  synchronized CompletableFuture<EncodedBatch> loadBatch(BatchKey key) {
+    EncodedBatch largeBatch = largeBatches.getIfPresent(key);
+    if (largeBatch != null) {
+      return CompletableFuture.completedFuture(largeBatch);
     }
-    executor.execute(() -> runLoad(key, load));
-    return load;
+    Load load = loads.get(key);
+    return (load != null ? load : startLoad(key, 0)).result;
   }
 
-  /** Starts to load the batches after {@code afterToken}, unless the threads have enough work. */
-  void prefetch(Token afterToken, EventFormat format) {
-    if (!afterToken.isEndOfPosition()) {
-      if (hasPrefetchCapacity()) {
-        loadBatch(afterToken, format);
-      }
-      return;
-    }
-    // The last, incomplete range is left to the tail.
-    long position = afterToken.position();
-    for (int rangeCount = 0;
-        rangeCount < 2 * settings.replayThreads()
-            && getRangeEnd(position + 1) <= emittable.get()
-            && hasPrefetchCapacity();
-        rangeCount++) {
-      loadBatch(Token.endOf(afterToken.historyId(), afterToken.shard(), position), format);
-      position = getRangeEnd(position + 1);
-    }
+  /**
+   * Starts to load the batches after {@code batch}, as many as the threads have capacity for and
+   * the subscriber will read before they are evicted.
+   *
+   * @param turnoverBytes the growth of {@link #getLoadedBytes} since the subscriber's last batch
+   */
+  synchronized void prefetch(EncodedBatch batch, EventFormat format, long turnoverBytes) {
+    long fittingCount =
+        settings.replayCacheBytes() / 2 / Math.max(turnoverBytes, batch.getRetainedBytes());
+    prefetchRanges(
+        new BatchKey(batch.getEndToken(), format),
+        (int) Math.min(getMaxPrefetchCount(), fittingCount));
+  }
+
+  /** Returns the total size of all batches loaded so far. */
+  synchronized long getLoadedBytes() {
+    return loadedBytes;
   }
 
   synchronized long getDecodedEventCount() {
     return decodedEventCount;
   }
 
-  private synchronized boolean hasPrefetchCapacity() {
-    return pendingLoads.size() < 2 * settings.replayThreads();
+  private int getMaxPrefetchCount() {
+    return 2 * settings.replayThreads();
   }
 
-  private void runLoad(BatchKey key, CompletableFuture<EncodedBatch> load) {
-    ReplayDecoder decoder = takeDecoder(key);
-    try {
-      long rangeEnd = getRangeEnd(LogEventReader.getNextPosition(key.afterToken()));
-      EncodedBatch batch = decoder.readBatch(Math.min(rangeEnd, emittable.get()), limiter);
-      storeBatch(key, batch, decoder);
-      load.complete(batch);
-    } catch (RuntimeException | OutOfMemoryError e) {
-      decoder.close();
-      synchronized (this) {
-        pendingLoads.remove(key);
+  private void prefetchRanges(BatchKey key, int rangeCount) {
+    long position = key.getFirstPosition();
+    if (rangeCount == 0
+        || position > emittable.get()
+        || (key.afterToken().isEndOfPosition() && isInTail.test(position))
+        || largeBatches.getIfPresent(key) != null) {
+      return;
+    }
+    Load load = loads.get(key);
+    if (load == null) {
+      if (loads.size() - completedLoads.size() < getMaxPrefetchCount()) {
+        startLoad(key, rangeCount - 1);
       }
-      load.completeExceptionally(e);
+    } else if (load.nextRangeKey != null) {
+      prefetchRanges(load.nextRangeKey, rangeCount - 1);
+    } else {
+      load.prefetchCount = Math.max(load.prefetchCount, rangeCount - 1);
     }
   }
 
-  private synchronized ReplayDecoder takeDecoder(BatchKey key) {
-    SuspendedDecoder suspended = suspendedDecoders.remove(key);
-    if (suspended == null) {
-      return new ReplayDecoder(log, failures, key.afterToken(), key.format());
-    }
-    suspendedBytes -= suspended.retainedBytes();
-    return suspended.decoder();
+  private Load startLoad(BatchKey key, int prefetchCount) {
+    Load load = new Load(key);
+    load.prefetchCount = prefetchCount;
+    loads.put(key, load);
+    executor.execute(() -> runLoad(load));
+    return load;
   }
 
-  private synchronized void storeBatch(BatchKey key, EncodedBatch batch, ReplayDecoder decoder) {
-    pendingLoads.remove(key);
-    reachableBatches.put(key, batch);
-    retainedBatches.add(batch);
-    retainedBytes += batch.getRetainedBytes();
+  private void runLoad(Load load) {
+    try {
+      ReplayDecoder suspended = readers.takeDecoder(load.key);
+      ReplayDecoder decoder = suspended != null ? suspended : readRange(load);
+      EncodedBatch batch = decoder.readBatch(limiter);
+      readers.suspendDecoder(new BatchKey(batch.getEndToken(), load.key.format()), decoder);
+      storeBatch(load, batch);
+      load.result.complete(batch);
+    } catch (RuntimeException e) {
+      synchronized (this) {
+        loads.remove(load.key);
+      }
+      load.result.completeExceptionally(failures.handleFailure(e, load.key.getFirstPosition()));
+    }
+  }
+
+  private ReplayDecoder readRange(Load load) {
+    LogCursor cursor = readers.takeCursor(load.key.getFirstPosition() - 1);
+    var transactions = LogRange.readTransactions(cursor, emittable.get());
+    BatchKey nextRangeKey = load.key.moveAfter(cursor.getPosition());
+    readers.suspendCursor(cursor);
+    // Ranges after a large transaction would be evicted before the subscriber reaches them.
+    if (transactions.getLast().getSizeBytes() <= TransactionEventReader.MAX_BUFFERED_LOG_BYTES) {
+      synchronized (this) {
+        load.nextRangeKey = nextRangeKey;
+        prefetchRanges(nextRangeKey, load.prefetchCount);
+      }
+    }
+    return new ReplayDecoder(transactions, load.key.afterToken(), load.key.format());
+  }
+
+  private synchronized void storeBatch(Load load, EncodedBatch batch) {
+    if (LargeEventLimiter.isLarge(batch)) {
+      largeBatches.put(load.key, batch);
+    }
+    load.retainedBytes = batch.getRetainedBytes();
+    completedLoads.add(load);
+    loadedBytes += load.retainedBytes;
+    retainedBytes += load.retainedBytes;
     decodedEventCount += batch.getEventCount();
     while (retainedBytes > settings.replayCacheBytes()) {
-      retainedBytes -= retainedBatches.remove().getRetainedBytes();
+      Load oldest = completedLoads.remove();
+      loads.remove(oldest.key);
+      retainedBytes -= oldest.retainedBytes;
     }
-    var nextKey = new BatchKey(batch.getEndToken(), key.format());
-    var suspended =
-        new SuspendedDecoder(decoder, DECODER_OVERHEAD_BYTES + decoder.getLastRowBytes());
-    if (decoder.isInTransaction() && suspendedDecoders.putIfAbsent(nextKey, suspended) == null) {
-      suspendedBytes += suspended.retainedBytes();
-    } else {
-      decoder.close();
-    }
-    while (suspendedBytes > MAX_SUSPENDED_BYTES && suspendedDecoders.size() > 1) {
-      takeDecoder(suspendedDecoders.keySet().iterator().next()).close();
-    }
-  }
-
-  private static long getRangeEnd(long position) {
-    return (position + RANGE_POSITIONS - 1) / RANGE_POSITIONS * RANGE_POSITIONS;
   }
 }

@@ -3,102 +3,91 @@ package io.tidemark.server.stream;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.ChangeEvent;
-import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.server.log.CommittedLog;
-import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import java.util.List;
-import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the log into consecutive batches. It blocks on disk reads. Not thread-safe. */
+/** Decodes one {@link LogRange} into batches. It blocks on disk reads. Not thread-safe. */
 final class ReplayDecoder implements AutoCloseable {
   static final int TARGET_BATCH_BYTES = 512 << 10;
 
-  private final CommittedLog log;
-  private final DecodeFailures failures;
+  /** An estimate of the range's log entries and of one buffered transaction or log chunk. */
+  private static final long BASE_RETAINED_BYTES = 3 << 20;
+
+  private final Queue<LoggedTransaction> unopenedTransactions;
   private final EventFormat format;
   private final TransactionDecoder decoder = new TransactionDecoder();
-  private @Nullable LoggedTransaction largeTransaction;
-  private @Nullable TransactionEventReader streamedEvents;
+  private @Nullable TransactionEventReader openEvents;
+  private boolean isAtLargeTransaction;
   private Token resumeToken;
   private long lastRowBytes;
 
-  ReplayDecoder(CommittedLog log, DecodeFailures failures, Token afterToken, EventFormat format) {
-    this.log = log;
-    this.failures = failures;
+  ReplayDecoder(Queue<LoggedTransaction> transactions, Token afterToken, EventFormat format) {
+    this.unopenedTransactions = transactions;
     this.format = format;
     this.resumeToken = afterToken;
   }
 
   /**
-   * Returns the next batch, which ends at {@code lastPosition}, at the target size, or before an
-   * event that cannot be read. A large transaction shares no batch with another one, so all of its
-   * subscribers request the same batches.
-   *
-   * @throws TidemarkException if the first event cannot be read
+   * Returns the next batch, which ends with the range, at the target size, or before an event that
+   * cannot be read; if that is its first event, the failure is thrown. A large transaction shares
+   * no batch with another one, so all of its subscribers request the same batches.
    */
-  EncodedBatch readBatch(long lastPosition, LargeEventLimiter limiter) {
+  EncodedBatch readBatch(LargeEventLimiter limiter) {
     var encoder = new BatchEncoder(format, TARGET_BATCH_BYTES / 4);
     Token startToken = resumeToken;
     try {
-      if (largeTransaction == null) {
-        readSmallTransactions(encoder, lastPosition);
-      }
-      LoggedTransaction transaction = largeTransaction;
-      if (transaction != null && resumeToken.equals(startToken)) {
-        return limiter.decodeBatch(() -> readLargeTransaction(transaction, encoder));
+      readSmallTransactions(encoder);
+      if (isAtLargeTransaction && resumeToken.equals(startToken)) {
+        return limiter.decodeBatch(() -> readLargeTransaction(encoder));
       }
     } catch (RuntimeException e) {
       close();
       if (resumeToken.equals(startToken)) {
-        throw failures.handleFailure(e, LogEventReader.getNextPosition(resumeToken));
+        throw e;
       }
     }
     return encoder.build(resumeToken);
   }
 
-  /** Returns whether the last batch ended inside a large transaction, which is costly to reopen. */
-  boolean isInTransaction() {
-    return streamedEvents != null;
+  boolean hasRemaining() {
+    return openEvents != null || !unopenedTransactions.isEmpty();
   }
 
-  /** Returns the size of the last row, whose binlog event this decoder can still hold. */
-  long getLastRowBytes() {
-    return lastRowBytes;
+  /** Returns an estimate that includes the binlog event of the last row. */
+  long getRetainedBytes() {
+    return BASE_RETAINED_BYTES + lastRowBytes;
   }
 
   @Override
   public void close() {
-    if (streamedEvents != null) {
-      streamedEvents.close();
-      streamedEvents = null;
-    }
+    unopenedTransactions.clear();
+    closeTransaction();
   }
 
-  private void readSmallTransactions(BatchEncoder encoder, long lastPosition) {
-    LogCursor cursor = log.openCursor(LogEventReader.getNextPosition(resumeToken) - 1);
-    while (encoder.getByteCount() < TARGET_BATCH_BYTES && cursor.getPosition() < lastPosition) {
-      LoggedTransaction transaction =
-          Objects.requireNonNull(cursor.poll(), "the position is not committed");
-      List<Change> changes = TransactionEventReader.bufferChanges(transaction, decoder);
-      if (changes == null) {
-        largeTransaction = transaction;
-        return;
+  private void readSmallTransactions(BatchEncoder encoder) {
+    while (!isAtLargeTransaction && hasRemaining() && encoder.getByteCount() < TARGET_BATCH_BYTES) {
+      if (openEvents == null) {
+        List<Change> changes =
+            TransactionEventReader.bufferChanges(unopenedTransactions.element(), decoder);
+        if (changes == null) {
+          isAtLargeTransaction = true;
+          return;
+        }
+        openEvents =
+            TransactionEventReader.wrap(unopenedTransactions.remove(), resumeToken, changes);
       }
-      encodeEvents(TransactionEventReader.wrap(transaction, resumeToken, changes), encoder);
+      encodeEvents(openEvents, encoder);
     }
   }
 
-  private EncodedBatch readLargeTransaction(LoggedTransaction transaction, BatchEncoder encoder) {
-    if (streamedEvents == null) {
-      streamedEvents = TransactionEventReader.open(transaction, resumeToken, decoder);
+  private EncodedBatch readLargeTransaction(BatchEncoder encoder) {
+    if (openEvents == null) {
+      openEvents = TransactionEventReader.open(unopenedTransactions.remove(), resumeToken, decoder);
     }
-    encodeEvents(streamedEvents, encoder);
-    if (resumeToken.isEndOfPosition()) {
-      close();
-    }
+    encodeEvents(openEvents, encoder);
     return encoder.build(resumeToken);
   }
 
@@ -111,6 +100,15 @@ final class ReplayDecoder implements AutoCloseable {
     }
     if (!events.hasNext()) {
       resumeToken = events.getEndToken();
+      closeTransaction();
+    }
+  }
+
+  private void closeTransaction() {
+    isAtLargeTransaction = false;
+    if (openEvents != null) {
+      openEvents.close();
+      openEvents = null;
     }
   }
 }

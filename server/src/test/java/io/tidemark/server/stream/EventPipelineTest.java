@@ -82,12 +82,12 @@ class EventPipelineTest {
 
   @Test
   void sendsHeartbeatsAtTheStartAndPastFilteredEvents() {
-    commitInserts(PAYMENTS, 1, 10);
-    openGate();
     Subscription subscription =
         new Subscriber(StartPosition.earliest(), Set.of(), ORDERS_ONLY, EventFormat.JSON)
             .subscription;
     assertThat(subscription.poll(1000).getResumeToken()).isEqualTo(Token.endOf(HISTORY_ID, 0, 0));
+    commitInserts(PAYMENTS, 1, 10);
+    openGate();
     assertThat(subscription.poll(1000)).isNull();
 
     nowNs += HeartbeatSubscription.HEARTBEAT_INTERVAL_NS;

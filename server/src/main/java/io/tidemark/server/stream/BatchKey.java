@@ -1,0 +1,14 @@
+package io.tidemark.server.stream;
+
+import io.tidemark.protocol.Token;
+
+/** Identifies the batch that follows {@code afterToken}. Immutable and thread-safe. */
+record BatchKey(Token afterToken, EventFormat format) {
+  long getFirstPosition() {
+    return LogEventReader.getNextPosition(afterToken);
+  }
+
+  BatchKey moveAfter(long position) {
+    return new BatchKey(Token.endOf(afterToken.historyId(), afterToken.shard(), position), format);
+  }
+}

@@ -1,0 +1,39 @@
+package io.tidemark.server.stream;
+
+import io.tidemark.server.log.LogCursor;
+import io.tidemark.server.log.LoggedTransaction;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+
+/**
+ * Splits the log into ranges of about one batch. Whether a transaction ends a range depends on its
+ * own position and size, so readers that start at different positions reach the same boundaries.
+ * Stateless and thread-safe.
+ */
+final class LogRange {
+  private static final long TARGET_BYTES = 256 << 10;
+  private static final long MAX_BYTES = 4 * TARGET_BYTES;
+
+  private LogRange() {}
+
+  /** Reads at least one transaction, up to the end of its range or {@code lastPosition}. */
+  static Deque<LoggedTransaction> readTransactions(LogCursor cursor, long lastPosition) {
+    Deque<LoggedTransaction> transactions = new ArrayDeque<>();
+    long byteCount = 0;
+    LoggedTransaction transaction;
+    do {
+      transaction = Objects.requireNonNull(cursor.poll(), "the position is not committed");
+      transactions.add(transaction);
+      byteCount += transaction.getSizeBytes();
+    } while (cursor.getPosition() < lastPosition
+        && byteCount < MAX_BYTES
+        && !endsRange(transaction));
+    return transactions;
+  }
+
+  private static boolean endsRange(LoggedTransaction transaction) {
+    long fittingCount = TARGET_BYTES / Math.max(1, transaction.getSizeBytes());
+    return fittingCount == 0 || transaction.getPosition() % Long.highestOneBit(fittingCount) == 0;
+  }
+}
