@@ -5,6 +5,8 @@ import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,8 +16,11 @@ import java.util.List;
  * processes. Not thread-safe.
  */
 public final class PortReservation implements AutoCloseable {
-  private static final int FIRST_PORT = 20_000;
-  private static final int END_PORT = 32_000;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final int MIN_END_PORT = 14_000;
+  private static final int MAX_END_PORT = 32_000;
+  private static final int RANGE_SIZE = 12_000;
   private static final int BLOCK_SIZE = 20;
 
   private final List<DatagramSocket> locks = new ArrayList<>();
@@ -27,7 +32,11 @@ public final class PortReservation implements AutoCloseable {
 
   /** Reserves at least {@code portCount} ports. */
   public static PortReservation reserve(int portCount) throws IOException {
-    for (int port = FIRST_PORT; port + portCount <= END_PORT; port += BLOCK_SIZE) {
+    // An outgoing connection could take an ephemeral port while its server restarts.
+    int firstEphemeralPort =
+        Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).get(0).split("\\s", 2)[0]);
+    int endPort = Math.max(MIN_END_PORT, Math.min(MAX_END_PORT, firstEphemeralPort));
+    for (int port = endPort - RANGE_SIZE; port + portCount <= endPort; port += BLOCK_SIZE) {
       PortReservation reservation = new PortReservation(port);
       try {
         while (reservation.getPortCount() < portCount) {
@@ -38,8 +47,7 @@ public final class PortReservation implements AutoCloseable {
         reservation.close();
       }
     }
-    throw new IOException(
-        "no " + portCount + " consecutive free ports between " + FIRST_PORT + " and " + END_PORT);
+    throw new IOException("no " + portCount + " consecutive free ports below " + endPort);
   }
 
   private void addBlock() throws IOException {
