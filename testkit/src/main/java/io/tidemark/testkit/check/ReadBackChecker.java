@@ -25,6 +25,7 @@ public final class ReadBackChecker<R> {
     private final long position;
     private final @Nullable R row;
     private @Nullable Version<R> next;
+    private boolean isDecided;
 
     private Version(KeyHistory<R> history, long position, @Nullable R row) {
       this.history = history;
@@ -36,7 +37,7 @@ public final class ReadBackChecker<R> {
   private static final class KeyHistory<R> {
     final RowId rowId;
     @Nullable Version<R> latest;
-    int undecidedCount;
+    @Nullable Version<R> oldest;
 
     KeyHistory(RowId rowId) {
       this.rowId = rowId;
@@ -66,11 +67,12 @@ public final class ReadBackChecker<R> {
   public Version<R> addEvent(RowId rowId, long position, @Nullable R row) {
     KeyHistory<R> history = histories.computeIfAbsent(rowId, KeyHistory::new);
     Version<R> version = new Version<>(history, position, row);
-    if (history.latest != null) {
+    if (history.latest == null) {
+      history.oldest = version;
+    } else {
       history.latest.next = version;
     }
     history.latest = version;
-    history.undecidedCount++;
     undecidedCount++;
     return version;
   }
@@ -110,8 +112,16 @@ public final class ReadBackChecker<R> {
   /** Ends the read of {@code version} without an answer. */
   public void releaseVersion(Version<R> version) {
     undecidedCount--;
-    if (--version.history.undecidedCount == 0) {
-      histories.remove(version.history.rowId);
+    version.isDecided = true;
+    KeyHistory<R> history = version.history;
+    while (history.oldest != null && history.oldest.isDecided) {
+      Version<R> decided = history.oldest;
+      history.oldest = decided.next;
+      // A dead version in the old generation would otherwise keep all later ones alive.
+      decided.next = null;
+    }
+    if (history.oldest == null) {
+      histories.remove(history.rowId);
     }
   }
 
