@@ -39,4 +39,5 @@ each test to pass before and to fail after.
 | Recovery rule: take part at once | 115 fail; first `COMMITTED_LOGS_AGREE` | `RaftConsensusIT`: a node that lacks 100 confirmed transactions is elected. `FaultIT`: the copies diverge |
 
 The first run exposed a weak test: `GateIT` passed without the read gate, because a read on the paused
-MySQL server timed out with another retryable error. It now requires the gate's own error code.
+MySQL server timed out with another retryable error. It now caches the row's absence first, and
+requires the gate's own error code.

@@ -67,8 +67,7 @@ final class JraftRequestHandler {
     return switch (type) {
       case MessageType.APPEND_ENTRIES -> {
         AppendEntriesRequest request = AppendEntriesRequest.parseFrom(body);
-        checkLeaderEntry(
-            request.getTerm(), new EntryId(request.getPrevLogTerm(), request.getPrevLogIndex()));
+        checkLeaderEntry(request.getTerm(), findLastAppliedId(request));
         yield node.handleAppendEntriesRequest(request, responder);
       }
       case MessageType.REQUEST_VOTE -> handleVoteRequest(RequestVoteRequest.parseFrom(body));
@@ -86,6 +85,16 @@ final class JraftRequestHandler {
       }
       default -> throw new IOException("unknown message type " + type);
     };
+  }
+
+  /** Returns the request's last entry at an applied index, or else the entry that it follows. */
+  private EntryId findLastAppliedId(AppendEntriesRequest request) {
+    long previousIndex = request.getPrevLogIndex();
+    long count =
+        Math.min(request.getEntriesCount(), context.log().getAppliedId().index() - previousIndex);
+    return count <= 0
+        ? new EntryId(request.getPrevLogTerm(), previousIndex)
+        : new EntryId(request.getEntries((int) count - 1).getTerm(), previousIndex + count);
   }
 
   /** A current leader's log contradicts an applied entry only after a forced recovery. */
