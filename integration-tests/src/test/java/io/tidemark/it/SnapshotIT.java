@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SnapshotIT {
   private static final List<String> NODES = List.of("s0-a", "s0-b", "s0-c");
+  private static final String CHILD_KEY =
+      "id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parents (id) ON UPDATE CASCADE";
   private static TestCluster cluster;
 
   // By table: the value of each id, or without a primary key the multiplicity of each "id/v".
@@ -49,7 +51,7 @@ class SnapshotIT {
 
   @BeforeEach
   void resetDatabase() throws Exception {
-    cluster.executeSql(0, "DROP DATABASE IF EXISTS s", "CREATE DATABASE s");
+    commitAndWait("DROP DATABASE IF EXISTS s", "CREATE DATABASE s");
   }
 
   @Test
@@ -98,8 +100,7 @@ class SnapshotIT {
     createTable("m", "id INT PRIMARY KEY", "n", 100);
     createTable("z", "id INT PRIMARY KEY", "n", 30);
     consumeUntil(line -> isRowOf(line, "m") && line.at("/key/id").asInt() == 50);
-    cluster.executeSql(
-        0,
+    commitAndWait(
         "DROP TABLE s.a",
         "RENAME TABLE s.z TO s.a",
         "ALTER TABLE s.m DROP PRIMARY KEY, ADD PRIMARY KEY (id DESC)");
@@ -109,10 +110,49 @@ class SnapshotIT {
   }
 
   @Test
+  void deliversARowThatACascadeMovesToTheScannedKeys() throws Exception {
+    createTable("parents", "id INT PRIMARY KEY", "n", 100);
+    createTable("children", CHILD_KEY, "n", 100);
+    consumeUntil(line -> isRowOf(line, "children") && line.at("/key/id").asInt() == 50);
+    commitAndWait("UPDATE s.parents SET id = -id WHERE id IN (10, 80, 90)");
+    consumeUntil(line -> isRowOf(line, "children"));
+    JsonNode lastLine = consumeUntil(line -> isRowOf(line, "parents"));
+    assertMatchesSelect("children", "SELECT id, v FROM s.children");
+    assertThat(lastLine.at("/progress/row_count").asInt()).isLessThan(110);
+  }
+
+  @Test
+  void matchesSelectWhileCascadesChangeKeys() throws Exception {
+    createTable("parents", "id INT PRIMARY KEY", "n", 3000);
+    createTable("children", CHILD_KEY, "n", 3000);
+    consumeUnderWrites(
+        random ->
+            (random.nextInt(10) == 0
+                    ? "UPDATE s.parents SET id = -id"
+                    : "UPDATE s.children SET v = v + 1")
+                + " WHERE id = "
+                + random.nextInt(-3000, 3000));
+    assertMatchesSelect("children", "SELECT id, v FROM s.children");
+  }
+
+  @Test
+  void endsOnlyAfterTheEventOfARowThatChangesConstantly() throws Exception {
+    createTable("counters", "id INT PRIMARY KEY", "n", 4);
+    for (int round = 0; round < 4; round++) {
+      tables.clear();
+      resumePosition = "snapshot";
+      commitAndWait("DROP TABLE IF EXISTS s.end_marker");
+      consumeUnderWrites(
+          random -> "UPDATE s.counters SET v = v + 1 WHERE id = " + random.nextInt(1, 5));
+      assertMatchesSelect("counters", "SELECT id, v FROM s.counters");
+    }
+  }
+
+  @Test
   void continuesAfterAColumnIsAdded() throws Exception {
     createTable("a", "id INT PRIMARY KEY", "n", 100);
     consumeUntil(line -> isRowOf(line, "a") && line.at("/key/id").asInt() == 50);
-    cluster.executeSql(0, "ALTER TABLE s.a ADD COLUMN w INT DEFAULT 7");
+    commitAndWait("ALTER TABLE s.a ADD COLUMN w INT DEFAULT 7");
     JsonNode row = consumeUntil(line -> isRowOf(line, "a"));
     assertThat(row.get("after").toString()).isEqualTo("{\"id\":51,\"v\":0,\"w\":7}");
   }
@@ -122,7 +162,7 @@ class SnapshotIT {
     createTable("a", "id INT PRIMARY KEY", "n", 10);
     createTable("b", "id INT PRIMARY KEY", "n", 10);
     consumeUntil(line -> isRowOf(line, "a"));
-    cluster.executeSql(0, "INSERT INTO s.b VALUES (11, 0)", "ALTER TABLE s.b DROP PRIMARY KEY");
+    commitAndWait("INSERT INTO s.b VALUES (11, 0)", "ALTER TABLE s.b DROP PRIMARY KEY");
     assertThat(readLastLine()).contains("INVALID_REQUEST", "s.b has no primary key and had one");
   }
 
@@ -135,12 +175,16 @@ class SnapshotIT {
 
   private static void createTable(
       String name, String idDefinition, String idExpression, int rowCount) throws Exception {
-    cluster.executeSql(
-        0,
+    commitAndWait(
         "CREATE TABLE s.%s (%s, v INT)".formatted(name, idDefinition),
         "SET cte_max_recursion_depth = 100000",
         "INSERT INTO s.%s WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < %d) SELECT %s, 0 FROM r WHERE n > 0"
             .formatted(name, rowCount, idExpression));
+  }
+
+  /** Runs {@code statements}, and waits until every copy shows and emits them. */
+  private static void commitAndWait(String... statements) throws Exception {
+    cluster.executeSql(0, statements);
     long position = cluster.waitForPrimary(0).durablePosition();
     cluster.waitUntil(
         "all copies show the rows",
@@ -175,8 +219,8 @@ class SnapshotIT {
     for (Future<Integer> writer : writers) {
       assertThat(writer.get()).isPositive();
     }
-    cluster.executeSql(0, "CREATE TABLE s.end_marker (id INT)");
-    consumeUntil(line -> line.at("/source/table").asText().equals("end_marker"));
+    commitAndWait("CREATE TABLE s.end_marker (id INT)");
+    consumeUntil(line -> line.path("ddl").asText().startsWith("CREATE TABLE s.end_marker"));
   }
 
   private static int runWriter(
@@ -230,6 +274,11 @@ class SnapshotIT {
         tables.computeIfAbsent(line.at("/source/table").asText(), name -> new HashMap<>());
     JsonNode before = line.path("before");
     JsonNode after = line.path("after");
+    if (line.get("op").asText().equals("cascade")) {
+      Long value = rows.remove(before.get("id").asText());
+      rows.compute(after.get("id").asText(), (id, oldValue) -> value);
+      return;
+    }
     if (!line.path("key").isObject()) {
       addMultiplicity(rows, before, -1);
       addMultiplicity(rows, after, 1);
@@ -237,6 +286,9 @@ class SnapshotIT {
     }
     String id = line.at("/key/id").asText();
     Long knownValue = after.isObject() ? rows.put(id, after.get("v").asLong()) : rows.remove(id);
+    if (before.isObject() && !line.has("cursor")) {
+      assertThat(knownValue).as("the row before %s", line).isNotNull();
+    }
     if (knownValue != null) {
       assertThat(line.get("op").asText()).as("%s", line).isNotEqualTo("c");
       assertThat((before.isObject() ? before : after).get("v").asLong())

@@ -1,9 +1,12 @@
 package io.tidemark.mysql.query;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.ValueReader;
 import java.util.HexFormat;
+import java.util.StringJoiner;
 
 /** Formats column references and literals. Strings are hexadecimal, so they need no escaping. */
 final class SqlText {
@@ -31,6 +34,16 @@ final class SqlText {
   static String formatConversion(String expression, ColumnDefinition definition) {
     return "CONVERT(%s USING `%s`) COLLATE `%s`"
         .formatted(expression, definition.characterSet().getSqlName(), definition.collation());
+  }
+
+  /** Returns the condition that each column of {@code values} has its value. */
+  static String formatEquality(Row values) {
+    StringJoiner condition = new StringJoiner(" AND ");
+    ValueReader reader = values.openReader();
+    for (Column column : values.getSchema().getColumns()) {
+      condition.add("t." + TableName.quoteIdentifier(column.name()) + " = " + readLiteral(reader));
+    }
+    return condition.toString();
   }
 
   /** Reads the next value of {@code reader} as a literal that MySQL parses to the same value. */

@@ -4,12 +4,14 @@ import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +102,40 @@ public final class TableReader {
     try (Statement statement = createStreamingStatement(connection)) {
       return new KeyScan(description, maxRows, maxBytes).scanRows(statement, cursor);
     }
+  }
+
+  /**
+   * Reads the rows that have all values of one of {@code partialRows}, such as foreign key values.
+   * Returns null if they exceed {@code maxRows} or {@code maxBytes}.
+   *
+   * @throws SchemaChangedException if the visible columns no longer match {@code description}
+   */
+  public static @Nullable List<Row> readMatchingRows(
+      Connection connection,
+      TableDescription description,
+      Collection<Row> partialRows,
+      int maxRows,
+      long maxBytes)
+      throws SQLException {
+    String sql =
+        "SELECT %s FROM %s AS t WHERE %s LIMIT %s"
+            .formatted(
+                description.getSelectList().toSql(),
+                description.getSchema().getTable().toSql(),
+                String.join(" OR ", partialRows.stream().map(SqlText::formatEquality).toList()),
+                maxRows + 1L);
+    List<Row> rows = new ArrayList<>();
+    RowWriter writer = new RowWriter();
+    long byteCount = 0;
+    try (Statement statement = createStreamingStatement(connection);
+        ResultSet result = description.executeQuery(statement, sql, 0)) {
+      while (byteCount <= maxBytes && result.next()) {
+        Row row = description.getSelectList().readRow(result, description.getSchema(), writer);
+        rows.add(row);
+        byteCount += row.getLength();
+      }
+    }
+    return rows.size() > maxRows || byteCount > maxBytes ? null : rows;
   }
 
   /** Opens a stream of all rows in one snapshot. The table needs no primary key. */

@@ -7,8 +7,11 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table with a primary key in key-ordered chunks. Blocking and not thread-safe. */
@@ -34,10 +37,17 @@ final class KeyedTableScanner {
       Connection connection, TableDescription description, ScanState state, long lowPosition)
       throws SQLException, InterruptedException {
     TableCursor cursor = Objects.requireNonNull(state.current());
-    if (cursor.orderFingerprint() != description.getScanOrderFingerprint()) {
-      cursor = TableCursor.createAtStart(cursor.table(), description.getScanOrderFingerprint());
+    List<Row> movedRows =
+        cursor.orderFingerprint() == description.getScanOrderFingerprint()
+            ? readMovedRows(connection, description, cursor, lowPosition)
+            : null;
+    if (movedRows == null) {
+      movedRows = List.of();
+      cursor =
+          TableCursor.createAtStart(cursor.table(), description.getScanOrderFingerprint())
+              .withMovesPosition(lowPosition);
       maxRows = INITIAL_MAX_ROWS;
-    } else if (cursor.lastKey() != null) {
+    } else if (cursor.lastKey() != null && cursor.deliveredCount() > 0) {
       cursor = skipDeliveredRows(connection, description, cursor, cursor.lastKey());
     }
     ScanChunk scan =
@@ -46,15 +56,22 @@ final class KeyedTableScanner {
     long highPosition = windows.awaitUpperBound();
     adjustMaxRows(scan.rows());
 
-    var reconciler = new ChunkReconciler(scan.rows());
+    Map<Key, Row> chunkPrefix = indexOtherRows(movedRows, scan.rows());
+    var reconciler =
+        new ChunkReconciler(
+            Stream.concat(chunkPrefix.values().stream(), scan.rows().stream()).toList());
     windows.forEachChange(cursor.table(), lowPosition, highPosition, reconciler::applyChange);
     List<Row> rows = reconciler.getRows();
-    if (rows == null) {
+    if (rows == null
+        || !windows.readKeyMoves(description.getSchema(), lowPosition, highPosition).isEmpty()) {
       // A shorter query has a shorter window.
       maxRows = Math.max(1, scan.rows().size() / GROWTH_FACTOR);
       return null;
     }
-    ScanState startState = state.withCurrent(cursor);
+    long prefixCount =
+        rows.stream().takeWhile(row -> chunkPrefix.containsKey(row.getKey())).count();
+    ScanState startState =
+        state.extendEndPosition(highPosition).withCurrent(cursor.moveByRows(-prefixCount, null));
     ScanState endState = startState.moveByRows(rows.size(), null);
     return new RowChunk(
         lowPosition,
@@ -63,7 +80,36 @@ final class KeyedTableScanner {
         startState,
         scan.nextCursor() == null
             ? endState.completeTable()
-            : endState.withCurrent(cursor.moveToRange(scan.nextCursor())));
+            : endState.withCurrent(
+                cursor.moveToRange(scan.nextCursor()).withMovesPosition(lowPosition)));
+  }
+
+  /** Returns the rows whose keys a cascade has changed, or null if the table must start again. */
+  private @Nullable List<Row> readMovedRows(
+      Connection connection, TableDescription description, TableCursor cursor, long lowPosition)
+      throws SQLException {
+    KeyMoves moves =
+        windows.readKeyMoves(description.getSchema(), cursor.movesPosition(), lowPosition);
+    if (moves.isEmpty()) {
+      return List.of();
+    }
+    return moves.hasUnknownTargets()
+        ? null
+        : TableReader.readMatchingRows(
+            connection,
+            description,
+            moves.getTargets(),
+            RowChunk.MAX_ROWS,
+            8L * RowChunk.TARGET_BYTES);
+  }
+
+  private static Map<Key, Row> indexOtherRows(List<Row> rows, List<Row> excludedRows) {
+    Map<Key, Row> rowsByKey = new LinkedHashMap<>();
+    rows.forEach(row -> rowsByKey.put(row.getKey(), row));
+    if (!rows.isEmpty()) {
+      excludedRows.forEach(row -> rowsByKey.remove(row.getKey()));
+    }
+    return rowsByKey;
   }
 
   /**
@@ -74,7 +120,7 @@ final class KeyedTableScanner {
       Connection connection, TableDescription description, TableCursor cursor, Key lastKey)
       throws SQLException {
     long maxBytes = 2L * RowChunk.TARGET_BYTES;
-    long deliveredCount = Math.max(0, Math.min(RowChunk.MAX_ROWS, cursor.deliveredCount()));
+    long deliveredCount = Math.min(RowChunk.MAX_ROWS, cursor.deliveredCount());
     int searchRows = 2 * (int) deliveredCount + INITIAL_MAX_ROWS;
     ScanChunk scan =
         TableReader.scanRows(connection, description, cursor.rangeStart(), searchRows, maxBytes);

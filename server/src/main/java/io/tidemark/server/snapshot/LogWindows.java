@@ -8,6 +8,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
@@ -82,15 +83,41 @@ final class LogWindows {
   boolean hasChange(
       TableName table, long afterPosition, long lastPosition, Predicate<Change> predicate) {
     for (LogCursor cursor = log.openCursor(afterPosition); cursor.getPosition() < lastPosition; ) {
-      try (var changes = CommittedChanges.open(Objects.requireNonNull(cursor.poll()), decoder)) {
-        for (Change change = changes.next(); change != null; change = changes.next()) {
-          if (change.table().equals(table) && predicate.test(change)) {
-            return true;
-          }
+      if (hasChange(
+          Objects.requireNonNull(cursor.poll()),
+          change -> change.table().equals(table) && predicate.test(change))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasChange(LoggedTransaction transaction, Predicate<Change> predicate) {
+    try (ChangeReader changes = CommittedChanges.open(transaction, decoder)) {
+      for (Change change = changes.next(); change != null; change = changes.next()) {
+        if (predicate.test(change)) {
+          return true;
         }
       }
     }
     return false;
+  }
+
+  KeyMoves readKeyMoves(TableSchema schema, long afterPosition, long lastPosition) {
+    var moves = new KeyMoves(schema);
+    for (LogCursor cursor = log.openCursor(afterPosition); cursor.getPosition() < lastPosition; ) {
+      LoggedTransaction transaction = Objects.requireNonNull(cursor.poll());
+      // No cascade reaches a cacheable table.
+      if (!transaction.getCatalog().isCacheable(schema.getTable())) {
+        hasChange(
+            transaction,
+            change -> {
+              moves.applyChange(change);
+              return false;
+            });
+      }
+    }
+    return moves;
   }
 
   private SchemaChange readSchemaChange(LoggedTransaction transaction) {

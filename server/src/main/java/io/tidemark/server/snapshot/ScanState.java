@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * after any tables that must be scanned again. Immutable and thread-safe.
  *
  * @param startPosition the log position at which the snapshot started
+ * @param minEndPosition the last position whose event can replace a row that the scan dropped
  * @param rowCount the rows delivered so far
  * @param estimatedRowCount MySQL's estimate of the total
  * @param highestTable the highest table that the scan in name order has reached
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ScanState(
     long startPosition,
+    long minEndPosition,
     long rowCount,
     long estimatedRowCount,
     TableName highestTable,
@@ -38,7 +40,7 @@ record ScanState(
   private static final TableName BEFORE_ALL_TABLES = new TableName("", "");
 
   static ScanState createInitial(long startPosition) {
-    return new ScanState(startPosition, 0, 0, BEFORE_ALL_TABLES, List.of(), null);
+    return new ScanState(startPosition, startPosition, 0, 0, BEFORE_ALL_TABLES, List.of(), null);
   }
 
   boolean isInitial() {
@@ -51,7 +53,19 @@ record ScanState(
   }
 
   ScanState withEstimate(long value) {
-    return new ScanState(startPosition, rowCount, value, highestTable, rescanTables, current);
+    return new ScanState(
+        startPosition, minEndPosition, rowCount, value, highestTable, rescanTables, current);
+  }
+
+  ScanState extendEndPosition(long position) {
+    return new ScanState(
+        startPosition,
+        Math.max(minEndPosition, position),
+        rowCount,
+        estimatedRowCount,
+        highestTable,
+        rescanTables,
+        current);
   }
 
   ScanState withCurrent(TableCursor cursor) {
@@ -59,6 +73,7 @@ record ScanState(
     boolean isInNameOrder = table.compareTo(highestTable) > 0;
     return new ScanState(
         startPosition,
+        minEndPosition,
         rowCount,
         estimatedRowCount,
         isInNameOrder ? table : highestTable,
@@ -69,13 +84,15 @@ record ScanState(
   /** Returns the state after the last row of the current table. */
   ScanState completeTable() {
     List<TableName> remaining = rescanTables.stream().filter(table -> !isCurrent(table)).toList();
-    return new ScanState(startPosition, rowCount, estimatedRowCount, highestTable, remaining, null);
+    return new ScanState(
+        startPosition, minEndPosition, rowCount, estimatedRowCount, highestTable, remaining, null);
   }
 
   /** Moves by {@code rowDelta} rows of the current chunk, to just after {@code lastKey}. */
   ScanState moveByRows(int rowDelta, @Nullable Key lastKey) {
     return new ScanState(
         startPosition,
+        minEndPosition,
         rowCount + rowDelta,
         estimatedRowCount,
         highestTable,
@@ -92,6 +109,7 @@ record ScanState(
     merged.addAll(tables);
     return new ScanState(
         startPosition,
+        minEndPosition,
         rowCount,
         estimatedRowCount,
         highestTable,
@@ -103,6 +121,7 @@ record ScanState(
     RowWriter writer = new RowWriter();
     writer.writeLong(FORMAT_VERSION);
     writer.writeLong(startPosition);
+    writer.writeLong(minEndPosition);
     writer.writeLong(rowCount);
     writer.writeLong(estimatedRowCount);
     writeTable(writer, highestTable);
@@ -116,6 +135,20 @@ record ScanState(
         new SnapshotCursor(logToken, writer.toByteArray()), rowCount, estimatedRowCount);
   }
 
+  /** Returns the state from which a scan continues after {@code cursor}. */
+  static ScanState resumeFrom(SnapshotCursor cursor) {
+    ScanState state = fromCursor(cursor);
+    TableCursor current = state.current;
+    if (current == null) {
+      return state;
+    }
+    // A chunk's moved rows precede its range, and are repeated unless the range has started.
+    return state.withCurrent(
+        current.deliveredCount() > 0
+            ? current.withMovesPosition(cursor.getLogToken().position())
+            : current.moveToRange(current.rangeStart()));
+  }
+
   /** Decodes the state of {@code cursor}, or throws {@link ErrorCode#INVALID_TOKEN}. */
   static ScanState fromCursor(SnapshotCursor cursor) {
     try {
@@ -125,6 +158,7 @@ record ScanState(
         throw new IllegalArgumentException("unsupported format version " + version);
       }
       long startPosition = TableCursor.readLong(reader);
+      long minEndPosition = TableCursor.readLong(reader);
       long rowCount = TableCursor.readLong(reader);
       long estimatedRowCount = TableCursor.readLong(reader);
       TableName highestTable = readTable(reader);
@@ -138,7 +172,13 @@ record ScanState(
         current = TableCursor.readFrom(reader, index < 0 ? highestTable : rescanTables.get(index));
       }
       return new ScanState(
-          startPosition, rowCount, estimatedRowCount, highestTable, rescanTables, current);
+          startPosition,
+          minEndPosition,
+          rowCount,
+          estimatedRowCount,
+          highestTable,
+          rescanTables,
+          current);
     } catch (IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException e) {
       throw TidemarkException.of(
           ErrorCode.INVALID_TOKEN, "malformed snapshot cursor: " + e.getMessage());

@@ -92,6 +92,10 @@ final class SnapshotScanner {
     position = lowPosition;
     TableCursor cursor = state.current();
     TableName table = cursor != null ? cursor.table() : selectNextTable(connection);
+    if (table == null && position < state.minEndPosition()) {
+      windows.awaitLowerBound(state.minEndPosition());
+      return null;
+    }
     long selectionPosition = windows.awaitUpperBound();
     RowChunk chunk =
         table == null

@@ -92,7 +92,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     Token startToken = logReader.getResumeToken();
     ScanState state =
         request.from() instanceof StartPosition.AfterCursor resume
-            ? ScanState.fromCursor(resume.cursor())
+            ? ScanState.resumeFrom(resume.cursor())
             : ScanState.createInitial(startToken.position());
     EventFilter filter = logReader.getFilter();
     var scanner =

@@ -13,19 +13,22 @@ import org.jspecify.annotations.Nullable;
  * @param orderFingerprint identifies the order of the primary key, or is {@link #NO_PRIMARY_KEY}
  * @param rangeStart the scan cursor before the range, or its lowest row hash if there is no primary
  *     key; null at the start of the table
- * @param deliveredCount the delivered rows of the range
- * @param lastKey the key of the last of those rows
+ * @param deliveredCount the delivered rows of the range; negative while the moved rows that precede
+ *     it in a chunk are delivered
+ * @param lastKey the key of the last delivered row
+ * @param movesPosition the rows of all {@link KeyMoves} through this position have been delivered
  */
 record TableCursor(
     TableName table,
     long orderFingerprint,
     @Nullable Key rangeStart,
     long deliveredCount,
-    @Nullable Key lastKey) {
+    @Nullable Key lastKey,
+    long movesPosition) {
   static final long NO_PRIMARY_KEY = 0;
 
   static TableCursor createAtStart(TableName table, long orderFingerprint) {
-    return new TableCursor(table, orderFingerprint, null, 0, null);
+    return new TableCursor(table, orderFingerprint, null, 0, null, 0);
   }
 
   boolean isAtStart() {
@@ -33,12 +36,16 @@ record TableCursor(
   }
 
   TableCursor moveToRange(@Nullable Key newRangeStart) {
-    return new TableCursor(table, orderFingerprint, newRangeStart, 0, null);
+    return new TableCursor(table, orderFingerprint, newRangeStart, 0, null, movesPosition);
   }
 
   TableCursor moveByRows(long rowDelta, @Nullable Key newLastKey) {
     return new TableCursor(
-        table, orderFingerprint, rangeStart, deliveredCount + rowDelta, newLastKey);
+        table, orderFingerprint, rangeStart, deliveredCount + rowDelta, newLastKey, movesPosition);
+  }
+
+  TableCursor withMovesPosition(long position) {
+    return new TableCursor(table, orderFingerprint, rangeStart, deliveredCount, lastKey, position);
   }
 
   void writeTo(RowWriter writer) {
@@ -46,11 +53,17 @@ record TableCursor(
     writeKey(writer, rangeStart);
     writer.writeLong(deliveredCount);
     writeKey(writer, lastKey);
+    writer.writeLong(movesPosition);
   }
 
   static TableCursor readFrom(ValueReader reader, TableName table) {
     return new TableCursor(
-        table, readLong(reader), readKey(reader), readLong(reader), readKey(reader));
+        table,
+        readLong(reader),
+        readKey(reader),
+        readLong(reader),
+        readKey(reader),
+        readLong(reader));
   }
 
   static long readLong(ValueReader reader) {

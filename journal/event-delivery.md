@@ -1,0 +1,49 @@
+# Event delivery: tail, replay and large rows
+
+## Problem
+
+A node must hand each event to 300 live subscribers, feed the row cache before `visible` moves, let one consumer catch up
+at 1 million events/s, and pass a 1 GB transaction or a 32 MB row with a 256 MB heap.
+
+Figures are from a local cluster on a shared 32-core machine at load average 20 to 45, with 2 GB heaps and four replay
+threads. The data is `StreamThroughputIT`'s table: 1 million rows of six columns. Rates are later passes of one warm Java consumer.
+
+## The tail has no thread
+
+The first caller that needs a position decodes it under a lock, normally the visibility tracker on behalf of the row
+cache. A pipeline thread would add a wake-up per commit, and the tracker would have to wait for it. It was not built, so
+there is no figure for it. Subscribers pull, so there is no queue per subscriber. Transactions above 1 MiB never enter the tail.
+
+## Replay
+
+Batches are shared by (token, format), so subscribers must cut the log at the same positions.
+
+| Version | 2 rows per transaction | 500 rows | 50,000 rows | Young collections per 10 million events |
+| --- | --- | --- | --- | --- |
+| Ranges of 256 positions, one new log cursor per range | 1.5 to 2.0 million/s | 0.94 to 1.01 | 0.80 to 0.92 | 65, 593 ms in total |
+| Size-dependent boundaries, one sequential cursor, parallel decoding | 1.3 to 1.9 million/s | 1.6 to 2.2 | 0.85 to 1.03 | 19, 98 ms in total |
+
+In the first version, an allocation profile showed 3.8 kB per event, three quarters of it from reading the log, because each
+range sought its start again. A range of bulk transactions also ran on one thread. Now a position ends a range if it is a
+multiple of the number of such transactions that fit 256 KiB, which needs no common starting point. A transaction above
+1 MiB is still decoded by one thread, after a pass that counts its events, and just misses the target.
+
+Wrong guesses:
+
+- **Weak references to every evicted batch**, to share whatever a subscriber still holds. G1 promoted the batches and
+  kept the whole replayed log. Repeated passes showed 3 to 5 million events/s while `tidemark.stream.replayed.events`
+  stood still, so that figure measured a cache. Only batches of 2 MiB or more are held weakly now.
+- **A smaller replay cache would shorten collections.** With 32, 8 and 4 MiB the mean pause was 9, 9 and 13 ms, and the rate
+  fell from 1.9 to 1.2 and 0.6 million/s, because less is prefetched. It stays at 32 MiB.
+- **HTTP replay looked slow**, at 0.25 to 0.36 million events/s through `curl -N | head`. A plain socket reader got 1.5 to 1.8
+  million/s from the same server, so the limit was the client. That run still had the weak cache above.
+
+Prefetch depth follows the cache's turnover between two batches of a subscriber. Otherwise each slow subscriber would
+prefetch batches that are evicted before it reads them.
+
+## Large rows
+
+Delivering a row needs about four times its size, and the node exits on `OutOfMemoryError`. So large transactions are decoded one
+batch at a time, a large batch is shared while anyone holds it, and decoding waits while such batches exceed a quarter of
+the heap. Reference counts would have to pass through both listeners, TLS and the gateway. The limiter uses weak references and requests a
+collection only when it is over the limit. `ReplayIT` delivers ten 32 MB rows to twelve staggered consumers with 256 MB heaps.
