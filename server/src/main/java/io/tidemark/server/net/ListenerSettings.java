@@ -23,14 +23,17 @@ public record ListenerSettings(
     long maxBufferedBytes,
     double eventSendCores,
     Duration maxFlushInterval) {
+  private static final int DEFAULT_THREAD_COUNT =
+      Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+
   /** The defaults, which depend on the number of cores and the maximum heap. */
   public static final ListenerSettings DEFAULTS =
       new ListenerSettings(
-          Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)),
+          DEFAULT_THREAD_COUNT,
           8_192,
           16_384,
           Runtime.getRuntime().maxMemory() / 4,
-          0.4,
+          0.25 * DEFAULT_THREAD_COUNT,
           Duration.ofMillis(10));
 
   /** Rejects a value out of range with {@link IllegalArgumentException}. */

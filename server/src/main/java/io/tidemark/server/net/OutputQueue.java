@@ -20,7 +20,7 @@ final class OutputQueue {
   private static final int CONGESTION_BYTES = 128 << 10;
 
   private static final int LARGE_ARRAY_BYTES = 2 << 20;
-  private static final int MIN_BUFFER_BYTES = 8 << 10;
+  private static final int MIN_BUFFER_BYTES = 16 << 10;
 
   private final Channel channel;
   private final ListenerResources resources;
