@@ -29,7 +29,11 @@ final class InMemoryShard {
       List<TableName> tables = request.getTables();
       List<ChangeEvent> selected =
           events.stream()
-              .filter(event -> tables.isEmpty() || tables.contains(event.table()))
+              .filter(
+                  event ->
+                      tables.isEmpty()
+                          || tables.contains(event.table())
+                          || tables.contains(event.table().toWildcard()))
               .map(event -> request.isKeysOnly() ? event.withoutRows() : event)
               .toList();
       subscription.addBatch(new EventBatch(selected, resumeToken, null), () -> {});

@@ -37,6 +37,11 @@ public record TableName(String database, String table) implements Comparable<Tab
     return text.startsWith("`") ? text.substring(1, text.length() - 1).replace("``", "`") : text;
   }
 
+  /** Returns {@code database.*}, which selects all tables of the database in a subscription. */
+  public TableName toWildcard() {
+    return new TableName(database, "*");
+  }
+
   /** Returns the name with both parts quoted, for use in SQL. */
   public String toSql() {
     return quoteIdentifier(database) + '.' + quoteIdentifier(table);

@@ -1,6 +1,7 @@
 package io.tidemark.server.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
@@ -10,6 +11,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.security.Principal;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +42,19 @@ class EventFilterTest {
     assertThat(isDelivered(sql, ORDERS, "shop.orders")).isFalse();
     assertThat(isDelivered(sql, Set.of(), "shop.orders")).isFalse();
     assertThat(isDelivered(sql, ORDERS, "shop.*")).isTrue();
+  }
+
+  @Test
+  void selectsAllTablesOfADatabaseOnlyForKeysThatAllowThem() {
+    Set<TableName> tables = Set.of(TableName.parse("shop.*"));
+
+    EventFilter filter = EventFilter.of(tables, new Principal("service", List.of("*"), false));
+
+    assertThat(filter.accepts(new TableName("shop", "orders"), EventScope.TABLE)).isTrue();
+    assertThat(filter.accepts(new TableName("other", "orders"), EventScope.TABLE)).isFalse();
+    assertThat(isDelivered("ALTER DATABASE shop", tables, "shop.*")).isTrue();
+    assertThatThrownBy(() -> isDelivered("DROP DATABASE shop", tables, "shop.orders"))
+        .hasMessageContaining("may not read shop.*");
   }
 
   private static boolean isDelivered(String sql, Set<TableName> tables, String permission) {
