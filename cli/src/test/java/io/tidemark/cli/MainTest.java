@@ -38,6 +38,8 @@ class MainTest {
       cluster start --data-dir DIR --timeout 5       | 2 | expected a duration
       tail --table orders                            | 2 | database.table
       tail --from yesterday                          | 2 | --from
+      tail --from earliest --from latest             | 2 | more than one value
+      sql --shrad=1                                  | 2 | Unknown option
       swichover                                      | 2 | switchover
       cluster status --data-dir DIR                  | 1 | has no cluster.yaml
       status --client-config DIR/client.json         | 1 | is not a file

@@ -18,13 +18,16 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code sql} command, which runs the stock {@code mysql} client against one node. */
 @Command(
     name = "sql",
+    modelTransformer = SqlCommand.LeadingCommentSupport.class,
     description = "Run SQL on a shard's primary or on another copy, with the mysql client.")
 public final class SqlCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
@@ -62,8 +65,20 @@ public final class SqlCommand extends BaseCommand {
       description = "The statements. Default: read them from stdin, interactively on a terminal.")
   private @Nullable String statements;
 
+  /** Lets the SQL parameter start with a comment, whose dashes look like an unknown option. */
+  static final class LeadingCommentSupport implements IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec command) {
+      command.parser().unmatchedOptionsArePositionalParams(true);
+      return command;
+    }
+  }
+
   @Override
   protected void run() throws IOException, InterruptedException {
+    checkUsage(
+        statements == null || !statements.matches("(?s)--?\\w.*"),
+        "Unknown option: '" + statements + "'");
     checkUsage(statements == null || optionStatements == null, "pass the SQL only once");
     ClientConfig config = clientConfig.load();
     HostPort address = HostPort.parse(findMysqlAddress(config));

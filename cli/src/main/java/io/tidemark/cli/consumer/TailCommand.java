@@ -10,6 +10,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJson;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +43,7 @@ public final class TailCommand extends BaseCommand {
   @Option(
       names = "--table",
       paramLabel = "DB.TABLE",
-      description = "A table; repeatable. Default: all.")
+      description = "A table, or DB.* for a database; repeatable. Default: all.")
   private final List<TableName> tables = new ArrayList<>();
 
   @Option(
@@ -69,6 +71,13 @@ public final class TailCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException {
     checkUsage(remainingEventCount > 0, "--limit must be positive");
+    checkUsage(
+        startPositions.stream()
+                .map(start -> Optional.ofNullable(start.getLogToken()).map(Token::shard))
+                .distinct()
+                .count()
+            == startPositions.size(),
+        "--from has more than one value for a shard");
     SubscriptionRequest.Builder request =
         SubscriptionRequest.builder().from(startPositions).keysOnly(isKeysOnly);
     shards.forEach(request::shard);

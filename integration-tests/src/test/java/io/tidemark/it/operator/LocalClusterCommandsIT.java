@@ -31,7 +31,7 @@ class LocalClusterCommandsIT {
   static void startCluster() throws Exception {
     directory = temporaryDirectory.resolve("a cluster's $directory");
     runClusterCommand("start", "--base-port", TestPorts.reserveRange(20)).assertSuccess();
-    runClientCommand("sql", "CREATE DATABASE shop").assertSuccess();
+    runClientCommand("sql", "-- schema\nCREATE DATABASE shop").assertSuccess();
   }
 
   @AfterAll
