@@ -148,6 +148,44 @@ class RoleRecoveryIT {
   }
 
   @Test
+  void rollsBackPreparedReaderThatBlocksApplier() throws Exception {
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    try (Connection reader = cluster.openConnection(replica.mysqlAddress())) {
+      for (String sql :
+          List.of(
+              "XA START 'a', 'b'",
+              "SELECT id FROM shop.orders",
+              "XA END 'a', 'b'",
+              "XA PREPARE 'a', 'b'")) {
+        reader.createStatement().execute(sql);
+      }
+    }
+
+    cluster.executeSql(0, "ALTER TABLE shop.orders COMMENT 'b'");
+
+    compareCopies();
+    assertThat(cluster.getStatus(replica.id()).mysqlPid()).isEqualTo(replica.mysqlPid());
+  }
+
+  @Test
+  void discardsGtidsOfRefusedStatementsWithoutClone() throws Exception {
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    int logOffset = readLog(replica).length();
+    cluster.signalNode(replica.id(), "STOP");
+    try (Connection connection = cluster.openConnection(replica.mysqlAddress())) {
+      connection.createStatement().execute("/* nightly */ REPAIR TABLE shop.orders");
+      connection.createStatement().execute("ANALYZE TABLE shop.orders UPDATE HISTOGRAM ON note");
+    } finally {
+      cluster.signalNode(replica.id(), "CONT");
+    }
+
+    waitUntilRestarted(replica);
+    compareCopies();
+
+    assertThat(readLog(replica).substring(logOffset)).doesNotContain("cloning");
+  }
+
+  @Test
   void keepsDataOfAnotherHistory() throws Exception {
     NodeStatus replica = cluster.getReplicas(0).get(0);
     cluster.killNode(replica.id());

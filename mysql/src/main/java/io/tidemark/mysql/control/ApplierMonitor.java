@@ -3,8 +3,10 @@ package io.tidemark.mysql.control;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,12 +14,14 @@ import org.slf4j.LoggerFactory;
 public final class ApplierMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ApplierMonitor.class);
   private static final int ER_NO_SUCH_THREAD = 1094;
+  private static final int ER_XAER_NOTA = 1397;
   private static final String SESSIONS =
       "SELECT p.id AS id, p.user AS user FROM information_schema.processlist p"
           + " LEFT JOIN information_schema.innodb_trx t ON t.trx_mysql_thread_id = p.id WHERE ";
 
   private final AdminSession session;
   private final Duration timeout;
+  private Set<String> writerXids = Set.of();
 
   /**
    * Why replication has stopped.
@@ -61,6 +65,42 @@ public final class ApplierMonitor {
   }
 
   /**
+   * Records the XA transactions that the server prepared as a primary, which only the log may
+   * resolve. Call it before the replica admits users.
+   */
+  public void recordWriterXids() throws SQLException {
+    writerXids = readPreparedXids();
+  }
+
+  /**
+   * Rolls back the XA transactions that readers have prepared on the replica. MySQL allows that if
+   * they changed nothing, and they keep their metadata locks without a connection.
+   */
+  public void rollBackReaderTransactions() throws SQLException {
+    for (String xid : readPreparedXids()) {
+      if (!writerXids.contains(xid)) {
+        LOG.warn("Rolling back XA transaction {}, which a reader prepared on this replica", xid);
+        executeIgnoringError(ER_XAER_NOTA, "XA ROLLBACK " + xid);
+      }
+    }
+  }
+
+  private Set<String> readPreparedXids() throws SQLException {
+    Set<String> xids = new HashSet<>();
+    for (ResultRow row : session.execute(timeout, "XA RECOVER CONVERT XID")) {
+      String digits = row.get("data").replace("0x", "");
+      int branchIndex = 2 * Integer.parseInt(row.get("gtrid_length"));
+      xids.add(
+          "X'%s',X'%s',%s"
+              .formatted(
+                  digits.substring(0, branchIndex),
+                  digits.substring(branchIndex),
+                  row.get("formatID")));
+    }
+    return xids;
+  }
+
+  /**
    * If the applier waits for a lock, kills the user connections that can hold it: those in a
    * transaction older than {@code stallDuration}, or all if there is none, as after {@code LOCK
    * TABLES}. MySQL names the holder only with the performance schema enabled.
@@ -71,6 +111,7 @@ public final class ApplierMonitor {
     if (session.execute(timeout, SESSIONS + isWaiting).isEmpty()) {
       return;
     }
+    rollBackReaderTransactions();
     String users = SESSIONS + "p.user NOT IN ('system user', 'event_scheduler', ?, ?)";
     List<ResultRow> blockers =
         session.execute(
@@ -88,12 +129,17 @@ public final class ApplierMonitor {
           "Killing connection {} of {}: the applier waits for a lock",
           blocker.get("id"),
           blocker.get("user"));
-      try {
-        session.execute(timeout, "KILL CONNECTION ?", Long.parseLong(blocker.get("id")));
-      } catch (SQLException e) {
-        if (e.getErrorCode() != ER_NO_SUCH_THREAD) {
-          throw e;
-        }
+      executeIgnoringError(
+          ER_NO_SUCH_THREAD, "KILL CONNECTION " + Long.parseLong(blocker.get("id")));
+    }
+  }
+
+  private void executeIgnoringError(int ignoredErrorCode, String sql) throws SQLException {
+    try {
+      session.execute(timeout, sql);
+    } catch (SQLException e) {
+      if (e.getErrorCode() != ignoredErrorCode) {
+        throw e;
       }
     }
   }

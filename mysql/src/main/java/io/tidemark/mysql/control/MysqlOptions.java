@@ -94,6 +94,7 @@ public final class MysqlOptions {
               + "|datadir|basedir|port|bind_address|server_id|user|daemonize|log_error|chroot"
               + "|ssl_(ca|cert|key)|require_secure_transport|defaults_.*");
 
+  private static final int RESERVED_CONNECTION_COUNT = 32;
   private static final Pattern OPTION_NAME = Pattern.compile("[a-z][a-z0-9_.]*");
   private static final Pattern MODIFIERS =
       Pattern.compile("^((loose|skip|enable|disable|maximum)_)+");
@@ -133,7 +134,19 @@ public final class MysqlOptions {
       // Some builds have a compiled-in utf8mb3 default collation.
       options.putIfAbsent("collation_server", "utf8mb4_0900_ai_ci");
     }
+    options.putIfAbsent("max_user_connections", chooseMaxUserConnections(options));
     return options;
+  }
+
+  /** Keeps one account from taking the connections that token reads, snapshots and clones need. */
+  private static String chooseMaxUserConnections(Map<String, String> options) {
+    String maxConnections = options.getOrDefault("max_connections", "");
+    if (!maxConnections.matches("[0-9]{1,9}")) {
+      return "0"; // No limit; mysqld interprets or rejects the value.
+    }
+    int connectionCount = Integer.parseInt(maxConnections);
+    return Integer.toString(
+        Math.max(RESERVED_CONNECTION_COUNT, connectionCount - RESERVED_CONNECTION_COUNT));
   }
 
   static String formatOptionFile(String group, Map<String, String> options) {

@@ -1,5 +1,10 @@
 package io.tidemark.server.replication;
 
+import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.BinlogFormatException;
+import io.tidemark.mysql.binlog.EventStream;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlAdmin;
@@ -7,12 +12,18 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +37,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class BinlogRewinder {
   private static final Logger LOG = LoggerFactory.getLogger(BinlogRewinder.class);
+  private static final int BINLOG_MAGIC_BYTES = 4;
+  private static final Set<Integer> METADATA_EVENT_TYPES =
+      Set.of(EventType.FORMAT_DESCRIPTION, EventType.PREVIOUS_GTIDS, EventType.GTID);
+  private static final Pattern MAINTENANCE_STATEMENT =
+      Pattern.compile(
+          "\\s*+(?>/\\*(?!!).*?\\*/\\s*+)*+(REPAIR|ANALYZE)\\b",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
   private BinlogRewinder() {}
 
@@ -37,6 +55,56 @@ public final class BinlogRewinder {
       }
     }
     DurableFiles.sync(dataDirectory);
+  }
+
+  /** Calls {@link #discardBinlog} if {@link #hasOnlyRefusedStatements} holds. */
+  public static void discardRefusedStatements(Path dataDirectory) throws IOException {
+    if (hasOnlyRefusedStatements(dataDirectory)) {
+      LOG.info("Discarding the GTIDs of REPAIR or ANALYZE statements that this replica refused");
+      discardBinlog(dataDirectory);
+    }
+  }
+
+  /**
+   * Returns whether a replica's last binlog file has transactions, and each is a {@code REPAIR} or
+   * an {@code ANALYZE}. A read-only server refuses these but still logs them under a GTID of its
+   * own. They change no row, and only that file has their GTIDs, so no clone is needed.
+   */
+  public static boolean hasOnlyRefusedStatements(Path dataDirectory) {
+    try {
+      List<String> fileNames = Files.readAllLines(dataDirectory.resolve("binlog.index"));
+      return !fileNames.isEmpty()
+          && hasOnlyMaintenanceStatements(
+              dataDirectory.resolve(fileNames.get(fileNames.size() - 1)));
+    } catch (IOException | BinlogFormatException e) {
+      LOG.warn("Cannot read the binlog in {}: {}", dataDirectory, e.toString());
+      return false;
+    }
+  }
+
+  private static boolean hasOnlyMaintenanceStatements(Path binlogFile) throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(binlogFile));
+        EventStream events = new EventStream(input)) {
+      input.skipNBytes(BINLOG_MAGIC_BYTES);
+      boolean hasStatement = false;
+      while (events.readHeader()) {
+        if (METADATA_EVENT_TYPES.contains(events.getType())) {
+          events.finishEvent();
+        } else if (events.getType() == EventType.QUERY
+            && isMaintenanceStatement(events.readEvent())) {
+          hasStatement = true;
+        } else {
+          return false;
+        }
+      }
+      return hasStatement;
+    }
+  }
+
+  private static boolean isMaintenanceStatement(BinlogEvent event) {
+    return MAINTENANCE_STATEMENT
+        .matcher(QueryEvent.parse(event).getStatement(StandardCharsets.ISO_8859_1))
+        .lookingAt();
   }
 
   /**

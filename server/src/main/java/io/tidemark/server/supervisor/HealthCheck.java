@@ -35,12 +35,16 @@ final class HealthCheck {
   private boolean isApplierStalled;
 
   HealthCheck(
-      AdminSession session, MysqlDataDirectory directory, Watermarks watermarks, Duration timeout) {
+      AdminSession session,
+      ApplierMonitor applier,
+      MysqlDataDirectory directory,
+      Watermarks watermarks,
+      Duration timeout) {
     this.session = session;
     this.directory = directory;
     this.watermarks = watermarks;
     this.timeout = timeout;
-    applier = new ApplierMonitor(session, timeout);
+    this.applier = applier;
   }
 
   void checkPrimary() throws SQLException, DatabaseException {

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.ApplierMonitor;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.MysqlEndpoint;
@@ -70,6 +71,7 @@ public final class SupervisedMysql implements Database {
   private final MysqlDataDirectory directory;
   private final AdminSession session;
   private final MysqlAdmin admin;
+  private final ApplierMonitor applier;
   private final HealthCheck healthCheck;
   private Runnable changeListener = () -> {};
   private CompletableFuture<Void> operation = CompletableFuture.completedFuture(null);
@@ -78,6 +80,7 @@ public final class SupervisedMysql implements Database {
   private @Nullable ReplicaFeed feed;
   private @Nullable BinlogCapture capture;
   private @Nullable ShutdownWatchdog watchdog;
+  private volatile boolean hadErrantGtids;
 
   public SupervisedMysql(
       NodeConfig node,
@@ -95,7 +98,8 @@ public final class SupervisedMysql implements Database {
     directory = new MysqlDataDirectory(node.self().dataDirectory());
     session = new AdminSession(config.getNodeEndpoint());
     admin = new MysqlAdmin(session);
-    healthCheck = new HealthCheck(session, directory, watermarks, timeout);
+    applier = new ApplierMonitor(session, timeout);
+    healthCheck = new HealthCheck(session, applier, directory, watermarks, timeout);
   }
 
   /** Derives the MySQL configuration of {@code node}, and installs MySQL if that is needed. */
@@ -171,6 +175,10 @@ public final class SupervisedMysql implements Database {
         () -> {
           directory.deleteStagingDirectory();
           healthCheck.checkFreeSpace();
+          if (hadErrantGtids) {
+            BinlogRewinder.discardRefusedStatements(directory.getPath());
+            hadErrantGtids = false;
+          }
           startProcess(directory.getPath());
           directory.removeOrphanSchemaDirectories(admin.readSchemaNames());
         });
@@ -310,6 +318,7 @@ public final class SupervisedMysql implements Database {
     run(
         "starting the applier",
         () -> {
+          applier.recordWriterXids();
           feed = ReplicaFeed.start(getEndpoint(), source, log, watermarks, changeListener);
           admin.startReplica(source);
         });
@@ -318,6 +327,7 @@ public final class SupervisedMysql implements Database {
   @Override
   public void stopApplier() throws DatabaseException {
     run("stopping the applier", admin::stopReplica);
+    run("rolling back the XA transactions of readers", applier::rollBackReaderTransactions);
     closeTask(feed);
     feed = null;
   }
@@ -378,8 +388,10 @@ public final class SupervisedMysql implements Database {
       if (failure != null) {
         DatabaseException translated =
             DatabaseFailures.translate(task.getClass().getSimpleName(), failure);
-        // A task does not resume after a timeout.
+        hadErrantGtids = translated.getKind() == DatabaseException.Kind.DIVERGED;
+        // A task does not resume after a timeout, and a restart discards refused statements.
         throw translated.getKind() == DatabaseException.Kind.UNRESPONSIVE
+                || (hadErrantGtids && BinlogRewinder.hasOnlyRefusedStatements(directory.getPath()))
             ? new DatabaseException(String.valueOf(translated.getMessage()))
             : translated;
       }
