@@ -22,9 +22,13 @@ public final class QueryPools {
     config.setJdbcUrl(endpoint.getJdbcUrl());
     config.setDataSourceProperties(endpoint.createProperties());
     config.addDataSourceProperty("socketTimeout", Long.toString(2 * timeoutMs));
+    // Otherwise Connector/J sets and restores net_write_timeout around every streamed result.
+    config.addDataSourceProperty("netTimeoutForStreamingResults", "0");
     // MySQL keeps a statement waiting for a metadata lock even after its client has disconnected.
     config.setConnectionInitSql(
-        TableReader.SESSION_SQL + ", lock_wait_timeout = " + timeoutMs / 1_000);
+        TableReader.SESSION_SQL
+            + ", net_write_timeout = 600, lock_wait_timeout = "
+            + timeoutMs / 1_000);
     config.setMaximumPoolSize(size);
     config.setMinimumIdle(0);
     config.setConnectionTimeout(timeoutMs);

@@ -5,14 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.security.Principal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class QueryQueue {
   /** Beyond this size, MySQL's cost per row no longer falls, and other tables wait longer. */
   private static final int MAX_BATCH_KEYS = 512;
+
+  /**
+   * The longest queue of one API key and table, per concurrent query. A longer one adds no
+   * throughput, and its requests survive garbage collections, which lengthens the pauses.
+   */
+  private static final int MAX_QUEUE_LENGTH_PER_CONNECTION = 3 * MAX_BATCH_KEYS;
 
   /** What a query reads. */
   record Selection(TableName table, List<Key> keys) {
@@ -36,7 +41,7 @@ final class QueryQueue {
   static final class Query {
     final Selection selection;
     final Principal principal;
-    final Set<QueryScheduler.Callback> callbacks = new LinkedHashSet<>(2);
+    final Queue<QueryScheduler.Callback> callbacks = new ArrayDeque<>(1);
 
     /** The highest token position of the callbacks. */
     long minPosition;
@@ -60,7 +65,7 @@ final class QueryQueue {
   }
 
   private final Map<Selection, Query> joinableQueries = new HashMap<>();
-  private final Map<QueueId, Set<Query>> queues = new LinkedHashMap<>();
+  private final Map<QueueId, Queue<Query>> queues = new LinkedHashMap<>();
   private final FairLimit keyLimit;
 
   QueryQueue(int maxKeys) {
@@ -68,11 +73,14 @@ final class QueryQueue {
   }
 
   /** Returns a query that reads {@code minPosition} or later, or null if the queue is full. */
-  @Nullable Query findOrAddQuery(Principal principal, Selection selection, long minPosition) {
+  @Nullable Query findOrAddQuery(
+      Principal principal, Selection selection, long minPosition, int concurrency) {
     Query query = joinableQueries.get(selection);
     // A running query may have taken its snapshot before minPosition became visible.
     if (query == null || (query.isRunning && query.startPosition < minPosition)) {
-      if (!keyLimit.tryAcquire(principal, selection.getWeight())) {
+      Queue<Query> queue = queues.get(new QueueId(principal, selection.table()));
+      if ((queue != null && queue.size() / concurrency >= MAX_QUEUE_LENGTH_PER_CONNECTION)
+          || !keyLimit.tryAcquire(principal, selection.getWeight())) {
         return null;
       }
       query = new Query(selection, principal);
@@ -85,20 +93,13 @@ final class QueryQueue {
 
   void enqueueQuery(Query query) {
     query.isRunning = false;
-    queues.computeIfAbsent(query.getQueueId(), id -> new LinkedHashSet<>()).add(query);
+    queues.computeIfAbsent(query.getQueueId(), id -> new ArrayDeque<>()).add(query);
   }
 
-  /** Removes a finished query, or a queued one that no request waits for. */
+  /** Removes a query that has left its queue. */
   void removeQuery(Query query) {
     joinableQueries.remove(query.selection, query);
     keyLimit.release(query.principal, query.selection.getWeight());
-    if (!query.isRunning) {
-      Set<Query> queue = requireNonNull(queues.get(query.getQueueId()));
-      queue.remove(query);
-      if (queue.isEmpty()) {
-        queues.remove(query.getQueueId());
-      }
-    }
   }
 
   boolean hasQueuedQuery() {
@@ -109,7 +110,10 @@ final class QueryQueue {
     return keyLimit.getUsedAmount();
   }
 
-  /** Marks queries of one table as running from {@code startPosition}, and returns them. */
+  /**
+   * Marks queries of one table as running from {@code startPosition}, and returns them. It drops
+   * the queries that no request waits for, so the result can be empty.
+   */
   List<Query> takeBatch(long startPosition) {
     TableName table = queues.keySet().iterator().next().table();
     List<Query> batch = new ArrayList<>();
@@ -118,19 +122,20 @@ final class QueryQueue {
       if (!id.table().equals(table)) {
         continue;
       }
-      Set<Query> queue = requireNonNull(queues.get(id));
-      int previousSize = batch.size();
-      for (Iterator<Query> queries = queue.iterator(); queries.hasNext(); queries.remove()) {
-        Query query = queries.next();
-        if (!canJoinBatch(query, batch, keyCount)) {
-          break;
+      Queue<Query> queue = requireNonNull(queues.get(id));
+      int previousLength = queue.size();
+      while (!queue.isEmpty() && canJoinBatch(queue.element(), batch, keyCount)) {
+        Query query = queue.remove();
+        if (query.callbacks.isEmpty()) {
+          removeQuery(query);
+          continue;
         }
         query.isRunning = true;
         query.startPosition = startPosition;
         keyCount += query.selection.getWeight();
         batch.add(query);
       }
-      if (batch.size() > previousSize) {
+      if (queue.size() < previousLength) {
         moveQueueToEnd(id, queue);
       }
     }
@@ -144,7 +149,7 @@ final class QueryQueue {
             && keyCount + query.selection.getWeight() <= MAX_BATCH_KEYS);
   }
 
-  private void moveQueueToEnd(QueueId id, Set<Query> queue) {
+  private void moveQueueToEnd(QueueId id, Queue<Query> queue) {
     queues.remove(id);
     if (!queue.isEmpty()) {
       queues.put(id, queue);

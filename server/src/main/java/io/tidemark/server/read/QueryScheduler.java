@@ -11,7 +11,6 @@ import io.tidemark.server.read.QueryQueue.Query;
 import io.tidemark.server.read.QueryQueue.Selection;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermark;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,7 @@ public final class QueryScheduler {
 
   /** A request that waits for a query. */
   public interface Registration {
-    /** Withdraws the request. A callback that is already under way still runs. */
+    /** Withdraws the request. If its query has started, the callback still runs. */
     void cancel();
   }
 
@@ -60,17 +59,24 @@ public final class QueryScheduler {
    */
   public Registration submitQuery(
       Principal principal, TableName table, List<Key> keys, long minPosition, Callback callback) {
+    int concurrency = maxConcurrency.getAsInt();
     Query query;
+    boolean canStartBatch;
     synchronized (this) {
-      query = queue.findOrAddQuery(principal, new Selection(table, keys), minPosition);
+      query = queue.findOrAddQuery(principal, new Selection(table, keys), minPosition, concurrency);
       if (query == null) {
         throw TidemarkException.of(
             ErrorCode.OVERLOADED,
-            "uncached reads of API key '" + principal + "' exceed its share of max_queued_keys");
+            "uncached reads of API key '"
+                + principal
+                + "' exceed what query_concurrency and max_queued_keys allow");
       }
       query.callbacks.add(callback);
+      canStartBatch = runningCount < concurrency;
     }
-    startBatches();
+    if (canStartBatch) {
+      startBatches();
+    }
     return () -> cancelCallback(query, callback);
   }
 
@@ -83,8 +89,8 @@ public final class QueryScheduler {
   }
 
   private synchronized void cancelCallback(Query query, Callback callback) {
-    if (query.callbacks.remove(callback) && query.callbacks.isEmpty() && !query.isRunning) {
-      queue.removeQuery(query);
+    if (!query.isRunning) {
+      query.callbacks.remove(callback);
     }
   }
 
@@ -95,16 +101,19 @@ public final class QueryScheduler {
   }
 
   private synchronized @Nullable List<Query> takeBatch() {
-    if (!queue.hasQueuedQuery() || runningCount >= maxConcurrency.getAsInt()) {
-      return null;
+    while (queue.hasQueuedQuery() && runningCount < maxConcurrency.getAsInt()) {
+      List<Query> batch = queue.takeBatch(cache.getPosition());
+      if (!batch.isEmpty()) {
+        runningCount++;
+        batchCount++;
+        return batch;
+      }
     }
-    runningCount++;
-    batchCount++;
-    return queue.takeBatch(cache.getPosition());
+    return null;
   }
 
   private void startBatch(List<Query> batch) {
-    Map<Key, Integer> indexesByKey = new LinkedHashMap<>();
+    Map<Key, Integer> indexesByKey = new LinkedHashMap<>(2 * batch.size());
     for (Query query : batch) {
       query.selection.keys().forEach(key -> indexesByKey.putIfAbsent(key, indexesByKey.size()));
     }
@@ -120,8 +129,10 @@ public final class QueryScheduler {
               } else if (failure != null) {
                 failBatch(batch, convertFailure(failure));
               } else {
+                removeQueries(batch);
                 for (Query query : batch) {
-                  finishQuery(query, selectRows(rows, query.selection.keys(), indexesByKey), null);
+                  RowSet selected = selectRows(rows, query.selection.keys(), indexesByKey);
+                  query.callbacks.forEach(callback -> callback.onLoaded(selected, null));
                 }
               }
               synchronized (this) {
@@ -151,12 +162,13 @@ public final class QueryScheduler {
     boolean mayConcernOneQuery =
         error.getCode() == ErrorCode.INVALID_REQUEST
             || error.getCode() == ErrorCode.REQUEST_TOO_LARGE;
+    if (mayConcernOneQuery && batch.size() > 1) {
+      batch.forEach(this::retryAlone);
+      return;
+    }
+    removeQueries(batch);
     for (Query query : batch) {
-      if (mayConcernOneQuery && batch.size() > 1) {
-        retryAlone(query);
-      } else {
-        finishQuery(query, null, error);
-      }
+      query.callbacks.forEach(callback -> callback.onLoaded(null, error));
     }
   }
 
@@ -165,14 +177,9 @@ public final class QueryScheduler {
     queue.enqueueQuery(query);
   }
 
-  private void finishQuery(Query query, @Nullable RowSet rows, @Nullable TidemarkException error) {
-    List<Callback> callbacks;
-    synchronized (this) {
-      queue.removeQuery(query);
-      callbacks = new ArrayList<>(query.callbacks);
-      query.callbacks.clear();
-    }
-    callbacks.forEach(callback -> callback.onLoaded(rows, error));
+  /** Afterwards nothing changes the queries' callbacks, so they can be read without the lock. */
+  private synchronized void removeQueries(List<Query> batch) {
+    batch.forEach(queue::removeQuery);
   }
 
   private static RowSet selectRows(RowSet all, List<Key> keys, Map<Key, Integer> indexesByKey) {

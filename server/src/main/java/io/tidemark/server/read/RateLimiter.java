@@ -17,6 +17,11 @@ final class RateLimiter {
     this.refilledAtNs = clockNs.getAsLong();
   }
 
+  /** Charges further permits for a request that was just admitted. */
+  synchronized void addDebt(long permitCount) {
+    refilledAtNs += (long) (permitCount * permitIntervalNs);
+  }
+
   synchronized boolean tryAcquire(int permitCount) {
     long nowNs = clockNs.getAsLong();
     long debtNs = Math.max(0, refilledAtNs - nowNs);

@@ -5,10 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
-import java.util.LinkedHashSet;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,13 +27,21 @@ public final class ReadDispatcher implements AutoCloseable {
 
   /** A read that waits for its query. */
   private final class Miss implements QueryScheduler.Callback {
-    final GatedRequest.Read read;
+    /** Null once the read is answered. */
+    GatedRequest.@Nullable Read read;
+
     QueryScheduler.@Nullable Registration registration;
     @Nullable RowSet rows;
     @Nullable TidemarkException error;
 
     Miss(GatedRequest.Read read) {
       this.read = read;
+    }
+
+    void clear() {
+      read = null;
+      registration = null;
+      rows = null;
     }
 
     @Override
@@ -50,8 +57,8 @@ public final class ReadDispatcher implements AutoCloseable {
   private final ScheduledExecutorService executor;
   private final FairLimit waitingBytes;
   private final ReadGate<GatedRequest> gate = new ReadGate<>();
-  // In deadline order, because every miss has the same timeout.
-  private final Set<Miss> pendingMisses = new LinkedHashSet<>();
+  // In deadline order, because every miss has the same timeout. Answered ones leave lazily.
+  private final Queue<Miss> pendingMisses = new ArrayDeque<>();
   private final Queue<Miss> loadedMisses = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
   private final Runnable visibilityListener = this::checkGate;
@@ -154,26 +161,26 @@ public final class ReadDispatcher implements AutoCloseable {
           reader.scheduler.submitQuery(read.principal, read.table, keys, read.getPosition(), miss);
       read.deadlineNs = reader.clockNs.getAsLong() + reader.settings.queryTimeout().toNanos();
       pendingMisses.add(miss);
-      reader.metrics.recordMiss();
+      reader.recordMiss(keys.size());
       scheduleDeadlineCheck();
     }
     return rows;
   }
 
-  private void answerMiss(Miss miss) {
+  private void answerMiss(Miss miss, GatedRequest.Read read) {
     RowSet rows = miss.rows;
     if (rows == null) {
-      failRequest(miss.read, requireNonNull(miss.error));
+      failRequest(read, requireNonNull(miss.error));
       return;
     }
     try {
       reader.checkServing();
       rows.checkSize(reader.settings.maxResultBytes());
     } catch (TidemarkException e) {
-      failRequest(miss.read, e);
+      failRequest(read, e);
       return;
     }
-    answerRead(miss.read, rows);
+    answerRead(read, rows);
   }
 
   private void answerRead(GatedRequest.Read read, RowSet rows) {
@@ -223,9 +230,13 @@ public final class ReadDispatcher implements AutoCloseable {
     gate.releaseVisible(visiblePosition, request -> serveRequest(request, visiblePosition));
     publishLowestAwaitedPosition();
     for (Miss miss = loadedMisses.poll(); miss != null; miss = loadedMisses.poll()) {
-      if (pendingMisses.remove(miss)) {
-        answerMiss(miss);
+      if (miss.read != null) {
+        answerMiss(miss, miss.read);
       }
+      miss.clear();
+    }
+    while (!pendingMisses.isEmpty() && pendingMisses.element().read == null) {
+      pendingMisses.remove();
     }
   }
 
@@ -249,7 +260,7 @@ public final class ReadDispatcher implements AutoCloseable {
       failRequest(request, createNotVisibleError(request));
     }
     failOldestMisses(
-        miss -> miss.read.deadlineNs - nowNs <= 0,
+        read -> read.deadlineNs - nowNs <= 0,
         TidemarkException.of(
             ErrorCode.UNAVAILABLE, "the query for uncached rows exceeded query_timeout"));
     if (!gate.isEmpty() || !pendingMisses.isEmpty()) {
@@ -259,14 +270,21 @@ public final class ReadDispatcher implements AutoCloseable {
 
   private void failAll(TidemarkException error) {
     failWaiting(request -> true, error);
-    failOldestMisses(miss -> true, error);
+    failOldestMisses(read -> true, error);
   }
 
-  private void failOldestMisses(Predicate<Miss> condition, TidemarkException error) {
-    for (Miss miss : pendingMisses.stream().takeWhile(condition).toList()) {
-      pendingMisses.remove(miss);
-      requireNonNull(miss.registration).cancel();
-      failRequest(miss.read, error);
+  private void failOldestMisses(Predicate<GatedRequest> condition, TidemarkException error) {
+    for (Miss miss = pendingMisses.peek(); miss != null; miss = pendingMisses.peek()) {
+      GatedRequest read = miss.read;
+      if (read != null && !condition.test(read)) {
+        return;
+      }
+      pendingMisses.remove();
+      if (read != null) {
+        requireNonNull(miss.registration).cancel();
+        miss.clear();
+        failRequest(read, error);
+      }
     }
   }
 

@@ -14,7 +14,8 @@ import java.time.Duration;
  * @param maxQueuedKeys the most keys that wait for a query
  * @param queryTimeout how long a cache miss may wait for its query
  * @param primaryQueryConcurrency the most concurrent queries on a primary's MySQL
- * @param primaryKeysPerSecond the most keys that a primary reads per second, cached or not
+ * @param primaryKeysPerSecond the most keys that a primary reads per second; an uncached key counts
+ *     as 10
  */
 public record ReadSettings(
     long cacheBytes,
@@ -35,7 +36,7 @@ public record ReadSettings(
           16 << 20,
           Runtime.getRuntime().maxMemory() / 8,
           Duration.ofSeconds(60),
-          4,
+          Math.max(4, Math.min(12, Runtime.getRuntime().availableProcessors() / 2)),
           131_072,
           Duration.ofSeconds(3),
           1,

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * starts no thread.
  */
 public final class ShardReader {
+  /** On a primary, a key that needs a query counts as this many cached keys. */
+  private static final int UNCACHED_KEY_WEIGHT = 10;
+
   final ReadSettings settings;
   final LongSupplier clockNs;
   final Watermark visible;
@@ -92,7 +95,19 @@ public final class ShardReader {
           ErrorCode.REQUEST_TOO_LARGE,
           "read of " + keyCount + " keys exceeds max_keys_per_read=" + settings.maxKeysPerRead());
     }
-    if (copy.getRole() == NodeRole.PRIMARY && !primaryLimiter.tryAcquire(Math.max(1, keyCount))) {
+    limitPrimaryLoad(Math.max(1, keyCount));
+  }
+
+  /** Counts an admitted read that needs a query. On a primary, later reads pay for its cost. */
+  void recordMiss(int keyCount) {
+    metrics.recordMiss();
+    if (copy.getRole() == NodeRole.PRIMARY) {
+      primaryLimiter.addDebt((UNCACHED_KEY_WEIGHT - 1L) * Math.max(1, keyCount));
+    }
+  }
+
+  private void limitPrimaryLoad(int weight) {
+    if (copy.getRole() == NodeRole.PRIMARY && !primaryLimiter.tryAcquire(weight)) {
       throw TidemarkException.of(
           ErrorCode.OVERLOADED,
           "reads on the primary exceed primary_keys_per_second=" + settings.primaryKeysPerSecond());

@@ -21,7 +21,7 @@ class QuerySchedulerTest {
   private static final Principal OTHER = new Principal("other", List.of("*"), false);
 
   private final TestShard shard =
-      new TestShard(TestShard.createSettings(1 << 20, 1 << 20, 2_000), CachePolicy.NONE);
+      new TestShard(TestShard.createSettings(1 << 20, 1 << 20, 1_500), CachePolicy.NONE);
   private final List<RowSet> results = new ArrayList<>();
   private final List<ErrorCode> errors = new ArrayList<>();
 
@@ -76,7 +76,7 @@ class QuerySchedulerTest {
 
   @Test
   void greedyApiKeyIsRefusedAndDoesNotDelayAnother() {
-    for (long id = 0; id < 2_000; id++) {
+    for (long id = 0; id < 1_500; id++) {
       submitQuery(PRINCIPAL, 0, id);
     }
     assertThatThrownBy(() -> submitQuery(PRINCIPAL, 0, -2)).hasMessageContaining("max_queued_keys");
@@ -87,7 +87,7 @@ class QuerySchedulerTest {
     while (!shard.loads.isEmpty()) {
       completeNextLoad();
     }
-    assertThat(results).hasSize(2_001);
+    assertThat(results).hasSize(1_501);
     assertThat(shard.reader.scheduler.getQueuedKeyCount()).isZero();
   }
 
