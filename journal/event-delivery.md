@@ -44,6 +44,6 @@ prefetch batches that are evicted before it reads them.
 ## Large rows
 
 Delivering a row needs about four times its size, and the node exits on `OutOfMemoryError`. So large transactions are decoded one
-batch at a time, a large batch is shared while anyone holds it, and decoding waits while such batches exceed a quarter of
-the heap. Reference counts would have to pass through both listeners, TLS and the gateway. The limiter uses weak references and requests a
+batch at a time, a large batch is shared while anyone holds it, and decoding waits while such batches exceed an eighth of
+the heap. A quarter passed the test once and then ran out of heap. Reference counts would have to pass through both listeners, TLS and the gateway. The limiter uses weak references and requests a
 collection only when it is over the limit. `ReplayIT` delivers ten 32 MB rows to twelve staggered consumers with 256 MB heaps.

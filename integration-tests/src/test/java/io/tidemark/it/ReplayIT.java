@@ -10,9 +10,11 @@ import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +67,7 @@ class ReplayIT {
   void deliversLargeRowsToManySubscribersWithASmallHeap() throws Exception {
     ExecutorService executor = Executors.newCachedThreadPool();
     try (TestCluster cluster = TestCluster.builder().nodeJavaOptions("-Xmx256m").start()) {
-      Token start = createTable(cluster);
+      StartPosition start = StartPosition.after(createTable(cluster));
       List<Long> pids = cluster.getStatuses().stream().map(NodeStatus::pid).toList();
       List<Callable<Integer>> consumers = new ArrayList<>();
       for (int index = 0; index < 6; index++) {
@@ -82,6 +84,17 @@ class ReplayIT {
       }
       for (Future<Integer> result : results) {
         assertThat(result.get()).isEqualTo(LARGE_ROW_COUNT);
+      }
+      Callable<Integer> snapshot = () -> consumeWithClient(cluster, StartPosition.snapshot());
+      Callable<Integer> httpSnapshot = () -> consumeWithHttp(cluster, StartPosition.snapshot());
+      Callable<Integer> reader = () -> readWithHttp(cluster, start.getLogToken());
+      for (var tasks :
+          List.of(
+              List.of(snapshot, snapshot, snapshot, httpSnapshot, httpSnapshot),
+              List.of(reader, reader, reader, reader))) {
+        for (Future<Integer> result : executor.invokeAll(tasks)) {
+          assertThat(result.get()).isEqualTo(LARGE_ROW_COUNT);
+        }
       }
       assertThat(cluster.getStatuses()).extracting(NodeStatus::pid).isEqualTo(pids);
     } finally {
@@ -112,7 +125,7 @@ class ReplayIT {
     return response.statusCode();
   }
 
-  private static int consumeWithClient(TestCluster cluster, Token start) throws Exception {
+  private static int consumeWithClient(TestCluster cluster, StartPosition start) throws Exception {
     int rowCount = 0;
     try (TidemarkClient client = cluster.connectClient();
         Subscription subscription =
@@ -129,16 +142,36 @@ class ReplayIT {
     return rowCount;
   }
 
-  private static int consumeWithHttp(TestCluster cluster, Token start) throws Exception {
+  private static int consumeWithHttp(TestCluster cluster, StartPosition start) throws Exception {
     int rowCount = 0;
     try (var stream = HttpEventStream.open(cluster, NODE, "from=" + start)) {
       while (rowCount < LARGE_ROW_COUNT) {
         String line = stream.readLine();
         if (line.length() > LARGE_ROW_BYTES) {
-          assertThat(line.substring(0, 200)).contains(formatKey(rowCount++));
+          assertThat(line.substring(0, 1000)).contains(formatKey(rowCount++));
         } else {
           assertThat(line).contains("heartbeat");
         }
+      }
+    }
+    return rowCount;
+  }
+
+  private static int readWithHttp(TestCluster cluster, Token token) throws Exception {
+    int rowCount = 0;
+    while (rowCount < LARGE_ROW_COUNT) {
+      String body =
+          "{\"token\":\"%s\",\"table\":\"shop.files\",\"keys\":[{\"id\":%d}]}"
+              .formatted(token, rowCount);
+      HttpResponse<String> response =
+          cluster.sendHttpRequest(
+              cluster
+                  .newHttpRequest(NODE, "/v1/read")
+                  .POST(HttpRequest.BodyPublishers.ofString(body)));
+      if (response.body().length() > LARGE_ROW_BYTES) {
+        rowCount++;
+      } else {
+        assertThat(response.body()).contains("\"retryable\":true");
       }
     }
     return rowCount;

@@ -11,6 +11,11 @@ import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.json.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -25,6 +31,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Replays and snapshots a million rows through each interface, alone and beside live traffic. It
@@ -38,6 +45,12 @@ class StreamThroughputIT {
   private static final int ROWS_PER_CALL = 2500;
   private static final List<StartPosition> STARTS =
       List.of(StartPosition.earliest(), StartPosition.snapshot());
+  // The table no longer changes, so a subscription from latest is the idle phase.
+  private static final List<StartPosition> PHASE_STARTS =
+      List.of(StartPosition.latest(), StartPosition.earliest(), StartPosition.snapshot());
+  private static final int WARMUP_S = 20;
+  private static final int PHASE_S = 5;
+  private static final int PHASE_COUNT = 24;
   private static final ExecutorService EXECUTOR = Executors.newFixedThreadPool(WRITER_COUNT);
   private static TestCluster cluster;
 
@@ -92,48 +105,65 @@ class StreamThroughputIT {
     }
   }
 
+  /**
+   * Alternates short phases within one run, so that the machine's noise affects each kind alike.
+   */
   @Test
   @Order(2)
-  void deliversAllRowsBesideLiveTraffic() throws Exception {
-    runLiveTraffic(); // Warms up the read path.
-    for (int round = 0; round < 3; round++) {
-      printLatency("nothing", runLiveTraffic(), 0);
-      for (StartPosition from : STARTS) {
-        Future<JsonNode> report = EXECUTOR.submit(StreamThroughputIT::runLiveTraffic);
-        long startNs = System.nanoTime();
-        int passCount = 0;
-        for (; !report.isDone(); passCount++) {
-          consumeWithClient(from);
+  void keepsLiveTrafficCorrectBesideReplaysAndSnapshots(@TempDir Path directory) throws Exception {
+    Path reportFile = directory.resolve("report.json");
+    Path logFile = directory.resolve("bench.log");
+    Process bench =
+        Launcher.createProcessBuilder(
+                "bench",
+                "--workload=single-row",
+                "--consumers=100",
+                "--orders=20000",
+                "--key-skew=0",
+                "--warmup=" + WARMUP_S + "s",
+                "--duration=" + PHASE_COUNT * PHASE_S + "s",
+                "--json",
+                "--client-config=" + cluster.getClientConfigFile())
+            .redirectOutput(reportFile.toFile())
+            .redirectError(logFile.toFile())
+            .start();
+    try {
+      cluster.waitUntil(
+          "the load runs", () -> Files.readString(logFile).contains("Starting the load"));
+      Instant phaseEnd = Instant.now().plusSeconds(WARMUP_S);
+      for (int phase = 0; phase < PHASE_COUNT; phase++) {
+        phaseEnd = phaseEnd.plusSeconds(PHASE_S);
+        while (Instant.now().isBefore(phaseEnd)) {
+          consumeUntil(PHASE_STARTS.get(phase % PHASE_STARTS.size()), phaseEnd);
         }
-        printLatency("from=" + from, report.get(), passCount * computeRowsPerSecond(startNs));
       }
+      assertThat(bench.waitFor()).as(Files.readString(logFile)).isZero();
+    } finally {
+      bench.destroy();
     }
+    JsonNode seconds =
+        Json.MAPPER.readTree(reportFile.toFile()).at("/details/read_back_ms_by_second");
+    PHASE_STARTS.forEach(from -> printLatency(seconds, from));
   }
 
-  private static JsonNode runLiveTraffic() throws Exception {
-    return cluster
-        .runCommand(
-            "bench",
-            "--workload=single-row",
-            "--consumers=30",
-            "--orders=20000",
-            "--warmup=4s",
-            "--duration=8s",
-            "--json")
-        .assertSuccess()
-        .parseJson();
-  }
-
-  private static void printLatency(String background, JsonNode report, long rowsPerSecond) {
+  /** Prints the quartiles of the per-second p99, without each phase's first and last second. */
+  private static void printLatency(JsonNode seconds, StartPosition from) {
+    double[] values =
+        IntStream.range(0, seconds.size())
+            .filter(second -> PHASE_STARTS.get(second / PHASE_S % PHASE_STARTS.size()).equals(from))
+            .filter(second -> second % PHASE_S > 0 && second % PHASE_S < PHASE_S - 1)
+            .mapToDouble(second -> seconds.get(second).get("p99").asDouble())
+            .sorted()
+            .toArray();
     System.out.printf(
-        "result: live p50=%s ms p99=%s ms beside %s at %d rows/s%n",
-        report.at("/read_back_ms/p50"), report.at("/read_back_ms/p99"), background, rowsPerSecond);
+        "result: live p99 quartiles %.1f, %.1f, %.1f ms beside from=%s%n",
+        values[values.length / 4], values[values.length / 2], values[3 * values.length / 4], from);
   }
 
   private static void printRates(String name, StartPosition from, RowConsumer consumer)
       throws Exception {
     List<Long> rates = new ArrayList<>();
-    while (rates.size() < 3) {
+    while (rates.size() < 4) {
       long startNs = System.nanoTime();
       consumer.consumeAllRows(from);
       rates.add(computeRowsPerSecond(startNs));
@@ -146,15 +176,19 @@ class StreamThroughputIT {
   }
 
   private static void consumeWithClient(StartPosition from) throws InterruptedException {
+    assertThat(consumeUntil(from, Instant.now().plus(TestCluster.TIMEOUT)).nextClearBit(0))
+        .isEqualTo(ROW_COUNT);
+  }
+
+  private static BitSet consumeUntil(StartPosition from, Instant deadline)
+      throws InterruptedException {
     BitSet receivedIds = new BitSet();
     try (TidemarkClient client = cluster.connectClient();
         Subscription subscription =
             client.subscribe(
                 SubscriptionRequest.builder().table("archive.orders").from(from).build())) {
-      for (int rowCount = 0; rowCount < ROW_COUNT; ) {
-        List<ChangeEvent> events = subscription.poll(TestCluster.TIMEOUT);
-        assertThat(events).isNotEmpty();
-        for (ChangeEvent event : events) {
+      for (int rowCount = 0; rowCount < ROW_COUNT && Instant.now().isBefore(deadline); ) {
+        for (ChangeEvent event : subscription.poll(Duration.ofMillis(50))) {
           if (event.after() != null) {
             receivedIds.set(event.after().getInt(0));
             rowCount++;
@@ -162,7 +196,7 @@ class StreamThroughputIT {
         }
       }
     }
-    assertThat(receivedIds.nextClearBit(0)).isEqualTo(ROW_COUNT);
+    return receivedIds;
   }
 
   private static void consumeWithHttp(StartPosition from) throws Exception {

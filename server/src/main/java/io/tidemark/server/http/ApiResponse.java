@@ -6,6 +6,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +31,9 @@ public sealed interface ApiResponse {
     }
   }
 
+  /** A JSON response that is measured first, so that its memory is reserved before it is used. */
+  record LargeJson(JsonWriter writer) implements ApiResponse {}
+
   /**
    * A response without an end.
    *
@@ -42,6 +46,16 @@ public sealed interface ApiResponse {
   @FunctionalInterface
   interface JsonWriter {
     void writeTo(JsonGenerator generator) throws IOException;
+
+    /** Writes the value and a line feed. */
+    default void writeLine(OutputStream output) {
+      try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+        writeTo(generator);
+        generator.writeRaw('\n');
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** Returns a 200 response. */
@@ -57,12 +71,7 @@ public sealed interface ApiResponse {
   /** Returns a 200 response with the output of {@code writer} and a line feed. */
   static Complete writeJson(JsonWriter writer) {
     var output = new ByteArrayBuilder();
-    try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
-      writer.writeTo(generator);
-      generator.writeRaw('\n');
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    writer.writeLine(output);
     return of("application/json", output.toByteArray());
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.server.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -24,12 +25,16 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.http.HttpRouter.Route;
 import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.CountingOutputStream;
 import io.tidemark.server.stream.Failures;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Confined to the channel's I/O thread. */
 final class HttpExchange {
+  private static final long MAX_RESPONSE_BYTES =
+      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
+
   /** What all exchanges of a listener share. */
   record Services(
       HttpSettings settings,
@@ -215,14 +220,35 @@ final class HttpExchange {
         sendError(failure);
       } else if (response instanceof ApiResponse.Streaming streaming) {
         startStream(streaming);
+      } else if (response instanceof ApiResponse.LargeJson large) {
+        sendLargeJson(large.writer());
       } else if (response instanceof ApiResponse.Complete complete) {
-        if (permit != null) {
-          permit.reserveBytes(complete.body().length);
-        }
+        reserveBytes(complete.body().length);
         sendComplete(complete);
       }
     } catch (RuntimeException e) {
       sendError(e);
+    }
+  }
+
+  private void sendLargeJson(ApiResponse.JsonWriter writer) {
+    reserveBytes(RequestQuotas.SMALL_BODY_BYTES); // Refuses before the work of measuring.
+    var counter = new CountingOutputStream();
+    writer.writeLine(counter);
+    if (counter.getByteCount() > MAX_RESPONSE_BYTES) {
+      throw TidemarkException.of(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "the response exceeds the limit of " + MAX_RESPONSE_BYTES + " bytes");
+    }
+    reserveBytes(counter.getByteCount());
+    byte[] json = new byte[(int) counter.getByteCount()];
+    writer.writeLine(new ByteBufOutputStream(Unpooled.wrappedBuffer(json).clear()));
+    sendComplete(ApiResponse.of(HttpHeaderValues.APPLICATION_JSON.toString(), json));
+  }
+
+  private void reserveBytes(long byteCount) {
+    if (permit != null) {
+      permit.reserveBytes(byteCount);
     }
   }
 

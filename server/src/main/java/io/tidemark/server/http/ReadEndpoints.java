@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 /** Handles {@code POST /v1/read} and {@code POST /v1/wait}. Thread-safe. */
 record ReadEndpoints(ReadService reads, ShardDirectory shards) {
   private static final int DEFAULT_TIMEOUT_MS = 5_000;
+  private static final int LARGE_RESULT_BYTES = 128 << 10;
   private static final int MAX_TIMEOUT_MS = 60_000;
 
   /** A forwarded request needs time for the network even if it may not wait for visibility. */
@@ -152,7 +153,12 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
   }
 
   private static ApiResponse formatRows(ReadResult result, boolean isInt64AsString) {
-    return ApiResponse.writeJson(
-        generator -> ReadResultJson.writeResult(generator, result, isInt64AsString));
+    ApiResponse.JsonWriter writer =
+        generator -> ReadResultJson.writeResult(generator, result, isInt64AsString);
+    long rowBytes =
+        result.rows().stream().mapToLong(row -> row == null ? 0 : row.getLength()).sum();
+    return rowBytes < LARGE_RESULT_BYTES
+        ? ApiResponse.writeJson(writer)
+        : new ApiResponse.LargeJson(writer);
   }
 }

@@ -11,6 +11,9 @@ import java.util.Map;
  * other API keys. Thread-safe.
  */
 final class RequestQuotas {
+  /** A smaller request is served even while other API keys have exhausted the memory. */
+  static final int SMALL_BODY_BYTES = 16 << 10;
+
   private static final class Usage {
     int requestCount;
     long byteCount;
@@ -34,7 +37,8 @@ final class RequestQuotas {
     void reserveBytes(long additionalBytes) {
       synchronized (RequestQuotas.this) {
         if (usage.byteCount - byteCount >= settings.maxBufferedBytes() / 2
-            || (totalBytes - byteCount >= settings.maxBufferedBytes() && usage.requestCount > 1)) {
+            || (totalBytes - byteCount >= settings.maxBufferedBytes()
+                && byteCount + additionalBytes >= SMALL_BODY_BYTES)) {
           throw TidemarkException.of(
               ErrorCode.OVERLOADED,
               "the requests of API key '%s' already buffer %d bytes"

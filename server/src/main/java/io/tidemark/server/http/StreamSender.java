@@ -82,6 +82,11 @@ final class StreamSender {
       pollStream(stream);
     } catch (RuntimeException e) {
       handleFailure(e);
+    } catch (OutOfMemoryError e) {
+      // Direct memory ran out, possibly in the middle of a line.
+      close();
+      channel.close();
+      throw e;
     }
     if (output.sendPending() && state == State.FAILED) {
       close();

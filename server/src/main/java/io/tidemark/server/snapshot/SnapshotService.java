@@ -25,6 +25,7 @@ import io.tidemark.server.stream.EventFilter;
 import io.tidemark.server.stream.EventFormat;
 import io.tidemark.server.stream.EventReader;
 import io.tidemark.server.stream.EventScope;
+import io.tidemark.server.stream.LargeEventLimiter;
 import io.tidemark.server.stream.LogEventReader;
 import io.tidemark.server.stream.SnapshotSource;
 import io.tidemark.server.stream.SubscriptionRequest;
@@ -41,6 +42,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs this node's snapshots. They share a few threads and MySQL connections, one chunk at a time,
@@ -145,9 +147,28 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
 
   private void submitScan(Scan scan, CompletableFuture<EncodedChunk> result, long startTimeNs) {
     try {
-      executor.execute(() -> runScan(scan, result, startTimeNs));
+      executor.execute(() -> limitMemory(() -> runScan(scan, result, startTimeNs), result));
     } catch (RejectedExecutionException e) {
       result.completeExceptionally(createUnavailableError("the node is stopping"));
+    }
+  }
+
+  /**
+   * A chunk's size is unknown before its query, so scans are limited while large rows are in use.
+   */
+  private static void limitMemory(Runnable scan, CompletableFuture<EncodedChunk> result) {
+    if (!LargeEventLimiter.SHARED.hasLargeBatches()) {
+      scan.run();
+      return;
+    }
+    try {
+      LargeEventLimiter.SHARED.<@Nullable Void>runExclusively(
+          () -> {
+            scan.run();
+            return null;
+          });
+    } catch (TidemarkException e) {
+      result.completeExceptionally(e);
     }
   }
 
@@ -206,7 +227,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     }
     return new EncodedChunk(
         chunk.position(),
-        BatchEncoder.encode(events, token, scan.format()),
+        LargeEventLimiter.SHARED.trackBatch(BatchEncoder.encode(events, token, scan.format())),
         chunk.startState(),
         chunk.getEndState(),
         chunk.nextState() == null);

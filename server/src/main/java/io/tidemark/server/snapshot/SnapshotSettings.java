@@ -10,10 +10,13 @@ package io.tidemark.server.snapshot;
 public record SnapshotSettings(int scanThreads, int maxSnapshots, long keylessRangeBytes) {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  /** Two threads from four cores, one snapshot per 16 MiB of heap, and a sixteenth of the heap. */
+  /**
+   * Two threads from four cores and 1 GiB of heap, one snapshot per 16 MiB of heap, and a sixteenth
+   * of the heap.
+   */
   public static final SnapshotSettings DEFAULTS =
       new SnapshotSettings(
-          Runtime.getRuntime().availableProcessors() < 4 ? 1 : 2,
+          Runtime.getRuntime().availableProcessors() < 4 || HEAP_BYTES < 1 << 30 ? 1 : 2,
           (int) Math.max(2, Math.min(128, HEAP_BYTES >> 24)),
           Math.min(128 << 20, HEAP_BYTES / 16));
 

@@ -109,7 +109,7 @@ public final class BatchEncoder {
       try (JsonGenerator countingGenerator = Json.MAPPER.createGenerator(counter)) {
         writeJsonLine(countingGenerator, event);
       }
-      reserveBytes(counter.byteCount);
+      reserveBytes(counter.getByteCount());
     }
     if (generator == null) {
       generator = Json.MAPPER.createGenerator((OutputStream) new ByteBufOutputStream(buffer));
@@ -130,19 +130,5 @@ public final class BatchEncoder {
 
   static long countValueBytes(ChangeEvent event) {
     return (long) getLength(event.key()) + getLength(event.before()) + getLength(event.after());
-  }
-
-  private static final class CountingOutputStream extends OutputStream {
-    private long byteCount;
-
-    @Override
-    public void write(int value) {
-      byteCount++;
-    }
-
-    @Override
-    public void write(byte[] source, int offset, int length) {
-      byteCount += length;
-    }
   }
 }

@@ -10,13 +10,18 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of events with very large rows. Decoding one takes several times its size, so
- * only one batch of a large transaction is decoded at a time, and only while the large batches that
- * sockets still hold are below a limit. Thread-safe.
+ * only one batch that may hold such a row is decoded at a time, and only while the large batches
+ * that sockets still hold are below a limit. Thread-safe.
  */
-final class LargeEventLimiter {
+public final class LargeEventLimiter {
+  /** The limiter of this process's heap. */
+  public static final LargeEventLimiter SHARED =
+      new LargeEventLimiter(Runtime.getRuntime().maxMemory() / 8, Duration.ofSeconds(10));
+
   private static final long LARGE_BATCH_BYTES = 4L * ReplayDecoder.TARGET_BATCH_BYTES;
   private static final Duration COLLECTION_INTERVAL = Duration.ofMillis(500);
 
@@ -36,24 +41,41 @@ final class LargeEventLimiter {
   }
 
   /** Runs {@code decoder} once there is memory, or throws {@code OVERLOADED} after the timeout. */
-  EncodedBatch decodeBatch(Supplier<EncodedBatch> decoder) {
+  public <T extends @Nullable Object> T runExclusively(Supplier<T> decoder) {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     lock.lock();
     try {
       awaitMemory(deadlineNs);
-      EncodedBatch batch = decoder.get();
-      if (isLarge(batch)) {
-        reachableArrays.add(batch.getData());
-      }
-      return batch;
+      return decoder.get();
     } finally {
       lock.unlock();
     }
   }
 
+  /** Counts {@code batch} against the limit for as long as it is reachable, and returns it. */
+  public EncodedBatch trackBatch(EncodedBatch batch) {
+    if (isLarge(batch)) {
+      synchronized (reachableArrays) {
+        reachableArrays.add(batch.getData());
+      }
+    }
+    return batch;
+  }
+
+  /** Returns whether any large batch may still be in use. */
+  public boolean hasLargeBatches() {
+    return getReachableBytes() > 0;
+  }
+
+  private long getReachableBytes() {
+    synchronized (reachableArrays) {
+      return reachableArrays.stream().mapToLong(array -> array.length).sum();
+    }
+  }
+
   private void awaitMemory(long deadlineNs) {
     boolean hasCollected = false;
-    while (reachableArrays.stream().mapToLong(array -> array.length).sum() > maxBytes) {
+    while (getReachableBytes() > maxBytes) {
       if (hasCollected && System.nanoTime() - deadlineNs > 0) {
         throw TidemarkException.of(
             ErrorCode.OVERLOADED,

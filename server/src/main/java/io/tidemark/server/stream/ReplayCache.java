@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.watermark.Watermark;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -44,8 +43,7 @@ final class ReplayCache {
   private final Executor executor;
   private final StreamSettings settings;
   private final SuspendedReaders readers;
-  private final LargeEventLimiter limiter =
-      new LargeEventLimiter(HEAP_BYTES / 4, Duration.ofSeconds(10));
+
   // Pending loads are bounded by one per subscription, and by getMaxPrefetchCount().
   private final Map<BatchKey, Load> loads = new HashMap<>();
   private final Queue<Load> completedLoads = new ArrayDeque<>();
@@ -140,7 +138,7 @@ final class ReplayCache {
     try {
       ReplayDecoder suspended = readers.takeDecoder(load.key);
       ReplayDecoder decoder = suspended != null ? suspended : readRange(load);
-      EncodedBatch batch = decoder.readBatch(limiter);
+      EncodedBatch batch = decoder.readBatch(LargeEventLimiter.SHARED);
       readers.suspendDecoder(new BatchKey(batch.getEndToken(), load.key.format()), decoder);
       storeBatch(load, batch);
       load.result.complete(batch);

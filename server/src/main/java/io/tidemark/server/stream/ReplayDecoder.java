@@ -41,7 +41,7 @@ final class ReplayDecoder implements AutoCloseable {
     try {
       readSmallTransactions(encoder);
       if (isAtLargeTransaction && resumeToken.equals(startToken)) {
-        return limiter.decodeBatch(() -> readLargeTransaction(encoder));
+        return limiter.runExclusively(() -> limiter.trackBatch(readLargeTransaction(encoder)));
       }
     } catch (RuntimeException e) {
       close();

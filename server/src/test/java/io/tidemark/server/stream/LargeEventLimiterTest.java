@@ -27,9 +27,12 @@ class LargeEventLimiterTest {
 
   private void decodeLargeBatch() {
     unsentBatches.add(
-        limiter.decodeBatch(
+        limiter.runExclusively(
             () ->
-                new EncodedBatch(
-                    new byte[3 << 20], new EncodedBatch.EventHeader[0], Token.endOf(1, 0, 1))));
+                limiter.trackBatch(
+                    new EncodedBatch(
+                        new byte[3 << 20],
+                        new EncodedBatch.EventHeader[0],
+                        Token.endOf(1, 0, 1)))));
   }
 }
