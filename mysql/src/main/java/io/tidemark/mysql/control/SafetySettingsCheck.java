@@ -1,7 +1,10 @@
 package io.tidemark.mysql.control;
 
 import io.tidemark.mysql.control.AdminSession.ResultRow;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +17,14 @@ public final class SafetySettingsCheck {
       new SafetySettingsCheck(MysqlOptions.PRIMARY_SETTINGS);
   public static final SafetySettingsCheck REPLICA =
       new SafetySettingsCheck(MysqlOptions.REPLICA_SETTINGS);
+
+  private static final String COMMIT_GATE_QUERY =
+      MysqlOptions.SAFETY_SETTINGS.entrySet().stream()
+          .filter(setting -> setting.getKey().startsWith("rpl_semi_sync"))
+          .map(setting -> "@@" + setting.getKey() + " = '" + setting.getValue() + "'")
+          .collect(
+              Collectors.joining(
+                  " AND ", "SELECT IF(@@rpl_semi_sync_source_enabled, ", ", @@super_read_only)"));
 
   private final Map<String, String> expectedValues = new TreeMap<>(MysqlOptions.SAFETY_SETTINGS);
   private final String query;
@@ -37,6 +48,19 @@ public final class SafetySettingsCheck {
             name ->
                 "safety setting %s is '%s' instead of '%s'"
                     .formatted(name, actual.get(name), expectedValues.get(name)));
+  }
+
+  /**
+   * Throws if a changed setting lets the server commit without the log. Call it after a query and
+   * before using the result, which can otherwise hold rows beyond every known position.
+   */
+  public static void checkCommitGate(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(COMMIT_GATE_QUERY)) {
+      if (!result.next() || !result.getBoolean(1)) {
+        throw new SQLException("a changed safety setting lets MySQL commit without the log");
+      }
+    }
   }
 
   /** Returns the number of connections that can release a primary's commits. */

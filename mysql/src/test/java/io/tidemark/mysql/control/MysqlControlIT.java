@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.testing.TestMysqlServer;
+import java.sql.Connection;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +25,28 @@ class MysqlControlIT {
   @AfterAll
   static void stopServer() throws Exception {
     server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rpl_semi_sync_source_enabled = OFF",
+        "rpl_semi_sync_source_timeout = 1",
+        "rpl_semi_sync_source_wait_no_replica = OFF"
+      })
+  void detectsSettingThatOpensTheCommitGate(String assignment) throws Exception {
+    try (Connection connection = server.openConnection()) {
+      server.execute("SET GLOBAL rpl_semi_sync_source_enabled = ON");
+      SafetySettingsCheck.checkCommitGate(connection);
+      server.execute("SET GLOBAL " + assignment);
+      assertThatThrownBy(() -> SafetySettingsCheck.checkCommitGate(connection))
+          .hasMessageContaining("safety setting");
+    } finally {
+      server.execute(
+          "SET GLOBAL rpl_semi_sync_source_enabled = OFF",
+          "SET GLOBAL rpl_semi_sync_source_timeout = 4294967295",
+          "SET GLOBAL rpl_semi_sync_source_wait_no_replica = ON");
+    }
   }
 
   @Test

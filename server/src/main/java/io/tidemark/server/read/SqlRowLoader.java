@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.zaxxer.hikari.HikariDataSource;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.SafetySettingsCheck;
 import io.tidemark.mysql.query.SchemaChangedException;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
@@ -98,6 +99,7 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
     List<@Nullable Row> rows =
         TableReader.readRows(
             connection, description, KeyLists.normalizeKeys(schema, keys), maxResultBytes);
+    SafetySettingsCheck.checkCommitGate(connection);
     long upperBound = fed.get();
     // Result metadata does not reveal every DDL, such as one that adds an invisible column.
     if (mayContainDdl(minPosition, upperBound)

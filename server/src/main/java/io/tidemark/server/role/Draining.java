@@ -14,6 +14,12 @@ record Draining(RoleContext context, DatabaseException failure, Deadline deadlin
     if (failure.getKind() == DatabaseException.Kind.UNRESPONSIVE) {
       throw failure;
     }
+    return new Draining(context, failure, context.startDeadline(TIMEOUT));
+  }
+
+  @Override
+  public RoleState step() throws DatabaseException {
+    // The node has stopped serving by now, so the fence hides the changed setting from no read.
     try {
       context.database().setOffline(true);
       context.database().refuseWrites();
@@ -21,11 +27,6 @@ record Draining(RoleContext context, DatabaseException failure, Deadline deadlin
       failure.addSuppressed(e);
       throw failure;
     }
-    return new Draining(context, failure, context.startDeadline(TIMEOUT));
-  }
-
-  @Override
-  public RoleState step() throws DatabaseException {
     if (deadline.hasPassed() || context.isDatabaseWithinLog()) {
       throw failure;
     }
