@@ -1,5 +1,6 @@
 package io.tidemark.it;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,10 +9,13 @@ import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.mysql.replication.DumpClient;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -84,6 +88,7 @@ class RoleRecoveryIT {
     } finally {
       cluster.signalNode(primary.id(), "CONT");
     }
+    waitUntilRestarted(primary);
   }
 
   @Test
@@ -147,6 +152,74 @@ class RoleRecoveryIT {
     assertThat(cluster.getStatus(replica.id()).mysqlPid()).isEqualTo(replica.mysqlPid());
   }
 
+  /** Only the server that prepared the transaction holds the locks of its reads. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT * FROM shop.orders FOR UPDATE", "SELECT * FROM shop.orders"})
+  void releasesLocksOfPreparedTransactionThatBlockApplier(String lockingSql) throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.transfers (id INT PRIMARY KEY)",
+        "XA START 'x'",
+        "INSERT INTO shop.transfers VALUES (1)",
+        lockingSql,
+        "XA END 'x'",
+        "XA PREPARE 'x'");
+    NodeStatus formerPrimary = switchOver();
+    cluster.executeSql(
+        0,
+        "REPLACE INTO shop.orders VALUES (6, UUID())",
+        "ALTER TABLE shop.orders COMMENT 'b'",
+        "XA COMMIT 'x'");
+    compareCopies();
+    assertThat(executeAsAdministrator(formerPrimary, "SELECT * FROM shop.transfers")).hasSize(1);
+    cluster.executeSql(0, "DROP TABLE shop.transfers");
+  }
+
+  @Test
+  void clonesReplicaWithCorruptPage() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.damaged (id INT PRIMARY KEY, note TEXT)",
+        "INSERT INTO shop.damaged VALUES (1, 'intact-row')");
+    compareCopies();
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    // The next start then leaves the page on disk until the applier needs it.
+    executeAsAdministrator(replica, "SET GLOBAL innodb_buffer_pool_dump_at_shutdown = OFF");
+    cluster.stopNode(replica.id());
+    Path tablespace = Path.of(replica.dataDirectory(), "mysql", "shop", "damaged.ibd");
+    Files.writeString(
+        tablespace,
+        Files.readString(tablespace, ISO_8859_1).replace("intact-row", "broken-row"),
+        ISO_8859_1);
+
+    cluster.executeSql(0, "INSERT INTO shop.damaged VALUES (2, 'intact-row')");
+    cluster.startNode(replica.id());
+    compareCopies();
+    assertThat(
+            executeAsAdministrator(
+                replica, "SELECT id FROM shop.damaged WHERE note = 'intact-row'"))
+        .hasSize(2);
+  }
+
+  @Test
+  void failsOverWhenWatchdogEnds() throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    ProcessHandle node = ProcessHandle.of(primary.mysqlPid()).orElseThrow().parent().orElseThrow();
+    node.children()
+        .filter(child -> child.pid() != primary.mysqlPid())
+        .forEach(ProcessHandle::destroyForcibly);
+    waitUntilRestarted(primary);
+  }
+
+  /** MySQL's shutdown waits up to 10 s for these sessions. */
+  @Test
+  void endsSessionsOfPrimaryRoleAtSwitchover() throws Exception {
+    String query =
+        "SELECT id FROM information_schema.processlist"
+            + " WHERE command LIKE 'Binlog Dump%' OR (state = 'User sleep' AND command <> 'Killed')";
+    assertThat(executeAsAdministrator(switchOver(), query)).isEmpty();
+  }
+
   @Test
   void rollsBackPreparedReaderThatBlocksApplier() throws Exception {
     NodeStatus replica = cluster.getReplicas(0).get(0);
@@ -205,6 +278,19 @@ class RoleRecoveryIT {
   }
 
   @Test
+  void fencesPrimaryWithSecondAcknowledger() throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    String gtids =
+        executeAsAdministrator(primary, "SELECT @@gtid_executed AS gtids").get(0).get("gtids");
+    DumpClient acknowledger =
+        DumpClient.open(getNodeEndpoint(primary).openConnection(), 999, GtidSet.parse(gtids), true);
+    try (acknowledger) {
+      waitUntilRestarted(primary);
+    }
+    assertThat(readLog(primary)).contains("2 semi-sync acknowledgers");
+  }
+
+  @Test
   void savesCommitsConfirmedAfterSafetySettingChanged() throws Exception {
     NodeStatus primary = cluster.waitForPrimary(0);
     executeAsAdministrator(primary, "SET GLOBAL rpl_semi_sync_source_timeout = 0");
@@ -242,6 +328,18 @@ class RoleRecoveryIT {
     return commit;
   }
 
+  /** Returns the former primary. */
+  private static NodeStatus switchOver() throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    var request =
+        cluster
+            .newHttpRequest(primary.id(), "/v1/admin/switchover")
+            .setHeader("Authorization", "Bearer " + cluster.getClientConfig().adminKey())
+            .POST(BodyPublishers.ofString("{}"));
+    assertThat(cluster.sendHttpRequest(request).statusCode()).isEqualTo(200);
+    return primary;
+  }
+
   private static void waitUntilRestarted(NodeStatus node) throws Exception {
     cluster.waitUntil(
         "MySQL has restarted",
@@ -265,14 +363,8 @@ class RoleRecoveryIT {
   /** Returns the rows of the last statement. */
   private static List<AdminSession.ResultRow> executeAsAdministrator(
       NodeStatus node, String... statements) throws IOException {
-    MysqlEndpoint endpoint =
-        new MysqlEndpoint(
-            MysqlAccounts.LOOPBACK_HOST,
-            cluster.getConfig().getNode(node.id()).ports().mysql(),
-            MysqlAccounts.NODE_USER,
-            Credentials.load(cluster.getConfig().credentialsDirectory()).nodePassword());
     List<AdminSession.ResultRow> rows = List.of();
-    try (AdminSession session = new AdminSession(endpoint)) {
+    try (AdminSession session = new AdminSession(getNodeEndpoint(node))) {
       for (String sql : statements) {
         rows = session.execute(TestCluster.TIMEOUT, sql);
       }
@@ -280,6 +372,14 @@ class RoleRecoveryIT {
       throw new IOException(e);
     }
     return rows;
+  }
+
+  private static MysqlEndpoint getNodeEndpoint(NodeStatus node) throws IOException {
+    return new MysqlEndpoint(
+        MysqlAccounts.LOOPBACK_HOST,
+        cluster.getConfig().getNode(node.id()).ports().mysql(),
+        MysqlAccounts.NODE_USER,
+        Credentials.load(cluster.getConfig().credentialsDirectory()).nodePassword());
   }
 
   private static String readLog(NodeStatus node) throws IOException {

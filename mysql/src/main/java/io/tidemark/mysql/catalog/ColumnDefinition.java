@@ -26,6 +26,7 @@ import java.util.Locale;
  * @param isVirtual whether MySQL computes the value on each read
  * @param isVisible whether {@code SELECT *} includes the column
  * @param isInPrimaryKey whether the column is in the index that MySQL treats as the primary key
+ * @param isAutoIncrement whether the column has the AUTO_INCREMENT attribute
  */
 public record ColumnDefinition(
     Column column,
@@ -34,7 +35,8 @@ public record ColumnDefinition(
     String collation,
     boolean isVirtual,
     boolean isVisible,
-    boolean isInPrimaryKey) {
+    boolean isInPrimaryKey,
+    boolean isAutoIncrement) {
 
   private static final String COLUMNS_SQL =
       """
@@ -63,7 +65,8 @@ public record ColumnDefinition(
                   requireNonNullElse(result.getString("COLLATION_NAME"), "binary"),
                   result.getString("EXTRA").contains("VIRTUAL GENERATED"),
                   !result.getString("EXTRA").contains("INVISIBLE"),
-                  result.getString("COLUMN_KEY").equals("PRI")));
+                  result.getString("COLUMN_KEY").equals("PRI"),
+                  result.getString("EXTRA").contains("auto_increment")));
         }
       }
     }

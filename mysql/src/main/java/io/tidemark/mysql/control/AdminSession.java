@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class AdminSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AdminSession.class);
+  private static final int ER_NO_SUCH_THREAD = 1094;
 
   private final MysqlEndpoint endpoint;
   private @Nullable Connection connection;
@@ -50,6 +51,16 @@ public final class AdminSession implements AutoCloseable {
         connection = null;
       }
       throw e;
+    }
+  }
+
+  /** Kills another connection, unless it has already ended. */
+  void killConnection(Duration timeout, long connectionId) throws SQLException {
+    executeIgnoringError(timeout, ER_NO_SUCH_THREAD, "KILL CONNECTION " + connectionId); }
+
+void executeIgnoringError(Duration timeout, int ignoredErrorCode, String sql) throws SQLException { try { execute(timeout, sql); } catch (SQLException e) { if (e.getErrorCode() != ignoredErrorCode) {
+        throw e;
+      }
     }
   }
 

@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 /** Finds out why a replica does not apply transactions. Not thread-safe. */
 public final class ApplierMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ApplierMonitor.class);
-  private static final int ER_NO_SUCH_THREAD = 1094;
   private static final int ER_XAER_NOTA = 1397;
   private static final String SESSIONS =
       "SELECT p.id AS id, p.user AS user FROM information_schema.processlist p"
@@ -80,7 +79,7 @@ public final class ApplierMonitor {
     for (String xid : readPreparedXids()) {
       if (!writerXids.contains(xid)) {
         LOG.warn("Rolling back XA transaction {}, which a reader prepared on this replica", xid);
-        executeIgnoringError(ER_XAER_NOTA, "XA ROLLBACK " + xid);
+        session.executeIgnoringError(timeout, ER_XAER_NOTA, "XA ROLLBACK " + xid);
       }
     }
   }
@@ -100,18 +99,22 @@ public final class ApplierMonitor {
     return xids;
   }
 
+  public boolean isWaitingForLock() throws SQLException {
+    String isWaiting =
+        "p.user = 'system user' AND (p.state LIKE 'Waiting for % lock' OR t.trx_state = 'LOCK WAIT')";
+    return !session.execute(timeout, SESSIONS + isWaiting).isEmpty();
+  }
+
+  public boolean hasPreparedWriterTransaction() throws SQLException {
+    return readPreparedXids().stream().anyMatch(writerXids::contains);
+  }
+
   /**
-   * If the applier waits for a lock, kills the user connections that can hold it: those in a
+   * Kills the user connections that can hold the lock for which the applier waits: those in a
    * transaction older than {@code stallDuration}, or all if there is none, as after {@code LOCK
    * TABLES}. MySQL names the holder only with the performance schema enabled.
    */
   public void killBlockers(Duration stallDuration) throws SQLException {
-    String isWaiting =
-        "p.user = 'system user' AND (p.state LIKE 'Waiting for % lock' OR t.trx_state = 'LOCK WAIT')";
-    if (session.execute(timeout, SESSIONS + isWaiting).isEmpty()) {
-      return;
-    }
-    rollBackReaderTransactions();
     String users = SESSIONS + "p.user NOT IN ('system user', 'event_scheduler', ?, ?)";
     List<ResultRow> blockers =
         session.execute(
@@ -129,18 +132,7 @@ public final class ApplierMonitor {
           "Killing connection {} of {}: the applier waits for a lock",
           blocker.get("id"),
           blocker.get("user"));
-      executeIgnoringError(
-          ER_NO_SUCH_THREAD, "KILL CONNECTION " + Long.parseLong(blocker.get("id")));
-    }
-  }
-
-  private void executeIgnoringError(int ignoredErrorCode, String sql) throws SQLException {
-    try {
-      session.execute(timeout, sql);
-    } catch (SQLException e) {
-      if (e.getErrorCode() != ignoredErrorCode) {
-        throw e;
-      }
+      session.killConnection(timeout, Long.parseLong(blocker.get("id")));
     }
   }
 }

@@ -38,13 +38,8 @@ public final class MysqlAdmin {
     session.execute(TIMEOUT, "SET GLOBAL read_only = OFF, GLOBAL offline_mode = OFF");
   }
 
-  /**
-   * Makes all later commits wait for an acknowledgment. The new binlog file spares the acknowledger
-   * a scan of older transactions.
-   */
+  /** Makes all later commits wait for an acknowledgment. */
   public void enableSemiSync() throws SQLException {
-
-    flushLogs();
     session.execute(TIMEOUT, "SET GLOBAL rpl_semi_sync_source_enabled = ON");
   }
 
@@ -54,7 +49,22 @@ public final class MysqlAdmin {
   }
 
   /**
+   * Ends the server threads of a closed acknowledger and a closed {@link ShutdownWatchdog}. MySQL
+   * notices their disconnection only after seconds, and a shutdown waits up to 10 s for them.
+   */
+  public void killPrimarySessions() throws SQLException {
+    String sql =
+        "SELECT id AS id FROM information_schema.processlist"
+            + " WHERE user = ? AND (command = 'Binlog Dump GTID' OR info = ?)";
+    for (ResultRow row :
+        session.execute(TIMEOUT, sql, MysqlAccounts.NODE_USER, ShutdownWatchdog.STATEMENT)) {
+      session.killConnection(TIMEOUT, Long.parseLong(row.get("id")));
+    }
+  }
+
+  /**
    * Fsyncs the redo log and the binlog, so that they agree after a crash, and rotates the binlog.
+   * The new binlog file spares the next acknowledger a scan of older transactions.
    */
   public void flushLogs() throws SQLException {
     session.execute(TIMEOUT, "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS, BINARY LOGS");

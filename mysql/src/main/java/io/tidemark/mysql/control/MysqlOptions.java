@@ -92,7 +92,8 @@ public final class MysqlOptions {
               + "|init_(file|replica|slave)|initialize.*|innodb_(force_recovery|read_only)"
               + "|innodb_(data_home_dir|log_group_home_dir|undo_directory)|(log_bin|relay_log)_index"
               + "|datadir|basedir|port|bind_address|server_id|user|daemonize|log_error|chroot"
-              + "|ssl_(ca|cert|key)|require_secure_transport|defaults_.*");
+              + "|ssl_(ca|cert|key)|require_secure_transport|defaults_.*|mysqlx"
+              + "|tc_heuristic_recover");
 
   private static final int RESERVED_CONNECTION_COUNT = 32;
   private static final Pattern OPTION_NAME = Pattern.compile("[a-z][a-z0-9_.]*");

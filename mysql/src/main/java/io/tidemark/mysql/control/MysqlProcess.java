@@ -7,10 +7,13 @@ import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -22,9 +25,16 @@ public final class MysqlProcess {
   private static final Duration CONNECT_RETRY_INTERVAL = Duration.ofMillis(25);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final long MAX_LOG_BYTES = 8 << 20;
+
+  /** A clean shutdown, a refused start, and SIGKILL. */
+  private static final Set<Integer> NON_CRASH_EXIT_STATUSES = Set.of(0, 1, 137);
+
+  private static final String PAGE_CORRUPTION_ERROR_CODE = "[MY-011906]";
+
   private final Process process;
   private final Path logFile;
-  private final long logOffset;
+  private volatile long logOffset;
 
   private MysqlProcess(Process process, Path logFile, long logOffset) {
     this.process = process;
@@ -75,6 +85,7 @@ public final class MysqlProcess {
         Files.writeString(
             appendSuffix(dataDirectory, ".cnf"), MysqlOptions.formatOptionFile("mysqld", options));
     Path logFile = appendSuffix(dataDirectory, ".log");
+    rotateIfFull(logFile);
     long logOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
     String program = installation.serverProgram().toString();
     ProcessBuilder builder =
@@ -136,16 +147,49 @@ public final class MysqlProcess {
     }
   }
 
-  private String describeExit() throws IOException {
+  /** Returns whether the process has ended by a failed assertion or a fatal signal of its own. */
+  public boolean hasCrashed() {
+    return !process.isAlive() && !NON_CRASH_EXIT_STATUSES.contains(process.exitValue());
+  }
+
+  /** Returns whether InnoDB has read a page with a wrong checksum in this process. */
+  public boolean hasLoggedPageCorruption() throws IOException {
+    return readLoggedErrors().stream().anyMatch(line -> line.contains(PAGE_CORRUPTION_ERROR_CODE));
+  }
+
+  /** Returns the exit status and the first logged errors of a process that has ended. */
+  public String describeExit() throws IOException {
+    String errors = readLoggedErrors().stream().limit(3).collect(Collectors.joining(" "));
+    return "mysqld exited with status " + process.exitValue() + " (" + logFile + ") " + errors;
+  }
+
+  /** Moves the log's content to {@code D.log.1} if it exceeds 8 MiB. Call it periodically. */
+  public void rotateLog() throws IOException {
+    if (rotateIfFull(logFile)) {
+      logOffset = 0;
+    }
+  }
+
+  /** Copies and truncates, because the server keeps appending to the file that it inherited. */
+  private static boolean rotateIfFull(Path logFile) throws IOException {
+    if (logFile.toFile().length() <= MAX_LOG_BYTES) {
+      return false;
+    }
+    try {
+      Files.copy(logFile, appendSuffix(logFile, ".1"), StandardCopyOption.REPLACE_EXISTING);
+    } finally {
+      Files.write(logFile, new byte[0]);
+    }
+    return true;
+  }
+
+  private List<String> readLoggedErrors() throws IOException {
     try (InputStream log = Files.newInputStream(logFile)) {
-      log.skipNBytes(logOffset);
-      String errors =
-          new String(log.readNBytes(1 << 20), UTF_8)
-              .lines()
-              .filter(line -> line.contains("[ERROR]"))
-              .limit(3)
-              .collect(Collectors.joining(" "));
-      return "mysqld exited with status " + process.exitValue() + " (" + logFile + ") " + errors;
+      log.skipNBytes(Math.min(logOffset, Files.size(logFile)));
+      return new String(log.readNBytes((int) MAX_LOG_BYTES), UTF_8)
+          .lines()
+          .filter(line -> line.contains("[ERROR]"))
+          .toList();
     }
   }
 

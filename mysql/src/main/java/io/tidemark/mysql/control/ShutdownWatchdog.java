@@ -15,9 +15,13 @@ import java.util.Map;
  * Thread-safe.
  */
 public final class ShutdownWatchdog implements AutoCloseable {
+  static final String STATEMENT = "DO SLEEP(2000000000)";
+
   private static final String SCRIPT =
       "\"$1\" --defaults-file=/dev/stdin --no-login-paths --protocol=TCP --get-server-public-key"
-          + " --skip-reconnect --execute 'DO SLEEP(2000000000)'; kill -KILL \"$2\"";
+          + " --skip-reconnect --execute '"
+          + STATEMENT
+          + "'; kill -KILL \"$2\"";
 
   private final Process shell;
 
@@ -46,6 +50,10 @@ public final class ShutdownWatchdog implements AutoCloseable {
           MysqlOptions.formatOptionFile("client", options).getBytes(StandardCharsets.UTF_8));
     }
     return new ShutdownWatchdog(shell);
+  }
+
+  public boolean isAlive() {
+    return shell.isAlive();
   }
 
   /** Ends the watchdog without killing the server. */

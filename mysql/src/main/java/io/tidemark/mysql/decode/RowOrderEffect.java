@@ -47,18 +47,26 @@ public enum RowOrderEffect {
         return RESETS_ORDER;
       }
       if (keyword.equals("ADD")) {
-        tokens.acceptKeyword("COLUMN");
-        boolean isList = tokens.acceptKeyword("(");
-        do {
-          numbersRows |= parseDefinition(tokens);
-        } while (isList && tokens.acceptKeyword(","));
+        numbersRows |= parseAddClause(tokens);
       }
     }
     return numbersRows ? NUMBERS_ROWS : NONE;
   }
 
+  /** Consumes the clause after ADD, and returns whether it adds an AUTO_INCREMENT column. */
+  static boolean parseAddClause(SqlTokenizer tokens) {
+    tokens.acceptKeyword("COLUMN");
+    boolean isList = tokens.acceptKeyword("(");
+    boolean hasAutoIncrement = false;
+    do {
+      hasAutoIncrement |= parseDefinition(tokens);
+    } while (isList && tokens.acceptKeyword(","));
+    tokens.acceptKeyword(")");
+    return hasAutoIncrement;
+  }
+
   /** Consumes one definition, and returns whether it defines an AUTO_INCREMENT column. */
-  private static boolean parseDefinition(SqlTokenizer tokens) {
+  static boolean parseDefinition(SqlTokenizer tokens) {
     boolean isColumn = !NON_COLUMN_KEYWORDS.contains(tokens.readKeyword());
     boolean hasAutoIncrement = false;
     int depth = 0;

@@ -39,6 +39,11 @@ final class SqlTokenizer {
     return consumedKeyword;
   }
 
+  /** Returns the current token's text without quotes. */
+  String peekIdentifier() {
+    return text;
+  }
+
   /** Consumes the current token and returns its text without quotes. */
   String readIdentifier() {
     String identifier = text;

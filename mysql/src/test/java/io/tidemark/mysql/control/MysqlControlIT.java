@@ -56,6 +56,14 @@ class MysqlControlIT {
   }
 
   @Test
+  void reservesReplicationAndGrantPrivilegesForNodeAccount() throws Exception {
+    String sql = "SELECT user AS name FROM mysql.user WHERE 'Y' IN (Repl_slave_priv, Grant_priv)";
+    assertThat(server.getSession().execute(TIMEOUT, sql))
+        .extracting(row -> row.get("name"))
+        .containsExactly(MysqlAccounts.NODE_USER);
+  }
+
+  @Test
   void letsApplicationAccountCreateForeignKeysAndTriggers() throws Exception {
     try (AdminSession session = new AdminSession(server.getApplicationEndpoint())) {
       session.execute(TIMEOUT, "CREATE DATABASE shop");
@@ -82,7 +90,8 @@ class MysqlControlIT {
         "DELETE FROM mysql.gtid_executed",
         "DELETE FROM sys.sys_config",
         "UPDATE performance_schema.setup_consumers SET enabled = 'NO'",
-        "CREATE USER other"
+        "CREATE USER other",
+        "GRANT REPLICATION SLAVE ON *.* TO CURRENT_USER"
       })
   void deniesApplicationAccount(String sql) {
     try (AdminSession session = new AdminSession(server.getApplicationEndpoint())) {

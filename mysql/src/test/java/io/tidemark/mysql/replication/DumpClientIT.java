@@ -147,6 +147,8 @@ class DumpClientIT {
   void crashRecoveryCommitsAnUnacknowledgedTransaction() throws Exception {
     startWrite(INSERT);
     readTransaction();
+    // Otherwise the prepare reaches the redo log file only with the next periodic flush.
+    server.execute("FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS");
     server.restartFenced();
     assertThat(countOrders()).isOne();
   }

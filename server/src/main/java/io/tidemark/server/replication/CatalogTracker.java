@@ -72,11 +72,10 @@ final class CatalogTracker {
     return catalog;
   }
 
-  /** Returns whether the committed definition of {@code table} has a primary key. */
-  boolean hasPrimaryKey(TableName table) throws SQLException {
+  /** Returns the columns in the committed definition of {@code table}. */
+  List<ColumnDefinition> readColumns(TableName table) throws SQLException {
     setReadTimeout(UNLOCKED_READ_TIMEOUT);
-    return ColumnDefinition.readColumns(readConnection, table).stream()
-        .anyMatch(ColumnDefinition::isInPrimaryKey);
+    return ColumnDefinition.readColumns(readConnection, table);
   }
 
   /**

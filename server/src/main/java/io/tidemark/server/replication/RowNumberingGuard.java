@@ -6,6 +6,8 @@ import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.decode.AutoIncrementChange;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
 import io.tidemark.mysql.decode.RowOrderEffect;
@@ -63,10 +65,11 @@ final class RowNumberingGuard {
       CatalogTracker catalogTracker,
       CommittedLog log)
       throws SQLException {
+    checkCounter(transaction, firstChange, catalogTracker);
     TableName table = firstChange.table();
     if (getEffect(firstChange, BinlogEventReader.of(transaction.bytes()))
             == RowOrderEffect.NUMBERS_ROWS
-        && !catalogTracker.hasPrimaryKey(table)
+        && catalogTracker.readColumns(table).stream().noneMatch(ColumnDefinition::isInPrimaryKey)
         && !hasEqualOrder(log, table)) {
       throw new UnsupportedTransactionException(
           transaction.info().gtid(),
@@ -75,6 +78,29 @@ final class RowNumberingGuard {
               + ", which has no primary key, so each copy could number the rows differently;"
               + " create a new table with the column, fill it with INSERT ... SELECT, and swap the"
               + " tables with RENAME TABLE");
+    }
+  }
+
+  /** A table's counter differs between copies, because a rollback advances it on only one. */
+  private static void checkCounter(
+      BinlogTransaction transaction, Change change, CatalogTracker catalogTracker)
+      throws SQLException {
+    AutoIncrementChange alteration =
+        AutoIncrementChange.fromStatement(
+            Objects.requireNonNullElse(change.ddl(), ""),
+            readSqlMode(BinlogEventReader.of(transaction.bytes())));
+    if (alteration == null) {
+      return;
+    }
+    for (ColumnDefinition previous : catalogTracker.readColumns(change.table())) {
+      if (previous.isAutoIncrement() && alteration.inheritsCounterOf(previous.column().name())) {
+        throw new UnsupportedTransactionException(
+            transaction.info().gtid(),
+            "it moves AUTO_INCREMENT to another column of "
+                + change.table()
+                + ", so each copy would number the rows from its own counter;"
+                + " add the clause ', AUTO_INCREMENT = n' to the statement");
+      }
     }
   }
 
@@ -142,10 +168,14 @@ final class RowNumberingGuard {
   }
 
   private static RowOrderEffect getEffect(Change change, BinlogEventReader events) {
-    long sqlMode = QueryEvent.parse(readFirstQuery(events)).getSqlMode();
+    long sqlMode = readSqlMode(events);
     return change.ddl() == null
         ? RowOrderEffect.RESETS_ORDER
         : RowOrderEffect.fromStatement(change.ddl(), sqlMode);
+  }
+
+  private static long readSqlMode(BinlogEventReader events) {
+    return QueryEvent.parse(readFirstQuery(events)).getSqlMode();
   }
 
   private static BinlogEvent readFirstQuery(BinlogEventReader events) {

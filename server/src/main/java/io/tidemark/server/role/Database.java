@@ -34,6 +34,9 @@ public interface Database {
   /** Ends the outstanding operation, kills the server and voids {@code visible}. */
   void kill();
 
+  /** After {@link #kill}, returns the cause if the server had crashed. Reports each crash once. */
+  @Nullable DatabaseException takeCrash();
+
   /** Like {@link #kill}, but a server that is not a primary first gets a clean shutdown. */
   void shutDown();
 

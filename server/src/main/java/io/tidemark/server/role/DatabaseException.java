@@ -10,7 +10,7 @@ public final class DatabaseException extends Exception {
   public enum Kind {
     /** A statement timed out. The server may resume. */
     UNRESPONSIVE,
-    /** A committed transaction could not be applied. If that persists, the data has diverged. */
+    /** The applier failed or the server crashed. If that persists, the data is unusable. */
     APPLIER_ERROR,
     /** The log cannot bring the data up to date. */
     DIVERGED,

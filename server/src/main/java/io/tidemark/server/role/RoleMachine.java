@@ -6,6 +6,7 @@ import io.tidemark.server.log.Genesis;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermark;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -91,9 +92,9 @@ public final class RoleMachine {
     return state instanceof Promoting;
   }
 
-  private RoleState handleFailure(DatabaseException failure) {
+  private RoleState handleFailure(DatabaseException observed) {
     boolean isReplica = state instanceof Replica || state instanceof CatchingUp;
-    if (isReplica && failure.getKind() == DatabaseException.Kind.UNRESPONSIVE) {
+    if (isReplica && observed.getKind() == DatabaseException.Kind.UNRESPONSIVE) {
       return new Unresponsive(context);
     }
     servingState.update(NodeRole.RECOVERING, servingState.hasLeader());
@@ -101,6 +102,8 @@ public final class RoleMachine {
     context.giveUpLeadership();
     context.database().kill();
     context.watermarks().setPrimary(false);
+    DatabaseException failure =
+        Objects.requireNonNullElse(context.database().takeCrash(), observed);
     String reason = String.valueOf(failure.getMessage());
     if (state instanceof AwaitingOperation
         || failure.getKind() == DatabaseException.Kind.APPLIER_ERROR) {

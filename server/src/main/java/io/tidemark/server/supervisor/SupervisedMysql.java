@@ -250,6 +250,25 @@ public final class SupervisedMysql implements Database {
     session.close();
   }
 
+  @Override
+  public @Nullable DatabaseException takeCrash() {
+    MysqlProcess ended = process;
+    process = null;
+    if (ended == null || !ended.hasCrashed()) {
+      return null;
+    }
+    try {
+      return new DatabaseException(
+          ended.hasLoggedPageCorruption()
+              ? DatabaseException.Kind.DIVERGED
+              : DatabaseException.Kind.APPLIER_ERROR,
+          ended.describeExit(),
+          null);
+    } catch (IOException e) {
+      return new DatabaseException(DatabaseException.Kind.APPLIER_ERROR, "mysqld crashed", e);
+    }
+  }
+
   private void stopWatchdog() {
     if (watchdog != null) {
       watchdog.close();
@@ -360,6 +379,7 @@ public final class SupervisedMysql implements Database {
     run("disabling semi-sync", admin::disableSemiSync);
     closeTask(attached);
     capture = null;
+    run("ending the primary's sessions", admin::killPrimarySessions);
     run("flushing the logs", admin::flushLogs);
   }
 
@@ -380,8 +400,17 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public void checkHealth() throws DatabaseException {
-    if (getPid() == null) {
+    MysqlProcess current = process;
+    if (current == null || !current.isAlive()) {
       throw new DatabaseException("the MySQL process ended");
+    }
+    if (watchdog != null && !watchdog.isAlive()) {
+      throw new DatabaseException("the shutdown watchdog's process ended");
+    }
+    try {
+      current.rotateLog();
+    } catch (IOException e) {
+      LOG.warn("Cannot rotate MySQL's log: {}", e.toString());
     }
     for (ReplicationTask task : listTasks()) {
       Throwable failure = task.getFailure();

@@ -82,6 +82,11 @@ final class SimulatedDatabase implements Database {
   }
 
   @Override
+  public @Nullable DatabaseException takeCrash() {
+    return null;
+  }
+
+  @Override
   public void kill() {
     outstanding.completeExceptionally(new DatabaseException("the operation was ended"));
     if (server != null) {
