@@ -56,9 +56,15 @@ public final class AdminSession implements AutoCloseable {
 
   /** Kills another connection, unless it has already ended. */
   void killConnection(Duration timeout, long connectionId) throws SQLException {
-    executeIgnoringError(timeout, ER_NO_SUCH_THREAD, "KILL CONNECTION " + connectionId); }
+    executeIgnoringError(timeout, ER_NO_SUCH_THREAD, "KILL CONNECTION " + connectionId);
+  }
 
-void executeIgnoringError(Duration timeout, int ignoredErrorCode, String sql) throws SQLException { try { execute(timeout, sql); } catch (SQLException e) { if (e.getErrorCode() != ignoredErrorCode) {
+  void executeIgnoringError(Duration timeout, int ignoredErrorCode, String sql)
+      throws SQLException {
+    try {
+      execute(timeout, sql);
+    } catch (SQLException e) {
+      if (e.getErrorCode() != ignoredErrorCode) {
         throw e;
       }
     }

@@ -1,6 +1,5 @@
 package io.tidemark.mysql.control;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,7 +79,7 @@ class MysqlOptionsTest {
         .endsWith("[mysqld]\ninit_connect=\"a\\\\\\\"\\nport=1\"\n");
   }
 
-    @ParameterizedTest
+  @ParameterizedTest
   @CsvSource({
     "wait_timeout, 60, 968",
     "max-connections, 5000, 4968",
@@ -92,7 +92,8 @@ class MysqlOptionsTest {
         .containsEntry("max_user_connections", expectedLimit);
   }
 
-@Test void startsServerFenced() {
+  @Test
+  void startsServerFenced() {
     MysqlServerConfig config =
         new MysqlServerConfig(
             new MysqlInstallation(Path.of("mysql/bin/mysqld")),

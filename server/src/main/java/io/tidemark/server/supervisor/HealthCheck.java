@@ -127,7 +127,7 @@ final class HealthCheck {
           null);
     }
     applier.rollBackReaderTransactions();
-applier.killBlockers(MAX_APPLIER_STALL);
+    applier.killBlockers(MAX_APPLIER_STALL);
   }
 
   private void scaleApplier() throws SQLException {
