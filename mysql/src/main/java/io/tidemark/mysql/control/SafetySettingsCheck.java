@@ -1,6 +1,7 @@
 package io.tidemark.mysql.control;
 
 import io.tidemark.mysql.control.AdminSession.ResultRow;
+import io.tidemark.mysql.gtid.GtidSet;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -24,7 +25,9 @@ public final class SafetySettingsCheck {
           .map(setting -> "@@" + setting.getKey() + " = '" + setting.getValue() + "'")
           .collect(
               Collectors.joining(
-                  " AND ", "SELECT IF(@@rpl_semi_sync_source_enabled, ", ", @@super_read_only)"));
+                  " AND ",
+                  "SELECT IF(@@rpl_semi_sync_source_enabled, ",
+                  ", @@super_read_only), @@global.gtid_executed"));
 
   private final Map<String, String> expectedValues = new TreeMap<>(MysqlOptions.SAFETY_SETTINGS);
   private final String query;
@@ -53,13 +56,16 @@ public final class SafetySettingsCheck {
   /**
    * Throws if a changed setting lets the server commit without the log. Call it after a query and
    * before using the result, which can otherwise hold rows beyond every known position.
+   *
+   * @return the server's {@code gtid_executed}
    */
-  public static void checkCommitGate(Connection connection) throws SQLException {
+  public static GtidSet checkCommitGate(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(COMMIT_GATE_QUERY)) {
       if (!result.next() || !result.getBoolean(1)) {
         throw new SQLException("a changed safety setting lets MySQL commit without the log");
       }
+      return GtidSet.parse(result.getString(2));
     }
   }
 

@@ -67,7 +67,8 @@ public final class LocalReadService implements ReadService, AutoCloseable {
       ReadSettings settings,
       MeterRegistry registry) {
     this.copy = copy;
-    loader = new SqlRowLoader(endpoint, copy.watermarks().fed(), transactions, settings);
+    QueryBound queryBound = new QueryBound(copy.log(), copy.watermarks().fed());
+    loader = new SqlRowLoader(endpoint, queryBound, transactions, settings);
     reader = new ShardReader(copy, transactions, loader, settings, System::nanoTime, registry);
     dispatcher = new ReadDispatcher(reader, executor, new FairLimit(settings.maxWaitingBytes()));
   }

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.zaxxer.hikari.HikariDataSource;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.mysql.control.SafetySettingsCheck;
 import io.tidemark.mysql.query.SchemaChangedException;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
@@ -16,7 +15,6 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.stream.DecodedTransactionSource;
-import io.tidemark.server.watermark.Watermark;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -38,7 +36,7 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
 
   private final Cache<DescriptionId, TableDescription> descriptions =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_DESCRIPTION_COUNT).build();
-  private final Watermark fed;
+  private final QueryBound queryBound;
   private final DecodedTransactionSource transactions;
   private final long maxResultBytes;
   private final HikariDataSource pool;
@@ -46,10 +44,10 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
 
   SqlRowLoader(
       MysqlEndpoint endpoint,
-      Watermark fed,
+      QueryBound queryBound,
       DecodedTransactionSource transactions,
       ReadSettings settings) {
-    this.fed = fed;
+    this.queryBound = queryBound;
     this.transactions = transactions;
     maxResultBytes = settings.maxResultBytes();
     int threadCount = Math.max(settings.queryConcurrency(), settings.primaryQueryConcurrency());
@@ -99,8 +97,7 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
     List<@Nullable Row> rows =
         TableReader.readRows(
             connection, description, KeyLists.normalizeKeys(schema, keys), maxResultBytes);
-    SafetySettingsCheck.checkCommitGate(connection);
-    long upperBound = fed.get();
+    long upperBound = queryBound.readUpperBound(connection);
     // Result metadata does not reveal every DDL, such as one that adds an invisible column.
     if (mayContainDdl(minPosition, upperBound)
         && !describeTable(connection, id.table()).getSchema().equals(schema)) {

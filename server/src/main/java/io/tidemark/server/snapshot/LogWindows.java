@@ -12,9 +12,12 @@ import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
+import io.tidemark.server.read.QueryBound;
 import io.tidemark.server.stream.CommittedChanges;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +58,11 @@ final class LogWindows {
     long fedPosition = watermarks.fed().get();
     awaitPosition(watermarks.durable(), fedPosition);
     return fedPosition;
+  }
+
+  /** Throws if the finished queries of {@code connection} may have seen more than their bounds. */
+  void verifyUpperBounds(Connection connection) throws SQLException {
+    new QueryBound(log, watermarks.fed()).readUpperBound(connection);
   }
 
   List<SchemaChange> readSchemaChanges(long afterPosition, long lastPosition) {

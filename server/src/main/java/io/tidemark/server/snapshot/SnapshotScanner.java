@@ -71,6 +71,7 @@ final class SnapshotScanner {
           isInKeylessTable
               ? keylessScanner.continueTable(connection, state, position)
               : scanAtPosition(connection, lowPosition);
+      windows.verifyUpperBounds(connection);
     } catch (SQLException e) {
       if (!(e instanceof SchemaChangedException)
           && e.getErrorCode() != MysqlErrorNumbers.ER_TABLE_DEF_CHANGED) {

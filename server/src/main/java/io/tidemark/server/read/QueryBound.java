@@ -1,0 +1,41 @@
+package io.tidemark.server.read;
+
+import io.tidemark.mysql.control.SafetySettingsCheck;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.watermark.Watermark;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+
+/**
+ * Finds the position beyond which a finished query has seen nothing. That is the {@code fed}
+ * watermark, unless an administrator has let MySQL commit without a quorum, which the health check
+ * notices only some time later. Thread-safe.
+ */
+public final class QueryBound {
+  private final CommittedLog log;
+  private final Watermark fed;
+
+  public QueryBound(CommittedLog log, Watermark fed) {
+    this.log = log;
+    this.fed = fed;
+  }
+
+  /**
+   * Returns the upper bound of the queries that have finished on {@code connection}.
+   *
+   * @throws SQLTransientException if they may have seen a transaction beyond {@code fed}
+   */
+  public long readUpperBound(Connection connection) throws SQLException {
+    // The GTID set reveals such a commit whatever its cause, also after a setting was restored. The
+    // settings cover the moment in which its rows are visible and its GTID is not.
+    GtidSet executed = SafetySettingsCheck.checkCommitGate(connection);
+    long fedPosition = fed.get();
+    if (!log.getEnd().gtidSet().containsAll(executed)
+        || log.findLongestPrefix(executed) > fedPosition) {
+      throw new SQLTransientException("MySQL may show commits that no quorum has saved");
+    }
+    return fedPosition;
+  }
+}
