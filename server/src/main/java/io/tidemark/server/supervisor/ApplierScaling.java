@@ -4,27 +4,33 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses {@code replica_parallel_workers}. The single-threaded applier is the fastest and cheapest
- * while the changed pages are in the buffer pool, but it waits for each page that it must read from
- * disk. See journal/replica-apply-cost.md. Not thread-safe.
+ * Chooses {@code replica_parallel_workers}. The single-threaded applier is the cheapest. Workers
+ * are faster if pages come from disk or cores are idle, and slower otherwise, so they are tried
+ * when the backlog grows and kept while they help. See journal/replica-apply-cost.md. Not
+ * thread-safe.
  */
 final class ApplierScaling {
-  static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(3);
-  static final int PARALLEL_WORKER_COUNT = 16;
+  static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+  static final int DISK_BOUND_WORKER_COUNT = 16;
+  static final int CPU_BOUND_WORKER_COUNT = 4;
+  static final int RETRY_SAMPLE_COUNT = 10;
 
   private static final long MAX_BACKLOG_COUNT = 1000;
   private static final double DISK_BOUND_READS_PER_TRANSACTION = 0.25;
-  private static final double CACHED_READS_PER_TRANSACTION = 0.05;
 
   /** The counters of a replica at one time. */
-  record Sample(long durablePosition, long visiblePosition, long pageReadCount) {
+  record Sample(long timeNs, long durablePosition, long visiblePosition, long pageReadCount) {
     long getBacklogCount() {
       return durablePosition - visiblePosition;
     }
   }
 
   private @Nullable Sample previous;
-  private boolean hasScaledUp;
+
+  /** Transactions per second just before this class started workers, or 0 if it did not. */
+  private double singleThreadRate;
+
+  private int samplesUntilRetry;
 
   /** Returns the worker count to use from now on. A count that the user configured is kept. */
   int chooseWorkerCount(int workerCount, Sample current) {
@@ -33,16 +39,23 @@ final class ApplierScaling {
     if (earlier == null || current.visiblePosition() <= earlier.visiblePosition()) {
       return workerCount;
     }
-    double readsPerTransaction =
-        (double) (current.pageReadCount() - earlier.pageReadCount())
-            / (current.visiblePosition() - earlier.visiblePosition());
-    if (workerCount == 0) {
-      hasScaledUp =
-          earlier.getBacklogCount() > MAX_BACKLOG_COUNT
-              && current.getBacklogCount() >= earlier.getBacklogCount()
-              && readsPerTransaction >= DISK_BOUND_READS_PER_TRANSACTION;
-      return hasScaledUp ? PARALLEL_WORKER_COUNT : 0;
+    double appliedCount = (double) (current.visiblePosition() - earlier.visiblePosition());
+    double rate = appliedCount * 1e9 / (current.timeNs() - earlier.timeNs());
+    boolean isFallingBehind =
+        earlier.getBacklogCount() > MAX_BACKLOG_COUNT
+            && current.getBacklogCount() >= earlier.getBacklogCount();
+    if (workerCount > 0) {
+      samplesUntilRetry = isFallingBehind ? RETRY_SAMPLE_COUNT : 0;
+      return rate < (isFallingBehind ? singleThreadRate : singleThreadRate / 2) ? 0 : workerCount;
     }
-    return hasScaledUp && readsPerTransaction < CACHED_READS_PER_TRANSACTION ? 0 : workerCount;
+    samplesUntilRetry = Math.max(0, samplesUntilRetry - 1);
+    if (!isFallingBehind || samplesUntilRetry > 0) {
+      return 0;
+    }
+    singleThreadRate = rate;
+    double readsPerTransaction = (current.pageReadCount() - earlier.pageReadCount()) / appliedCount;
+    return readsPerTransaction >= DISK_BOUND_READS_PER_TRANSACTION
+        ? DISK_BOUND_WORKER_COUNT
+        : CPU_BOUND_WORKER_COUNT;
   }
 }

@@ -140,7 +140,7 @@ final class HealthCheck {
     lastScalingSampleNs = nowNs;
     ApplierScaling.Sample sample =
         new ApplierScaling.Sample(
-            watermarks.durable().get(), lastVisiblePosition, applier.readPageReadCount());
+            nowNs, watermarks.durable().get(), lastVisiblePosition, applier.readPageReadCount());
     int workerCount = applier.readWorkerCount();
     int newCount = scaling.chooseWorkerCount(workerCount, sample);
     if (newCount != workerCount) {

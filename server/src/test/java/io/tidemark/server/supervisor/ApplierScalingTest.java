@@ -1,47 +1,65 @@
 package io.tidemark.server.supervisor;
 
-import static io.tidemark.server.supervisor.ApplierScaling.PARALLEL_WORKER_COUNT;
+import static io.tidemark.server.supervisor.ApplierScaling.CPU_BOUND_WORKER_COUNT;
+import static io.tidemark.server.supervisor.ApplierScaling.DISK_BOUND_WORKER_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class ApplierScalingTest {
   private final ApplierScaling scaling = new ApplierScaling();
+  private ApplierScaling.Sample sample = new ApplierScaling.Sample(0, 0, 0, 0);
   private int workerCount;
-  private long visiblePosition;
-  private long pageReadCount;
+  private int readsPerTransaction;
 
   @Test
-  void usesWorkersOnlyWhileDiskReadsDominate() {
-    assertThat(applyThousandTransactions(2000, 900)).isZero();
-    assertThat(applyThousandTransactions(3000, 900)).isEqualTo(PARALLEL_WORKER_COUNT);
-    assertThat(applyThousandTransactions(0, 900)).isEqualTo(PARALLEL_WORKER_COUNT);
-    assertThat(applyThousandTransactions(0, 10)).isZero();
+  void keepsWorkersUntilTheLoadDrops() {
+    assertThat(applyForOneSecond(6000, 2000)).isZero();
+    assertThat(applyForOneSecond(6000, 3000)).isEqualTo(CPU_BOUND_WORKER_COUNT);
+    assertThat(applyForOneSecond(7000, 0)).isEqualTo(CPU_BOUND_WORKER_COUNT);
+    assertThat(applyForOneSecond(1500, 0)).isZero();
   }
 
   @Test
-  void staysSingleThreadedWhenCatchingUpOrLimitedByCpu() {
-    applyThousandTransactions(9000, 900);
-    assertThat(applyThousandTransactions(8000, 900)).isZero();
-    assertThat(applyThousandTransactions(9000, 10)).isZero();
+  void startsMoreWorkersForDiskReads() {
+    readsPerTransaction = 1;
+    applyForOneSecond(1000, 2000);
+    assertThat(applyForOneSecond(1000, 2500)).isEqualTo(DISK_BOUND_WORKER_COUNT);
+  }
+
+  @Test
+  void stopsWorkersThatAreSlowerAndRetriesLater() {
+    applyForOneSecond(6000, 2000);
+    applyForOneSecond(6000, 3000);
+    for (int index = 0; index < ApplierScaling.RETRY_SAMPLE_COUNT; index++) {
+      assertThat(applyForOneSecond(4000, 6000)).isZero();
+    }
+    assertThat(applyForOneSecond(4000, 6000)).isEqualTo(CPU_BOUND_WORKER_COUNT);
+  }
+
+  @Test
+  void staysSingleThreadedWhileCatchingUp() {
+    applyForOneSecond(6000, 9000);
+    assertThat(applyForOneSecond(6000, 8000)).isZero();
   }
 
   @Test
   void keepsAConfiguredWorkerCount() {
-    workerCount = 4;
-    applyThousandTransactions(2000, 900);
-    assertThat(applyThousandTransactions(3000, 900)).isEqualTo(4);
-    assertThat(applyThousandTransactions(0, 0)).isEqualTo(4);
+    workerCount = 7;
+    applyForOneSecond(6000, 2000);
+    assertThat(applyForOneSecond(6000, 3000)).isEqualTo(7);
+    assertThat(applyForOneSecond(1, 0)).isEqualTo(7);
   }
 
-  private int applyThousandTransactions(long backlogCount, long newReadCount) {
-    visiblePosition += 1000;
-    pageReadCount += newReadCount;
-    workerCount =
-        scaling.chooseWorkerCount(
-            workerCount,
-            new ApplierScaling.Sample(
-                visiblePosition + backlogCount, visiblePosition, pageReadCount));
+  private int applyForOneSecond(long appliedCount, long backlogCount) {
+    long visiblePosition = sample.visiblePosition() + appliedCount;
+    sample =
+        new ApplierScaling.Sample(
+            sample.timeNs() + 1_000_000_000,
+            visiblePosition + backlogCount,
+            visiblePosition,
+            sample.pageReadCount() + appliedCount * readsPerTransaction);
+    workerCount = scaling.chooseWorkerCount(workerCount, sample);
     return workerCount;
   }
 }

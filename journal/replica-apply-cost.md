@@ -1,0 +1,57 @@
+# The cost of applying and tracking transactions
+
+## Problem
+
+At 1,458 single-row tx/s a replica's MySQL took about one core, although a row change needs about 0.1 ms. CPU time per thread
+on a busy 32-core virtual machine: coordinator 0.28 cores, four workers 0.39, the visibility tracker's connection 0.12, and the
+tracker's Java thread another 0.14. `perf` showed two causes: thread wake-ups, and a coordinator that calls `sched_yield` in a loop
+while it has a transaction and no idle worker. With one worker, that loop was 27% of the server's samples.
+
+## Applier settings
+
+`replica_parallel_workers=0` first seemed to change nothing. With `GTID_ONLY=1`, MySQL silently runs a coordinator and one worker.
+
+One primary and one replica, updates in groups of three, the settings alternating for three rounds on the busy machine:
+
+| Applier | Replica cores at 1,458 tx/s | Catch-up, tx/s |
+| --- | --- | --- |
+| 4 workers | 0.88, 0.96, 1.31 | 4,200, 4,700, 6,400 |
+| 16 workers | 0.80, 1.00, 1.31 | 2,400, 3,100, 7,000 |
+| 1 worker | 0.83, 0.91, 0.99 | 7,800, 9,000, 10,500 |
+| 4 workers, the feed adds dependencies so that the coordinator sleeps instead of spinning | 0.68, 0.85, 0.90 | 2,900, 4,100, 5,100 |
+| 1 worker, the same | 0.68, 0.74, 0.80 | 2,700, 2,900, 4,800 |
+| One thread, without `GTID_ONLY` | 0.58, 0.59, 0.65 | 10,700, 10,800, 17,500 |
+
+With a table four times the buffer pool the order reverses: one thread 1,450, 1,670 and 1,760 tx/s, 16 workers 2,460, 4,220 and 4,910.
+The first rule was therefore: one thread, and workers only for disk reads.
+
+That was wrong for an idle machine, where hand-offs are cheaper. Whole shard, idle 32-core machine, alternating, three runs each:
+
+| Applier | Both replicas' MySQL cores at 1,458 tx/s | Applied tx/s with 128 writers |
+| --- | --- | --- |
+| 4 workers | 1.57, 1.67, 1.88 | 6,200, 7,600, 8,400 |
+| One thread | 1.39, 1.44, 1.46 | 6,250, 6,300, 6,500 |
+
+One thread cannot carry five times the usual rate. A third of its time goes to the position table, which only `GTID_ONLY` avoids.
+No fixed setting wins everywhere, so `ApplierScaling` starts with one thread, tries workers when the backlog grows, and keeps them only while
+they are faster.
+
+## Visibility tracker
+
+The tracker waited for the next single GTID, and sent a further query whenever a commit during the last query had left a stale wake-up.
+It now waits for up to 16 small transactions at once and ignores stale wake-ups. Its thread's wake-ups per burst from the feed fell from 2.2
+to 1.0 (one run each, busy machine). The first transaction of a group becomes visible together with the last; a DDL statement or a large
+transaction never delays an earlier one.
+
+## Maximum commit rate
+
+`benchmarks/commit-rate.sh`, idle 32-core machine, single-threaded applier, three alternating runs. The native primary fsyncs its redo log and
+binlog, and its replicas acknowledge without fsync.
+
+| Closed-loop writers | Native semi-sync, commits/s | Tidemark, commits/s |
+| --- | --- | --- |
+| 1 | 640, 689, 691 | 440, 486, 526 |
+| 32 | 6,151, 6,292, 6,355 | 6,372, 6,439, 6,472 |
+| 128 | 11,724, 12,969, 13,242 | 12,770, 13,153, 14,029 |
+
+With 128 writers the replicas of both systems fall behind. Native replicas, with 4 workers and `GTID_ONLY`, applied 8,800 to 10,600 tx/s.
