@@ -92,6 +92,7 @@ class ReadLimitsIT {
       socket.close();
     }
     senders.shutdown();
+    assertThat(cluster.getLogFile(replica.id())).content().doesNotContain("OutOfMemoryError");
     checkReadBack();
     assertThat(cluster.getStatus(replica.id()).pid()).isEqualTo(replicaPid);
   }

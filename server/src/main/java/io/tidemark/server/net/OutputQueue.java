@@ -28,7 +28,7 @@ final class OutputQueue {
   private @Nullable ByteBuf openBuffer;
   private int nextBufferBytes = MIN_BUFFER_BYTES;
   private long backlogBytes;
-  private long copiedBacklogBytes;
+  private long backlogCapacityBytes;
   private long accountedBytes;
   private long writtenBytes;
 
@@ -51,11 +51,7 @@ final class OutputQueue {
   /** Appends a range of an array that nothing modifies. */
   void appendShared(byte[] array, int offset, int length) {
     if (length < CHUNK_BYTES) {
-      ByteBuf buffer = getBuffer().writeBytes(array, offset, length);
-      if (buffer.readableBytes() >= CHUNK_BYTES) {
-        sealBuffer();
-        setAccountedBytes(copiedBacklogBytes);
-      }
+      appendCopy(array, offset, length);
       return;
     }
     sealBuffer();
@@ -77,7 +73,9 @@ final class OutputQueue {
       channel.flush();
       resources.flushes.increment();
     }
-    setAccountedBytes(copiedBacklogBytes + channel.bytesBeforeWritable());
+    // A channel that a failed write has closed reports Long.MAX_VALUE, which overflows the budget.
+    long channelBytes = channel.bytesBeforeWritable();
+    setAccountedBytes(backlogCapacityBytes + (channelBytes == Long.MAX_VALUE ? 0 : channelBytes));
   }
 
   /** Returns the bytes that have not been passed to the channel. */
@@ -111,15 +109,29 @@ final class OutputQueue {
     }
     backlog.clear();
     backlogBytes = 0;
-    copiedBacklogBytes = 0;
+    backlogCapacityBytes = 0;
     setAccountedBytes(0);
+  }
+
+  /** Splits the range at {@code CHUNK_BYTES}, because one more byte doubles a buffer's capacity. */
+  private void appendCopy(byte[] array, int offset, int length) {
+    ByteBuf buffer = getBuffer();
+    int freeBytes = Math.max(0, CHUNK_BYTES - buffer.readableBytes());
+    if (length <= freeBytes) {
+      buffer.writeBytes(array, offset, length);
+      return;
+    }
+    buffer.writeBytes(array, offset, freeBytes);
+    sealBuffer();
+    setAccountedBytes(backlogCapacityBytes);
+    getBuffer().writeBytes(array, offset + freeBytes, length - freeBytes);
   }
 
   private ByteBuf takeChunk() {
     Segment segment = backlog.element();
     ByteBuf buffer = segment.buffer();
     if (segment.sharedArray() == null) {
-      copiedBacklogBytes -= buffer.readableBytes();
+      backlogCapacityBytes -= buffer.capacity();
       return backlog.remove().buffer();
     }
     int length = Math.min(CHUNK_BYTES, buffer.readableBytes());
@@ -134,10 +146,10 @@ final class OutputQueue {
   private void sealBuffer() {
     if (openBuffer != null) {
       // Growing a buffer copies it, so the next one is sized for a batch like this one.
-      int batchBytes = Math.min(CHUNK_BYTES, openBuffer.readableBytes());
+      int batchBytes = Math.min(CHUNK_BYTES - 1, openBuffer.readableBytes());
       nextBufferBytes = Math.max(MIN_BUFFER_BYTES, 2 * Integer.highestOneBit(batchBytes));
       backlogBytes += openBuffer.readableBytes();
-      copiedBacklogBytes += openBuffer.readableBytes();
+      backlogCapacityBytes += openBuffer.capacity();
       backlog.add(new Segment(openBuffer, null));
       openBuffer = null;
     }

@@ -41,13 +41,26 @@ public final class ReadDispatcher implements AutoCloseable {
     void clear() {
       read = null;
       registration = null;
-      rows = null;
+    }
+
+    /** Called only after the miss has left {@code loadedMisses}, which publishes {@code rows}. */
+    void releaseRows() {
+      if (rows != null) {
+        resultBudget.release(rows);
+        rows = null;
+      }
     }
 
     @Override
     public void onLoaded(@Nullable RowSet loadedRows, @Nullable TidemarkException loadError) {
-      rows = loadedRows;
-      error = loadError;
+      if (loadedRows == null || resultBudget.tryRetain(loadedRows)) {
+        rows = loadedRows;
+        error = loadError;
+      } else {
+        error =
+            TidemarkException.of(
+                ErrorCode.OVERLOADED, "unsent query results exceed half of max_waiting_bytes");
+      }
       loadedMisses.add(this);
       scheduleDrain();
     }
@@ -56,6 +69,7 @@ public final class ReadDispatcher implements AutoCloseable {
   private final ShardReader reader;
   private final ScheduledExecutorService executor;
   private final FairLimit waitingBytes;
+  private final ResultBudget resultBudget;
   private final ReadGate<GatedRequest> gate = new ReadGate<>();
   // In deadline order, because every miss has the same timeout. Answered ones leave lazily.
   private final Queue<Miss> pendingMisses = new ArrayDeque<>();
@@ -71,6 +85,7 @@ public final class ReadDispatcher implements AutoCloseable {
     this.reader = reader;
     this.executor = executor;
     this.waitingBytes = waitingBytes;
+    resultBudget = new ResultBudget(reader.settings.maxWaitingBytes() / 2);
     reader.visible.addListener(visibilityListener);
   }
 
@@ -234,6 +249,7 @@ public final class ReadDispatcher implements AutoCloseable {
         answerMiss(miss, miss.read);
       }
       miss.clear();
+      miss.releaseRows();
     }
     while (!pendingMisses.isEmpty() && pendingMisses.element().read == null) {
       pendingMisses.remove();
