@@ -28,6 +28,8 @@
     <excludedGroups>${excluded.long.tag},${excluded.tools.tag}</excludedGroups>
     <excluded.long.tag>long</excluded.long.tag>
     <excluded.tools.tag>external-tools</excluded.tools.tag>
+    <!-- One integration test class at a time per 8 cores, and at least one. -->
+    <it.forkCount>0.125C</it.forkCount>
     <!-- The modules that users depend on set this to false. -->
     <javadoc.skip>true</javadoc.skip>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
@@ -238,6 +240,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
+          <forkCount>${it.forkCount}</forkCount>
           <systemPropertyVariables>
             <tidemark.project.directory>${maven.multiModuleProjectDirectory}</tidemark.project.directory>
           </systemPropertyVariables>

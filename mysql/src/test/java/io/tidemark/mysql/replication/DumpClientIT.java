@@ -47,7 +47,10 @@ class DumpClientIT {
 
   @BeforeAll
   static void startServer() throws Exception {
-    server = TestMysqlServer.start(Map.of("disabled_storage_engines", ""));
+    // With the default of 0, a prepared transaction survives a crash only after a background flush.
+    server =
+        TestMysqlServer.start(
+            Map.of("disabled_storage_engines", "", "innodb_flush_log_at_trx_commit", "1"));
     server.execute(
         "CREATE DATABASE shop",
         "CREATE TABLE shop.orders (id INT PRIMARY KEY, amount INT)",

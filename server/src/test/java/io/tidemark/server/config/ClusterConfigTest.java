@@ -89,7 +89,7 @@ class ClusterConfigTest {
           """
       version: 1        | version: 2       | :1: version: this release reads only version 1
       marker_directory  | marker_dir       | :3: marker_dir: unknown key
-      thread_cache_size | sync-binlog      | :6: mysql_options.sync-binlog: MySQL option
+      thread_cache_size | binlog-format    | :6: mysql_options.binlog-format: MySQL option
       thread_cache_size | innodb_adaptive_hash_index | :6: mysql_options.innodb_adaptive_hash_index: duplicate key
       shard: 0          | shard: 1         | :8: shards[0].shard: expected 0
       seed: s0-a        | seed: s9-z       | :8: shards[0]: seed 's9-z' is not a node
