@@ -58,6 +58,8 @@ Row logging does not cover DDL, which each copy runs itself.
 - Adding an `AUTO_INCREMENT` column to a table without a key numbers rows in physical order. Documenting it leaves
   silent divergence. Cloning the replicas after it is wrong if the primary is lost first. `RowNumberingGuard` refuses it at
   the cost of a failover, unless the recent log shows that no inserts overlapped, which covers migrations of new tables.
+  The first guard missed `MODIFY` and `CHANGE`, which number the rows that hold 0 or NULL. Looking for such rows is impossible,
+  because the statement holds the metadata lock, so the same rule applies unless the column was `AUTO_INCREMENT` before.
 
 ## The cost of the catalog
 

@@ -102,31 +102,37 @@ class SchemaVarietyIT {
     }
   }
 
-  @Test
-  void addsAutoIncrementColumnOnlyIfAllCopiesNumberRowsEqually() throws Exception {
-    String addColumn = " ADD id INT AUTO_INCREMENT UNIQUE";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {" ADD id INT AUTO_INCREMENT UNIQUE", " MODIFY n BIGINT AUTO_INCREMENT UNIQUE"})
+  void addsAutoIncrementColumnOnlyIfAllCopiesNumberRowsEqually(String alterClause)
+      throws Exception {
     createEndMarkerTable();
     cluster.executeSql(
         0,
         "CREATE DATABASE mixed",
-        "CREATE TABLE mixed.keyless (v INT)",
-        "CREATE TABLE mixed.keyed (v INT PRIMARY KEY)",
-        "CREATE TABLE mixed.sequential (v INT)",
-        "INSERT INTO mixed.sequential VALUES (2)",
-        "INSERT INTO mixed.sequential VALUES (1)");
+        "CREATE TABLE mixed.keyless (v INT, n INT DEFAULT 0)",
+        "CREATE TABLE mixed.numbered (v INT, n INT AUTO_INCREMENT, KEY (n))",
+        "CREATE TABLE mixed.keyed (v INT PRIMARY KEY, n INT)",
+        "CREATE TABLE mixed.sequential (v INT, n INT)",
+        "INSERT INTO mixed.sequential (v) VALUES (2)",
+        "INSERT INTO mixed.sequential (v) VALUES (1)");
     try (Connection connection = cluster.openPrimaryConnection(0);
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
-      for (String table : List.of("mixed.keyless", "mixed.keyed")) {
-        statement.execute("INSERT INTO " + table + " VALUES (1)");
-        cluster.executeSql(0, "INSERT INTO " + table + " VALUES (2)");
+      for (String table : List.of("mixed.keyless", "mixed.keyed", "mixed.numbered")) {
+        statement.execute("INSERT INTO " + table + " (v) VALUES (1)");
+        cluster.executeSql(0, "INSERT INTO " + table + " (v) VALUES (2)");
       }
       connection.commit();
     }
     cluster.executeSql(
-        0, "ALTER TABLE mixed.keyed" + addColumn, "ALTER TABLE mixed.sequential" + addColumn);
+        0,
+        "ALTER TABLE mixed.keyed" + alterClause,
+        "ALTER TABLE mixed.sequential" + alterClause,
+        "ALTER TABLE mixed.numbered CHANGE n id BIGINT AUTO_INCREMENT");
     Path logFile = cluster.getLogFile(cluster.waitForPrimary(0).id());
-    assertThatThrownBy(() -> cluster.executeSql(0, "ALTER TABLE mixed.keyless" + addColumn))
+    assertThatThrownBy(() -> cluster.executeSql(0, "ALTER TABLE mixed.keyless" + alterClause))
         .isInstanceOf(SQLException.class);
     cluster.waitUntil(
         "the former primary logs the cause",
@@ -140,7 +146,7 @@ class SchemaVarietyIT {
       assertCopiesEqualMirror(consumeToEnd(subscription));
     }
     assertThat(mirror.getTable(TableName.parse("mixed.keyless")).getRows())
-        .containsExactlyInAnyOrder(Map.of("v", 1L), Map.of("v", 2L));
+        .containsExactlyInAnyOrder(Map.of("v", 1L, "n", 0L), Map.of("v", 2L, "n", 0L));
   }
 
   @Test

@@ -29,4 +29,30 @@ class AutoIncrementChangeTest {
     AutoIncrementChange change = AutoIncrementChange.fromStatement(sql, 0);
     assertThat(change != null && change.inheritsCounterOf("id")).isEqualTo(isInherited);
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          ALTER TABLE t ADD n INT(11) NOT NULL auto_increment PRIMARY KEY FIRST | true
+          ALTER TABLE t ADD KEY after (a, b), ADD COLUMN n SERIAL | true
+          ALTER TABLE t ADD (a DECIMAL(4, 2), `key` INT SERIAL DEFAULT VALUE) | true
+          ALTER TABLE t ADD n INT /*!50000 AUTO_INCREMENT */ KEY | true
+          ALTER TABLE t AUTO_INCREMENT = 9, MODIFY n BIGINT AUTO_INCREMENT | true
+          ALTER TABLE d.modify RENAME COLUMN b TO after, MODIFY COLUMN `a` SERIAL | true
+          ALTER TABLE `d`.`t` CHANGE a b INT AUTO_INCREMENT PRIMARY KEY | true
+          ALTER TABLE t DROP id, CHANGE COLUMN a id SERIAL | true
+          ALTER TABLE t DROP id, ADD id SERIAL | true
+          ALTER TABLE t MODIFY `ID` BIGINT AUTO_INCREMENT | false
+          ALTER TABLE t CHANGE id n BIGINT AUTO_INCREMENT | false
+          ALTER TABLE t ADD a INT AS (serial + 1) AFTER serial, AUTO_INCREMENT = 9 | false
+          ALTER TABLE t ADD serial INT COMMENT 'AUTO_INCREMENT', ADD UNIQUE serial (serial) | false
+          ALTER TABLE modify RENAME COLUMN modify TO serial | false
+          """)
+  void detectsNewAutoIncrementColumn(String sql, boolean isNew) {
+    AutoIncrementChange change = AutoIncrementChange.fromStatement(sql, 0);
+    assertThat(change != null && !change.redefinesColumn("id")).isEqualTo(isNew);
+  }
 }

@@ -10,7 +10,7 @@ import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.decode.AutoIncrementChange;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
-import io.tidemark.mysql.decode.RowOrderEffect;
+import io.tidemark.mysql.decode.PhysicalRowOrder;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.row.TableName;
@@ -18,7 +18,9 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,11 +67,33 @@ final class RowNumberingGuard {
       CatalogTracker catalogTracker,
       CommittedLog log)
       throws SQLException {
-    checkCounter(transaction, firstChange, catalogTracker);
+    AutoIncrementChange alteration =
+        AutoIncrementChange.fromStatement(
+            Objects.requireNonNullElse(firstChange.ddl(), ""),
+            readSqlMode(BinlogEventReader.of(transaction.bytes())));
+    if (alteration == null) {
+      return;
+    }
     TableName table = firstChange.table();
-    if (getEffect(firstChange, BinlogEventReader.of(transaction.bytes()))
-            == RowOrderEffect.NUMBERS_ROWS
-        && catalogTracker.readColumns(table).stream().noneMatch(ColumnDefinition::isInPrimaryKey)
+    List<ColumnDefinition> columns = catalogTracker.readColumns(table);
+    Optional<String> previousName =
+        columns.stream()
+            .filter(ColumnDefinition::isAutoIncrement)
+            .map(definition -> definition.column().name())
+            .findAny();
+    if (previousName.filter(alteration::redefinesColumn).isPresent()) {
+      return; // MySQL keeps the values of a column that was already AUTO_INCREMENT.
+    }
+    // A table's counter differs between copies, because a rollback advances it on only one.
+    if (previousName.filter(alteration::inheritsCounterOf).isPresent()) {
+      throw new UnsupportedTransactionException(
+          transaction.info().gtid(),
+          "it moves AUTO_INCREMENT to another column of "
+              + table
+              + ", so each copy would number the rows from its own counter;"
+              + " add the clause ', AUTO_INCREMENT = n' to the statement");
+    }
+    if (columns.stream().noneMatch(ColumnDefinition::isInPrimaryKey)
         && !hasEqualOrder(log, table)) {
       throw new UnsupportedTransactionException(
           transaction.info().gtid(),
@@ -78,29 +102,6 @@ final class RowNumberingGuard {
               + ", which has no primary key, so each copy could number the rows differently;"
               + " create a new table with the column, fill it with INSERT ... SELECT, and swap the"
               + " tables with RENAME TABLE");
-    }
-  }
-
-  /** A table's counter differs between copies, because a rollback advances it on only one. */
-  private static void checkCounter(
-      BinlogTransaction transaction, Change change, CatalogTracker catalogTracker)
-      throws SQLException {
-    AutoIncrementChange alteration =
-        AutoIncrementChange.fromStatement(
-            Objects.requireNonNullElse(change.ddl(), ""),
-            readSqlMode(BinlogEventReader.of(transaction.bytes())));
-    if (alteration == null) {
-      return;
-    }
-    for (ColumnDefinition previous : catalogTracker.readColumns(change.table())) {
-      if (previous.isAutoIncrement() && alteration.inheritsCounterOf(previous.column().name())) {
-        throw new UnsupportedTransactionException(
-            transaction.info().gtid(),
-            "it moves AUTO_INCREMENT to another column of "
-                + change.table()
-                + ", so each copy would number the rows from its own counter;"
-                + " add the clause ', AUTO_INCREMENT = n' to the statement");
-      }
     }
   }
 
@@ -145,8 +146,7 @@ final class RowNumberingGuard {
         }
       }
     }
-    if (tableDdl != null
-        && getEffect(tableDdl, transaction.openEvents()) == RowOrderEffect.RESETS_ORDER) {
+    if (tableDdl != null && resetsOrder(tableDdl, transaction)) {
       order = RowOrder.EQUAL;
       lastInsert = null;
     } else if (tableDdl != null && ddlTableCount > 1) {
@@ -167,11 +167,9 @@ final class RowNumberingGuard {
     lastInsert = new Insert(connectionId, transaction.getCommitTimeMicros());
   }
 
-  private static RowOrderEffect getEffect(Change change, BinlogEventReader events) {
-    long sqlMode = readSqlMode(events);
+  private static boolean resetsOrder(Change change, LoggedTransaction transaction) {
     return change.ddl() == null
-        ? RowOrderEffect.RESETS_ORDER
-        : RowOrderEffect.fromStatement(change.ddl(), sqlMode);
+        || PhysicalRowOrder.isResetBy(change.ddl(), readSqlMode(transaction.openEvents()));
   }
 
   private static long readSqlMode(BinlogEventReader events) {
