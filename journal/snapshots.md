@@ -18,6 +18,7 @@ The first version had two bugs, both found by review:
   delivered. Restarting the table on each such cascade would never finish under steady updates, so the next chunk first
   reads the rows with the cascade's new values.
 - The end could be reported before the event that replaced a dropped row. The cursor now carries the highest window end.
+  The long fault set found this too: two rows were missing at a reported end, and their events followed one and three positions later.
 
 ## Cursors
 

@@ -136,19 +136,6 @@ class SnapshotIT {
   }
 
   @Test
-  void endsOnlyAfterTheEventOfARowThatChangesConstantly() throws Exception {
-    createTable("counters", "id INT PRIMARY KEY", "n", 4);
-    for (int round = 0; round < 4; round++) {
-      tables.clear();
-      resumePosition = "snapshot";
-      commitAndWait("DROP TABLE IF EXISTS s.end_marker");
-      consumeUnderWrites(
-          random -> "UPDATE s.counters SET v = v + 1 WHERE id = " + random.nextInt(1, 5));
-      assertMatchesSelect("counters", "SELECT id, v FROM s.counters");
-    }
-  }
-
-  @Test
   void continuesAfterAColumnIsAdded() throws Exception {
     createTable("a", "id INT PRIMARY KEY", "n", 100);
     consumeUntil(line -> isRowOf(line, "a") && line.at("/key/id").asInt() == 50);

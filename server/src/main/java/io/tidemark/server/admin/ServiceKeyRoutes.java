@@ -1,6 +1,5 @@
 package io.tidemark.server.admin;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
@@ -38,7 +37,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
 
   private CompletableFuture<ApiResponse> createKey(ApiRequest request) {
     JsonBody body = request.parseBody(List.of("name", "sha256", "tables"));
-    List<String> tables = body.getArray("tables").valueStream().map(JsonNode::asText).toList();
+    List<String> tables = body.getStrings("tables");
     ApiKeyRecord key =
         ApiRequest.parseValue(
             "body",

@@ -1,8 +1,8 @@
 package io.tidemark.server.http;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tidemark.protocol.ErrorCode;
@@ -121,9 +121,8 @@ public final class ApiRequest {
 
   /** Parses the body as a JSON object that has no fields other than {@code knownFields}. */
   public JsonBody parseBody(List<String> knownFields) {
-    try {
-      JsonNode root = BODY_READER.readTree(body);
-      return new JsonBody(root, knownFields);
+    try (JsonParser parser = BODY_READER.createParser(body)) {
+      return new JsonBody(parser, knownFields);
     } catch (JsonProcessingException e) {
       throw createInvalidError("the body is not valid JSON: " + e.getOriginalMessage());
     } catch (IOException e) {

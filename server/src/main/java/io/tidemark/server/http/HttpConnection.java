@@ -42,6 +42,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
     return isIdle ? System.nanoTime() - idleStartTimeNs : -1;
   }
 
+  boolean hasQueuedRequests() {
+    return !pipelinedMessages.isEmpty();
+  }
+
   /** Closes the connection. Thread-safe. */
   void close() {
     channel.close();

@@ -146,7 +146,9 @@ final class HttpExchange {
       throw message.decoderResult().cause() instanceof TooLongFrameException
           ? TidemarkException.of(
               ErrorCode.REQUEST_TOO_LARGE,
-              "the request line or the headers exceed " + HttpListener.MAX_HEAD_BYTES + " bytes")
+              "the request line or the headers exceed "
+                  + BoundedRequestDecoder.MAX_HEAD_BYTES
+                  + " bytes")
           : ApiRequest.createInvalidError("the request is not valid HTTP/1.1");
     }
   }
@@ -286,7 +288,7 @@ final class HttpExchange {
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(response.body()));
+            isHeadRequest() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
     prepareResponse(message, response.contentType());
     response.headers().forEach(message.headers()::set);
     HttpUtil.setContentLength(message, response.body().length);

@@ -8,8 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.NettyTransport;
 import io.tidemark.server.config.HostPort;
@@ -23,14 +22,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts HTTP connections and serves the routes of its router. Thread-safe. */
 public final class HttpListener implements AutoCloseable {
-  /** The limit of the request line and of the headers; either can hold one cursor per shard. */
-  static final int MAX_HEAD_BYTES = 64 << 10;
-
+  private final Semaphore sharedHeadBytes =
+      new Semaphore((int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16));
   private final HttpExchange.Services services;
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, StreamScheduler> schedulers = new HashMap<>();
@@ -105,11 +104,12 @@ public final class HttpListener implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.newListenerHandler(channel.alloc()));
     }
-    var limits =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_HEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEAD_BYTES);
-    channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+    channel
+        .pipeline()
+        .addLast(
+            new BoundedRequestDecoder(sharedHeadBytes, connection::hasQueuedRequests),
+            new HttpResponseEncoder(),
+            connection);
   }
 
   /** Closes the connection that has waited longest for its client, if any is waiting. */

@@ -2,9 +2,14 @@ package io.tidemark.server.http;
 
 import static io.tidemark.server.http.ApiRequest.createInvalidError;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.protocol.json.Json;
+import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,18 +17,32 @@ import org.jspecify.annotations.Nullable;
  * invalid request. Immutable and thread-safe.
  */
 public final class JsonBody {
-  private final JsonNode root;
+  // Nested values other than lists of strings are omitted, because a tree can take fifty times the
+  // size of its text.
+  private final ObjectNode root = Json.MAPPER.createObjectNode();
 
-  JsonBody(JsonNode root, List<String> knownFields) {
-    if (!root.isObject()) {
+  JsonBody(JsonParser parser, List<String> knownFields) throws IOException {
+    if (parser.nextToken() != JsonToken.START_OBJECT) {
       throw createInvalidError("the body must be a JSON object; known fields: " + knownFields);
     }
-    for (Map.Entry<String, JsonNode> field : root.properties()) {
-      if (!knownFields.contains(field.getKey())) {
-        throw createInvalidError("unknown field '" + field.getKey() + "'; known: " + knownFields);
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      if (!knownFields.contains(name)) {
+        throw createInvalidError("unknown field '" + name + "'; known: " + knownFields);
       }
+      switch (parser.nextToken()) {
+        case VALUE_STRING -> root.put(name, parser.getText());
+        case VALUE_NUMBER_INT -> root.put(name, parser.getBigIntegerValue());
+        case VALUE_NUMBER_FLOAT -> root.put(name, parser.getDoubleValue());
+        case VALUE_TRUE, VALUE_FALSE -> root.put(name, parser.getBooleanValue());
+        case START_ARRAY -> readArray(parser, root.putArray(name));
+        case START_OBJECT -> root.putObject(name);
+        default -> root.putNull(name);
+      }
+      parser.skipChildren();
     }
-    this.root = root;
+    if (parser.nextToken() != null) {
+      throw createInvalidError("the body has content after its JSON object");
+    }
   }
 
   /** Returns the string field {@code name}, or null if it is absent. */
@@ -54,12 +73,27 @@ public final class JsonBody {
     return findNumber(name, Long.MAX_VALUE);
   }
 
-  /** Returns the required array field {@code name}, which callers must not modify. */
-  public JsonNode getArray(String name) {
+  /** Returns the required field {@code name}, an array of strings. */
+  public List<String> getStrings(String name) {
+    checkArray(name);
+    if (!root.path(name).valueStream().allMatch(JsonNode::isTextual)) {
+      throw createInvalidError("field '" + name + "' must contain only strings");
+    }
+    return root.path(name).valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** Requires the array field {@code name}. Its elements are read from the body's text. */
+  public void checkArray(String name) {
     if (!root.path(name).isArray()) {
       throw createInvalidError("field '" + name + "' must be an array");
     }
-    return root.path(name);
+  }
+
+  private static void readArray(JsonParser parser, ArrayNode array) throws IOException {
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      array.add(parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText() : null);
+      parser.skipChildren();
+    }
   }
 
   private @Nullable Long findNumber(String name, long maxValue) {

@@ -35,7 +35,7 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
     Token token = parseToken(body.getString("token"));
     TableName table =
         ApiRequest.parseValue("table", () -> TableName.parse(body.getString("table")));
-    boolean hasKeys = !body.getArray("keys").isEmpty();
+    body.checkArray("keys");
     Duration timeout = parseTimeout(body);
     shards.checkServing();
     long startTimeNs = System.nanoTime();
@@ -43,14 +43,12 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
     return readRows(request, token, table, List.of(), timeout)
         .thenComposeAsync(
             described ->
-                hasKeys
-                    ? readRows(
-                        request,
-                        token,
-                        table,
-                        parseKeys(request.getBody(), described.schema()),
-                        timeout.minusNanos(System.nanoTime() - startTimeNs))
-                    : CompletableFuture.completedFuture(described),
+                readRows(
+                    request,
+                    token,
+                    table,
+                    parseKeys(request.getBody(), described.schema()),
+                    timeout.minusNanos(System.nanoTime() - startTimeNs)),
             request.getExecutor())
         .thenApplyAsync(result -> formatRows(result, isInt64AsString), request.getExecutor());
   }

@@ -18,12 +18,13 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32;
 
 /** Builds binlog transactions for tables of {@code (id BIGINT PRIMARY KEY, note LONGTEXT)}. */
-final class SyntheticTransactions {
-  record Insert(TableName table, long id, String note) {}
+public final class SyntheticTransactions {
+  /** One inserted row. */
+  public record Insert(TableName table, long id, String note) {}
 
   private SyntheticTransactions() {}
 
-  static BinlogTransaction createTransaction(
+  public static BinlogTransaction createTransaction(
       long number, TransactionKind kind, String xid, List<Insert> inserts) {
     ByteBuf output = Unpooled.buffer();
     for (Insert insert : inserts) {

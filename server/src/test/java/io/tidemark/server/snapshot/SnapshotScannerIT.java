@@ -1,0 +1,70 @@
+package io.tidemark.server.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.control.SafetySettingsCheck;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.mysql.query.TableReader;
+import io.tidemark.mysql.testing.TestMysqlServer;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.EntryCodec;
+import io.tidemark.server.log.Genesis;
+import io.tidemark.server.log.LogSettings;
+import io.tidemark.server.log.TestLog;
+import io.tidemark.server.stream.SyntheticTransactions;
+import io.tidemark.server.watermark.Watermarks;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotScannerIT {
+  @Test
+  void endsOnlyAfterTheEventThatReplacesADroppedRow(@TempDir Path directory) throws Exception {
+    try (TestMysqlServer mysql = TestMysqlServer.start();
+        Connection connection = mysql.openConnection();
+        var log =
+            new TestLog(
+                directory, new LogSettings(1 << 20, 1 << 30, Duration.ofDays(1), 1 << 20))) {
+      mysql.execute(
+          "CREATE DATABASE shop",
+          "CREATE TABLE shop.orders (id BIGINT PRIMARY KEY, note LONGTEXT)",
+          "INSERT INTO shop.orders VALUES (1, 'old'), (2, 'new')",
+          "SET GLOBAL super_read_only = ON");
+      connection.createStatement().execute(TableReader.SESSION_SQL);
+      var insert = new SyntheticTransactions.Insert(new TableName("shop", "orders"), 2, "new");
+      GtidSet executed = SafetySettingsCheck.checkCommitGate(connection);
+      log.appendPayload(EntryCodec.encodeGenesis(new Genesis(1, executed, true, Catalog.EMPTY)));
+      log.appendTransaction(
+          SyntheticTransactions.createTransaction(1, TransactionKind.ROWS, null, List.of(insert)));
+      var watermarks = new Watermarks();
+      watermarks.durable().advance(1);
+      watermarks.fed().advance(1);
+      watermarks.publishVisible(0);
+      var windows = new LogWindows(log.getLog(), watermarks);
+
+      RowChunk chunk = createScanner(windows, ScanState.createInitial(0)).scanChunk(connection);
+      assertThat(chunk.rows()).extracting(row -> row.getLong("id")).containsExactly(1L);
+
+      var cursor = chunk.getEndState().toProgress(Token.endOf(1, 0, chunk.position())).cursor();
+      SnapshotScanner resumed = createScanner(windows, ScanState.resumeFrom(cursor));
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+          .execute(() -> watermarks.publishVisible(1));
+      while (chunk == null || chunk.nextState() != null) {
+        chunk = resumed.scanChunk(connection);
+      }
+      assertThat(chunk.position()).isEqualTo(1);
+    }
+  }
+
+  private static SnapshotScanner createScanner(LogWindows windows, ScanState state) {
+    return new SnapshotScanner(windows, table -> true, state, 0, 1 << 20);
+  }
+}
