@@ -3,10 +3,10 @@ package io.tidemark.client;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,15 +169,13 @@ public record ClientConfig(
     }
   }
 
-  static InetSocketAddress parseAddress(String address, String field) {
+  static HostPort parseAddress(String address, String field) {
     checkPresent(address, field);
-    if (!address.matches("([\\w.-]+|\\[[0-9a-fA-F:.]+]):[0-9]{1,5}")) {
-      throw new IllegalArgumentException(field + " '" + address + "' is not host:port");
+    try {
+      return HostPort.parse(address);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(field + " '" + address + "' is not host:port", e);
     }
-    int colonIndex = address.lastIndexOf(':');
-    return InetSocketAddress.createUnresolved(
-        address.substring(0, colonIndex).replaceAll("[\\[\\]]", ""),
-        Integer.parseInt(address.substring(colonIndex + 1)));
   }
 
   private static <T> List<T> copyElements(@Nullable List<T> elements, String field) {

@@ -10,6 +10,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
@@ -45,11 +46,11 @@ final class Connector {
   /** Starts a connection. {@code listener} learns the outcome after this method has returned. */
   Connection openConnection(Endpoint endpoint, int node, Connection.Listener listener) {
     Connection connection = new Connection(node, endpoint.address(), hello, listener);
-    InetSocketAddress unresolved = ClientConfig.parseAddress(endpoint.address(), "address");
-    String host = unresolved.getHostString();
+    HostPort unresolved = ClientConfig.parseAddress(endpoint.address(), "address");
+    String host = unresolved.host();
     Runnable resolveAndConnect =
         () -> {
-          InetSocketAddress address = new InetSocketAddress(host, unresolved.getPort());
+          InetSocketAddress address = unresolved.resolve();
           if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(() -> connectSocket(connection, address, endpoint.usesTls()));
           }

@@ -1,18 +1,19 @@
 package io.tidemark.client;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 
 final class Conditions {
   private Conditions() {}
 
-  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
-    while (!condition.call()) {
-      assertThat(deadlineNs - System.nanoTime()).as("timeout: " + description).isPositive();
-      Thread.sleep(5);
-    }
+  static void waitUntil(String description, Callable<Boolean> condition) {
+    await(description)
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(5))
+        .atMost(Duration.ofSeconds(30))
+        .dontCatchUncaughtExceptions()
+        .until(condition);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,12 @@ public class TidemarkException extends RuntimeException {
     return code.isRetryable()
         ? new RetryableException(code, message, cause)
         : new TidemarkException(code, message, cause);
+  }
+
+  /** Returns the failure of a future without the {@link CompletionException} that may wrap it. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? unwrapFailure(cause) : failure;
   }
 
   /** Returns the cause of the failure. */

@@ -2,7 +2,7 @@ package io.tidemark.cli.bench;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.testkit.fleet.WorkerAgent;
 import io.tidemark.testkit.load.WorkerRole;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.TextTable;
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
 import io.tidemark.server.config.PrivateFiles;

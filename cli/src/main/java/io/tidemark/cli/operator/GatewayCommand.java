@@ -2,7 +2,7 @@ package io.tidemark.cli.operator;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.gateway.Gateway;
 import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;

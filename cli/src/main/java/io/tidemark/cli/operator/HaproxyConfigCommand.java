@@ -3,7 +3,7 @@ package io.tidemark.cli.operator;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.client.ClientConfig;
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;

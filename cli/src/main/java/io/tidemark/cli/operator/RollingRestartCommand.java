@@ -7,10 +7,10 @@ import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.cli.support.StatusReport;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.admin.AdminClient;
-import io.tidemark.server.config.HostPort;
 import io.tidemark.server.config.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
@@ -108,13 +108,13 @@ public final class RollingRestartCommand extends BaseCommand {
     }
   }
 
-  private static void checkHealthy(AdminClient client, int shard, String occasion)
+  private static void checkHealthy(AdminClient client, int shard, String phase)
       throws InterruptedException {
     List<NodeStatus> statuses = client.fetchStatuses(shard);
     if (!StatusReport.isHealthy(statuses)) {
       throw new CommandException(
           "stopped "
-              + occasion
+              + phase
               + ", because not all nodes of its shard serve:\n"
               + StatusReport.formatTable(statuses));
     }

@@ -10,7 +10,7 @@ import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.testing.TestPorts;
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

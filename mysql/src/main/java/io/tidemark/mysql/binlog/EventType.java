@@ -18,7 +18,6 @@ public final class EventType {
   public static final int UPDATE_ROWS = 31;
   public static final int DELETE_ROWS = 32;
   public static final int GTID = 33;
-  public static final int ANONYMOUS_GTID = 34;
   public static final int PREVIOUS_GTIDS = 35;
   public static final int XA_PREPARE = 38;
   public static final int PARTIAL_UPDATE_ROWS = 39;

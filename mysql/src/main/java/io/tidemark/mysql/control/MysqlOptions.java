@@ -59,8 +59,7 @@ public final class MysqlOptions {
   private static final Map<String, String> TUNING_DEFAULTS =
       Map.ofEntries(
           entry("character_set_server", "utf8mb4"),
-          // With SYSTEM, DDL would fill temporal columns differently on machines in different
-          // zones.
+          // With SYSTEM, the values that DDL fills in would depend on each machine's zone.
           entry("default_time_zone", "+00:00"),
           entry("skip_name_resolve", "1"),
           entry("partial_revokes", "1"),
@@ -72,9 +71,8 @@ public final class MysqlOptions {
           entry("max_binlog_size", "128M"),
           entry("binlog_expire_logs_seconds", "3600"),
           // The Raft log is the durable record, and recovery relies on no fsync in MySQL. Set the
-          // next
-          // two to 1 only if another tool needs a crashed server's files to be complete: they make
-          // commits slower. See journal/primary-without-fsync.md.
+          // next two to 1 only if another tool needs a crashed server's files to be complete: they
+          // make commits slower. See journal/primary-without-fsync.md.
           entry("sync_binlog", "0"),
           entry("innodb_flush_log_at_trx_commit", "0"),
           entry("sync_relay_log", "0"),

@@ -27,9 +27,9 @@ public final class RandomValues {
     return random.nextInt(bound);
   }
 
-  /** Returns true with a probability of 1 in {@code odds}. */
-  public boolean nextChance(int odds) {
-    return random.nextInt(odds) == 0;
+  /** Returns true with a probability of 1 in {@code denominator}. */
+  public boolean nextChance(int denominator) {
+    return random.nextInt(denominator) == 0;
   }
 
   public <T> T chooseFrom(List<T> options) {

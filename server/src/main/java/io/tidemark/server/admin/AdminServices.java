@@ -2,7 +2,7 @@ package io.tidemark.server.admin;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.http.HttpRouter;

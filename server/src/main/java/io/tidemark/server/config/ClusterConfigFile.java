@@ -1,6 +1,7 @@
 package io.tidemark.server.config;
 
 import io.tidemark.mysql.control.MysqlOptions;
+import io.tidemark.protocol.HostPort;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.tidemark.server.config;
 
 import io.netty.util.NetUtil;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.HostPort;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.regex.Pattern;

@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import io.tidemark.protocol.HostPort;
 import java.util.List;
 
 /**

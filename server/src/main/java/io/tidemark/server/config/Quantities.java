@@ -30,6 +30,13 @@ public final class Quantities {
 
   private Quantities() {}
 
+  /** Throws {@link IllegalArgumentException} unless the setting {@code name} is positive. */
+  public static void checkPositive(String name, Number value) {
+    if (!(value.doubleValue() > 0)) {
+      throw new IllegalArgumentException(name + " must be positive, but is " + value);
+    }
+  }
+
   /** Parses text such as {@code 250ms}, {@code 1.5s} or {@code 7d}. The unit is required. */
   public static Duration parseDuration(String text) {
     return Duration.ofNanos(

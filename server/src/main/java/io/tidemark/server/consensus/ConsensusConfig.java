@@ -1,6 +1,6 @@
 package io.tidemark.server.consensus;
 
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
 import java.nio.file.Path;

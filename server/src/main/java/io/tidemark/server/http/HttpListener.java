@@ -11,7 +11,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.NettyTransport;
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.stream.EventSource;
@@ -92,7 +92,8 @@ public final class HttpListener implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel, @Nullable NodeTls tls) {
-    if (connections.size() >= services.settings().maxConnections() && !closeIdlestConnection()) {
+    if (connections.size() >= services.settings().maxConnections()
+        && !closeLongestIdleConnection()) {
       channel.close();
       return;
     }
@@ -113,16 +114,16 @@ public final class HttpListener implements AutoCloseable {
   }
 
   /** Closes the connection that has waited longest for its client, if any is waiting. */
-  private boolean closeIdlestConnection() {
-    HttpConnection idlest =
+  private boolean closeLongestIdleConnection() {
+    HttpConnection longestIdle =
         connections.stream()
             .max(Comparator.comparingLong(HttpConnection::getIdleDurationNs))
             .orElse(null);
-    if (idlest == null || idlest.getIdleDurationNs() < 0) {
+    if (longestIdle == null || longestIdle.getIdleDurationNs() < 0) {
       return false;
     }
-    connections.remove(idlest);
-    idlest.close();
+    connections.remove(longestIdle);
+    longestIdle.close();
     return true;
   }
 }

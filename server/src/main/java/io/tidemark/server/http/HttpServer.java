@@ -1,7 +1,7 @@
 package io.tidemark.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.security.NodeTls;

@@ -1,5 +1,7 @@
 package io.tidemark.server.http;
 
+import static io.tidemark.server.config.Quantities.checkPositive;
+
 import java.time.Duration;
 
 /**
@@ -31,11 +33,9 @@ public record HttpSettings(
 
   /** Rejects invalid values with {@link IllegalArgumentException}. */
   public HttpSettings {
-    if (ioThreads < 1 || maxRequestBytes < 1 || idleTimeout.toMillis() < 1) {
-      throw new IllegalArgumentException(
-          "ioThreads=%d, maxRequestBytes=%d and idleTimeout=%s must be positive"
-              .formatted(ioThreads, maxRequestBytes, idleTimeout));
-    }
+    checkPositive("io_threads", ioThreads);
+    checkPositive("max_request_bytes", maxRequestBytes);
+    checkPositive("idle_timeout", idleTimeout.toMillis());
     if (maxConnections < 2 || maxBufferedBytes < 2L * maxRequestBytes) {
       throw new IllegalArgumentException(
           "maxConnections=%d must be at least 2 and maxBufferedBytes=%d twice maxRequestBytes"

@@ -15,7 +15,6 @@ import io.tidemark.server.read.RowSet;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Delivery;
 import java.io.IOException;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -170,7 +169,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   void sendFailure(int id, Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = TidemarkException.unwrapFailure(failure);
     if (cause instanceof TidemarkException error) {
       sendMessage(Message.Failure.of(id, error));
     } else {

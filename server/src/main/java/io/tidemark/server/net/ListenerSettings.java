@@ -1,6 +1,6 @@
 package io.tidemark.server.net;
 
-import static io.tidemark.server.read.ReadSettings.checkPositive;
+import static io.tidemark.server.config.Quantities.checkPositive;
 
 import io.tidemark.server.stream.Subscription;
 import java.time.Duration;

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -191,10 +190,7 @@ public final class QueryScheduler {
   }
 
   private static TidemarkException convertFailure(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+    Throwable cause = TidemarkException.unwrapFailure(failure);
     return cause instanceof TidemarkException error
         ? error
         : TidemarkException.of(ErrorCode.UNAVAILABLE, "the query failed: " + cause, cause);

@@ -1,5 +1,7 @@
 package io.tidemark.server.read;
 
+import static io.tidemark.server.config.Quantities.checkPositive;
+
 import java.time.Duration;
 
 /**
@@ -72,12 +74,5 @@ public record ReadSettings(
         queryTimeout,
         primaryQueryConcurrency,
         primaryKeysPerSecond);
-  }
-
-  /** Throws {@link IllegalArgumentException} unless the setting {@code name} is positive. */
-  public static void checkPositive(String name, Number value) {
-    if (!(value.doubleValue() > 0)) {
-      throw new IllegalArgumentException(name + " must be positive, but is " + value);
-    }
   }
 }

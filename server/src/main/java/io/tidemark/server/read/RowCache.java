@@ -94,7 +94,7 @@ public final class RowCache implements VisibilityObserver {
   synchronized boolean completeFill(CacheFill fill, RowSet result) {
     if (fills.contains(fill)) {
       fill.setResult(result);
-      if (fill.tryAdmit(store, position) || !isWorthRetaining(result)) {
+      if (fill.tryAdmit(store, position) || !fitsRetentionLimit(result)) {
         fills.remove(fill);
       }
     }
@@ -120,7 +120,7 @@ public final class RowCache implements VisibilityObserver {
   }
 
   /** Limits the results that wait for admission to a quarter of the capacity in all. */
-  private boolean isWorthRetaining(RowSet result) {
+  private boolean fitsRetentionLimit(RowSet result) {
     return result.countBytes() <= capacityBytes / (4 * MAX_FILL_COUNT);
   }
 

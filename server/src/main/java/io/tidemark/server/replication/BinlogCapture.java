@@ -17,6 +17,7 @@ import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.mysql.replication.BinlogOffset;
 import io.tidemark.mysql.replication.DumpClient;
 import io.tidemark.mysql.replication.ReplicaSession;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.watermark.Watermarks;
@@ -27,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -264,8 +264,7 @@ public final class BinlogCapture extends ReplicationTask {
 
   private void completeEntry(long costBytes, @Nullable Throwable error) {
     if (error != null) {
-      Throwable cause = error.getCause();
-      reportFailure(error instanceof CompletionException && cause != null ? cause : error);
+      reportFailure(TidemarkException.unwrapFailure(error));
     } else if (inFlightBytes.getAndAdd(-costBytes) >= MAX_IN_FLIGHT_BYTES) {
       wakeThread();
     }

@@ -51,7 +51,7 @@ final class Primary implements RoleState {
       database.setOffline(true);
       database.refuseWrites();
     }
-    context.giveLeadershipTo(targetId);
+    context.transferLeadershipOrStepDown(targetId);
     return new SteppingDown(context, "switchover to " + targetId);
   }
 

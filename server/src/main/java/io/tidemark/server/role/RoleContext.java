@@ -77,14 +77,15 @@ public record RoleContext(
   }
 
   /** Ends this node's term as leader, if it has one, in favor of the most current replica. */
-  void giveUpLeadership() {
+  void resignLeadership() {
     if (consensus.getState().isLeader()) {
       findMostCurrentReplica()
-          .ifPresentOrElse(peer -> giveLeadershipTo(peer.nodeId()), consensus::stepDown);
+          .ifPresentOrElse(
+              peer -> transferLeadershipOrStepDown(peer.nodeId()), consensus::stepDown);
     }
   }
 
-  void giveLeadershipTo(String peerId) {
+  void transferLeadershipOrStepDown(String peerId) {
     if (!consensus.transferLeadership(peerId)) {
       consensus.stepDown();
     }

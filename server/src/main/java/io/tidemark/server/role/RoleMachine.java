@@ -99,7 +99,7 @@ public final class RoleMachine {
     }
     servingState.update(NodeRole.RECOVERING, servingState.hasLeader());
     context.consensus().setLocalStatus(NodeRole.RECOVERING, state.hasBase());
-    context.giveUpLeadership();
+    context.resignLeadership();
     context.database().kill();
     context.watermarks().setPrimary(false);
     DatabaseException failure =

@@ -73,7 +73,7 @@ public final class RoleThread implements AutoCloseable {
     } finally {
       servingState.update(NodeRole.RECOVERING, false);
       context.consensus().setLocalStatus(NodeRole.RECOVERING, false);
-      context.giveUpLeadership();
+      context.resignLeadership();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.server.snapshot;
 
+import static io.tidemark.server.config.Quantities.checkPositive;
+
 /**
  * The limits of snapshots on one node. Immutable and thread-safe.
  *
@@ -22,10 +24,11 @@ public record SnapshotSettings(int scanThreads, int maxSnapshots, long keylessRa
 
   /** Rejects invalid values with {@link IllegalArgumentException}. */
   public SnapshotSettings {
-    if (scanThreads < 1 || keylessRangeBytes < 1 || maxSnapshots < 2) {
+    checkPositive("scan_threads", scanThreads);
+    checkPositive("keyless_range_bytes", keylessRangeBytes);
+    if (maxSnapshots < 2) {
       throw new IllegalArgumentException(
-          "scanThreads=%d and keylessRangeBytes=%d must be positive, and maxSnapshots=%d at least 2"
-              .formatted(scanThreads, keylessRangeBytes, maxSnapshots));
+          "max_snapshots must be at least 2, but is " + maxSnapshots);
     }
   }
 }

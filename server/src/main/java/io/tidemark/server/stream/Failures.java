@@ -15,11 +15,8 @@ public final class Failures {
 
   /** Returns the client's error for {@code failure}, and logs the failure if it is unexpected. */
   public static TidemarkException translate(Throwable failure) {
-    if (failure instanceof TidemarkException error) {
+    if (TidemarkException.unwrapFailure(failure) instanceof TidemarkException error) {
       return error;
-    }
-    if (failure instanceof CompletionException && failure.getCause() != null) {
-      return translate(failure.getCause());
     }
     LOG.error("Request failed unexpectedly", failure);
 

@@ -1,5 +1,7 @@
 package io.tidemark.server.stream;
 
+import static io.tidemark.server.config.Quantities.checkPositive;
+
 /**
  * The limits of event delivery on one node. Immutable and thread-safe.
  *
@@ -20,10 +22,8 @@ public record StreamSettings(long tailBytes, long replayCacheBytes, int replayTh
 
   /** Rejects values that are not positive with {@link IllegalArgumentException}. */
   public StreamSettings {
-    if (tailBytes < 1 || replayCacheBytes < 1 || replayThreads < 1) {
-      throw new IllegalArgumentException(
-          "tailBytes=%d, replayCacheBytes=%d and replayThreads=%d must be positive"
-              .formatted(tailBytes, replayCacheBytes, replayThreads));
-    }
+    checkPositive("tail_bytes", tailBytes);
+    checkPositive("replay_cache_bytes", replayCacheBytes);
+    checkPositive("replay_threads", replayThreads);
   }
 }

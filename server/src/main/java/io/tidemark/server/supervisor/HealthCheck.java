@@ -19,7 +19,7 @@ final class HealthCheck {
   /** On a full disk MySQL waits without an error, so the node stops it just before that. */
   private static final long MIN_FREE_BYTES = 8 << 20;
 
-  private static final Duration COSTLY_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FULL_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration MAX_APPLIER_STALL = Duration.ofSeconds(1);
 
   private final AdminSession session;
@@ -28,7 +28,7 @@ final class HealthCheck {
   private final Watermarks watermarks;
   private final Duration timeout;
   private final ApplierScaling scaling = new ApplierScaling();
-  private long lastCostlyCheckNs = System.nanoTime();
+  private long lastFullCheckNs = System.nanoTime();
   private long lastProgressNs = System.nanoTime();
   private long lastScalingSampleNs = System.nanoTime();
   private long lastVisiblePosition;
@@ -49,7 +49,7 @@ final class HealthCheck {
 
   void checkPrimary() throws SQLException, DatabaseException {
     checkSettings(SafetySettingsCheck.PRIMARY);
-    if (startCostlyCheck()) {
+    if (startFullCheck()) {
       checkFreeSpace();
       int acknowledgerCount = SafetySettingsCheck.countAcknowledgers(session, timeout);
       if (acknowledgerCount > 1) {
@@ -59,7 +59,7 @@ final class HealthCheck {
   }
 
   void checkReplica(boolean isApplying) throws SQLException, DatabaseException {
-    if (startCostlyCheck()) {
+    if (startFullCheck()) {
       checkSettings(SafetySettingsCheck.REPLICA);
       checkFreeSpace();
       if (isApplying) {
@@ -83,12 +83,12 @@ final class HealthCheck {
     }
   }
 
-  private boolean startCostlyCheck() {
+  private boolean startFullCheck() {
     long nowNs = System.nanoTime();
-    if (nowNs - lastCostlyCheckNs < Math.min(COSTLY_CHECK_INTERVAL.toNanos(), timeout.toNanos())) {
+    if (nowNs - lastFullCheckNs < Math.min(FULL_CHECK_INTERVAL.toNanos(), timeout.toNanos())) {
       return false;
     }
-    lastCostlyCheckNs = nowNs;
+    lastFullCheckNs = nowNs;
     return true;
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.row.Key;
@@ -21,7 +22,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
@@ -230,7 +230,7 @@ final class ShardConsumer {
   }
 
   private void recordFailure(Throwable error) {
-    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    Throwable cause = TidemarkException.unwrapFailure(error);
     boolean isRetryable = cause instanceof RetryableException;
     recorder.addCount(Counter.FAILED_READ, 1);
     appendRecord(

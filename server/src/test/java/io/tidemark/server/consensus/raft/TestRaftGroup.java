@@ -4,7 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.testing.TestPorts;
-import io.tidemark.server.config.HostPort;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.ConsensusSettings;
 import io.tidemark.server.consensus.ConsensusState;

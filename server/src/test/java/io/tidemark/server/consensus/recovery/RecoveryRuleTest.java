@@ -47,7 +47,7 @@ class RecoveryRuleTest {
   }
 
   @Test
-  void stopsRequiringEntryThatVanishedFromAllLogs() {
+  void stopsRequiringEntryThatIsMissingFromAllLogs() {
     reportRound(OLD, NEW);
     reportRound(OLD, OLD);
     assertThat(rule.isCompleteLog(OLD)).isFalse();
