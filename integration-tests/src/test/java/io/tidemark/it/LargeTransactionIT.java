@@ -1,6 +1,7 @@
 package io.tidemark.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
@@ -8,22 +9,31 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.supervisor.SupervisedMysql;
+import java.net.http.HttpRequest;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sends transactions and rows that are large for nodes with a heap of 256 MiB. */
 @Timeout(600)
@@ -63,7 +73,7 @@ class LargeTransactionIT {
   void deliversAndReadsARowOf32Mebibytes() throws Exception {
     byte[] data = new byte[32 << 20];
     new Random(1).nextBytes(data);
-    try (Subscription subscription = createAndSubscribe("shop.wide");
+    try (Subscription subscription = createAndSubscribe("shop.wide", "LONGBLOB");
         Connection connection = cluster.openPrimaryConnection(0);
         PreparedStatement insert =
             connection.prepareStatement("INSERT INTO shop.wide VALUES (0, ?)")) {
@@ -75,6 +85,66 @@ class LargeTransactionIT {
         assertThat(Arrays.mismatch(Objects.requireNonNull(row).getBytes("data"), data))
             .isEqualTo(-1);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      stored_size | LONGBLOB                | REPEAT('a', 48e6)
+      transcoded  | LONGTEXT CHARSET latin1 | REPEAT(_latin1 0x80, 24e6)
+      formatted   | JSON                    | JSON_ARRAY(REPEAT(_utf8mb4 0x01, 14e6))
+      """)
+  void refusesARowThatExceedsTheHeapLimit(String name, String type, String value) throws Exception {
+    String table = "shop." + name;
+    try (Subscription subscription = createAndSubscribe(table, type)) {
+      Token token = insertRow(table, value);
+
+      assertThatThrownBy(() -> receiveRows(subscription, 1)).hasMessageContaining("-Xmx");
+      assertThatThrownBy(() -> client.readRow(token, table, Key.of(0)))
+          .hasMessageContaining("-Xmx");
+    }
+    try (Subscription snapshot =
+        client.subscribe(
+            SubscriptionRequest.builder().table(table).from(StartPosition.snapshot()).build())) {
+      assertThatThrownBy(() -> receiveRows(snapshot, 1)).hasMessageContaining("-Xmx");
+    }
+  }
+
+  @Test
+  void refusesOnlyOverHttpARowWhoseJsonExceedsTheHeapLimit() throws Exception {
+    createAndSubscribe("shop.escapes", "LONGTEXT").close();
+    Token token = insertRow("shop.escapes", "REPEAT(_utf8mb4 0x01, 30e6)");
+    Token previous = Token.endOf(token.historyId(), 0, token.position() - 1);
+    String body =
+        "{\"token\":\"%s\",\"table\":\"shop.escapes\",\"keys\":[{\"id\":0}],\"timeout_ms\":60000}"
+            .formatted(token);
+    HttpRequest.Builder read =
+        cluster.newHttpRequest("s0-b", "/v1/read").POST(HttpRequest.BodyPublishers.ofString(body));
+
+    cluster.waitUntil(
+        "the read is refused", () -> cluster.sendHttpRequest(read).statusCode() == 413);
+    assertThat(
+            cluster
+                .sendHttpRequest(cluster.newHttpRequest("s0-b", "/v1/events?from=" + previous))
+                .body())
+        .contains("REQUEST_TOO_LARGE");
+    assertThat(client.readRow(token, "shop.escapes", Key.of(0))).isNotNull();
+  }
+
+  @Test
+  void streamsDdlWhoseEventsTogetherExceedTheHeap() throws Exception {
+    try (Subscription subscription = createAndSubscribe("shop.after_drop", "LONGBLOB")) {
+      cluster.executeSql(
+          0,
+          IntStream.range(0, 3000)
+              .mapToObj(index -> "shop.tenant_archive_" + index)
+              .collect(Collectors.joining(",", "DROP TABLE IF EXISTS ", "")));
+      Token token = insertRow("shop.after_drop", "'a'");
+
+      assertThat(receiveRows(subscription, 1).token().position()).isEqualTo(token.position());
     }
   }
 
@@ -101,7 +171,7 @@ class LargeTransactionIT {
         NodeConfig.load(
             cluster.getLocalCluster().getDirectory().getConfigFile(),
             cluster.waitForPrimary(0).id());
-    try (Subscription subscription = createAndSubscribe(table);
+    try (Subscription subscription = createAndSubscribe(table, "LONGBLOB");
         AdminSession session =
             new AdminSession(SupervisedMysql.createServerConfig(primary).getNodeEndpoint())) {
       session.execute(TestCluster.TIMEOUT, "SET binlog_transaction_compression = " + isCompressed);
@@ -140,8 +210,17 @@ class LargeTransactionIT {
     }
   }
 
-  private static Subscription createAndSubscribe(String table) throws Exception {
-    cluster.executeSql(0, "CREATE TABLE " + table + " (id INT PRIMARY KEY, data LONGBLOB)");
+  private static Token insertRow(String table, String value) throws Exception {
+    cluster.executeSql(0, "INSERT INTO " + table + " VALUES (0, " + value + ")");
+    try (Connection connection = cluster.openPrimaryConnection(0);
+        ResultSet result = connection.createStatement().executeQuery("SELECT @@gtid_executed")) {
+      assertThat(result.next()).isTrue();
+      return client.waitForGtidAsync(0, result.getString(1), TestCluster.TIMEOUT).get().token();
+    }
+  }
+
+  private static Subscription createAndSubscribe(String table, String type) throws Exception {
+    cluster.executeSql(0, "CREATE TABLE " + table + " (id INT PRIMARY KEY, data " + type + ")");
     Subscription subscription =
         client.subscribe(SubscriptionRequest.builder().table(table).build());
     subscription.whenStarted().get();

@@ -2,11 +2,14 @@ package io.tidemark.mysql.charset;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.protocol.HeapLimit;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +118,27 @@ public enum CharacterSet {
     if (isUtf8Compatible() || (hasAsciiSubset() && isAscii(source, offset, limit))) {
       return Arrays.copyOfRange(source, offset, limit);
     }
-    ByteArrayOutputStream output = new ByteArrayOutputStream(length);
+    ByteArrayOutputStream output =
+        new ByteArrayOutputStream(estimateUtf8Bytes(source, offset, limit));
+    forEachCodePoint(source, offset, limit, codePoint -> writeUtf8(output, codePoint));
+    return output.toByteArray();
+  }
+
+  /**
+   * Measures a large value, which can triple in size, and refuses it if it exceeds the heap limit.
+   */
+  private int estimateUtf8Bytes(byte[] source, int offset, int limit) {
+    if (limit - offset < HeapLimit.LARGE_BUFFER_BYTES) {
+      return limit - offset;
+    }
+    IntSummaryStatistics byteCounts = new IntSummaryStatistics();
+    forEachCodePoint(
+        source, offset, limit, codePoint -> byteCounts.accept(countUtf8Bytes(codePoint)));
+    HeapLimit.ROW.checkAllocation(byteCounts.getSum(), 2);
+    return (int) byteCounts.getSum();
+  }
+
+  private void forEachCodePoint(byte[] source, int offset, int limit, IntConsumer action) {
     int position = offset;
     while (position < limit) {
       int byteCount = encoding.getCharacterLength(source, position, limit);
@@ -123,10 +146,9 @@ public enum CharacterSet {
         break; // MySQL also drops an incomplete last character.
       }
       int code = encoding.readCode(source, position, byteCount);
-      writeUtf8(output, encoding.needsTable() ? getTable().getCodePoint(code) : code);
+      action.accept(encoding.needsTable() ? getTable().getCodePoint(code) : code);
       position += byteCount;
     }
-    return output.toByteArray();
   }
 
   Encoding getEncoding() {
@@ -147,12 +169,16 @@ public enum CharacterSet {
   }
 
   /** Unlike the JDK's encoder, and like MySQL's, also encodes the surrogates that ucs2 can hold. */
+  private static int countUtf8Bytes(int codePoint) {
+    return codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
+  }
+
   private static void writeUtf8(ByteArrayOutputStream output, int codePoint) {
     if (codePoint < 0x80) {
       output.write(codePoint);
       return;
     }
-    int continuationCount = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+    int continuationCount = countUtf8Bytes(codePoint) - 1;
     output.write((0xFF80 >> continuationCount) | (codePoint >> (6 * continuationCount)));
     for (int shift = 6 * (continuationCount - 1); shift >= 0; shift -= 6) {
       output.write(0x80 | ((codePoint >> shift) & 0x3F));

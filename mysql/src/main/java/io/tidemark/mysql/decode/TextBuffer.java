@@ -2,6 +2,7 @@ package io.tidemark.mysql.decode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.protocol.HeapLimit;
 import java.util.Arrays;
 
 /** A reusable buffer in which UTF-8 text is formatted without allocation. Not thread-safe. */
@@ -11,6 +12,8 @@ final class TextBuffer {
 
   private byte[] array = new byte[INITIAL_CAPACITY_BYTES];
   private int length;
+  private boolean isMeasuring;
+  private long discardedBytes;
 
   byte[] getArray() {
     return array;
@@ -27,6 +30,25 @@ final class TextBuffer {
     }
   }
 
+  /**
+   * Clears the buffer and sizes it for what {@code formatter} appends. Growing in steps would
+   * fragment the heap before the text turns out to exceed {@link HeapLimit#ROW}.
+   */
+  void reserveCapacity(Runnable formatter) {
+    length = 0;
+    discardedBytes = 0;
+    isMeasuring = true;
+    try {
+      formatter.run();
+    } finally {
+      isMeasuring = false;
+    }
+    long byteCount = discardedBytes + length;
+    HeapLimit.ROW.checkAllocation(byteCount, 2);
+    array = new byte[Math.toIntExact(byteCount)];
+    length = 0;
+  }
+
   void appendByte(int value) {
     ensureCapacity(1);
     array[length++] = (byte) value;
@@ -37,6 +59,10 @@ final class TextBuffer {
   }
 
   void appendBytes(byte[] source, int offset, int byteCount) {
+    if (isMeasuring) {
+      discardedBytes += byteCount;
+      return;
+    }
     ensureCapacity(byteCount);
     System.arraycopy(source, offset, array, length, byteCount);
     length += byteCount;
@@ -70,6 +96,10 @@ final class TextBuffer {
   }
 
   private void ensureCapacity(int byteCount) {
+    if (isMeasuring) {
+      discardedBytes += length;
+      length = 0;
+    }
     if (byteCount > array.length - length) {
       int requiredBytes = Math.addExact(length, byteCount);
       array = Arrays.copyOf(array, Math.addExact(requiredBytes, requiredBytes / 4));

@@ -1,5 +1,6 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.RowWriter;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts the stored values of a row image to the values that SELECT returns. Not thread-safe. */
 final class ValueDecoder {
   private static final int YEAR_BASE = 1900;
+  private static final int LARGE_DOCUMENT_BYTES = 1 << 20;
 
   private final RowWriter writer = new RowWriter();
   private final TextBuffer text = new TextBuffer();
@@ -32,6 +34,7 @@ final class ValueDecoder {
         } else {
           throw new IllegalArgumentException("partial JSON update has no previous value");
         }
+        HeapLimit.ROW.checkAllocation(writer.getLength(), 1);
       }
       return writer.toRow(tableMap.schema());
     } catch (IllegalArgumentException e) {
@@ -82,6 +85,9 @@ final class ValueDecoder {
   }
 
   private void writeJson(JsonValue document) {
+    if (document.openData().getRemaining() >= LARGE_DOCUMENT_BYTES) {
+      text.reserveCapacity(() -> JsonFormatter.formatDocument(document, text));
+    }
     JsonFormatter.formatDocument(document, text);
     flushText(ColumnType.JSON);
   }

@@ -13,7 +13,10 @@ import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.row.ValueKind;
 import io.tidemark.protocol.row.ValueReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
@@ -28,6 +31,11 @@ public final class RowJson {
 
   /** The widest integer that a JavaScript number represents exactly. */
   private static final int MAX_SAFE_INTEGER_BITS = 53;
+
+  /**
+   * From this size text is streamed, because creating a String takes up to four times its bytes.
+   */
+  private static final int STREAMED_TEXT_BYTES = 1 << 20;
 
   private RowJson() {}
 
@@ -115,11 +123,22 @@ public final class RowJson {
       // Before Java 19, Double.toString does not always return the shortest representation.
       case FLOAT -> generator.writeNumber(NumberOutput.toString((float) reader.getDouble(), true));
       case DOUBLE -> generator.writeNumber(NumberOutput.toString(reader.getDouble(), true));
-      // Decoded first, because MySQL can store encoded surrogates, which are not valid UTF-8.
-      case DECIMAL, TEXT -> generator.writeString(reader.getString());
+      case DECIMAL, TEXT -> writeText(generator, reader);
       case BYTES ->
           generator.writeBinary(
               reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+    }
+  }
+
+  /** Decodes first, because MySQL can store encoded surrogates, which are not valid UTF-8. */
+  private static void writeText(JsonGenerator generator, ValueReader reader) throws IOException {
+    if (reader.getPayloadLength() < STREAMED_TEXT_BYTES) {
+      generator.writeString(reader.getString());
+    } else {
+      var utf8 =
+          new ByteArrayInputStream(
+              reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+      generator.writeString(new InputStreamReader(utf8, StandardCharsets.UTF_8), -1);
     }
   }
 

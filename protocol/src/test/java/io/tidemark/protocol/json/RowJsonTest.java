@@ -56,6 +56,15 @@ class RowJsonTest {
   }
 
   @Example
+  void largeTextRoundTrips() throws IOException {
+    Row row = Row.of(SCHEMA, 7, new byte[0], null, null, null, "a€😀\"\né".repeat(200_000));
+
+    Row parsed = RowJson.readRow(JSON_FACTORY.createParser(formatRow(row, false)), SCHEMA);
+
+    assertThat(parsed).isEqualTo(row);
+  }
+
+  @Example
   void quotesWideIntegersOnRequest() throws IOException {
     assertThat(formatRow(Row.of(SCHEMA, 7, new byte[] {-1}, 0.1f, null, 3, "é"), true))
         .isEqualTo(

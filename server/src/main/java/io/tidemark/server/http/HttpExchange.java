@@ -22,19 +22,18 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.http.HttpRouter.Route;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.CountingOutputStream;
 import io.tidemark.server.stream.Failures;
+import io.tidemark.server.stream.LargeEventLimiter;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Confined to the channel's I/O thread. */
 final class HttpExchange {
-  private static final long MAX_RESPONSE_BYTES =
-      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
-
   /** What all exchanges of a listener share. */
   record Services(
       HttpSettings settings,
@@ -237,13 +236,12 @@ final class HttpExchange {
     reserveBytes(RequestQuotas.SMALL_BODY_BYTES); // Refuses before the work of measuring.
     var counter = new CountingOutputStream();
     writer.writeLine(counter);
-    if (counter.getByteCount() > MAX_RESPONSE_BYTES) {
-      throw TidemarkException.of(
-          ErrorCode.REQUEST_TOO_LARGE,
-          "the response exceeds the limit of " + MAX_RESPONSE_BYTES + " bytes");
-    }
     reserveBytes(counter.getByteCount());
+    HeapLimit.MESSAGE.checkAllocation(counter.getByteCount(), 1);
     byte[] json = new byte[(int) counter.getByteCount()];
+    if (json.length >= HeapLimit.LARGE_BUFFER_BYTES) {
+      LargeEventLimiter.SHARED.trackArray(json);
+    }
     writer.writeLine(new ByteBufOutputStream(Unpooled.wrappedBuffer(json).clear()));
     sendComplete(ApiResponse.of(HttpHeaderValues.APPLICATION_JSON.toString(), json));
   }

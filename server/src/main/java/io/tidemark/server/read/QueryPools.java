@@ -12,7 +12,7 @@ public final class QueryPools {
 
   /**
    * Creates a pool without connecting; {@code timeout} bounds the waits for a connection and for
-   * locks.
+   * locks. Call {@link RowSizeGuard#finishQuery} after each use of a connection.
    */
   public static HikariDataSource create(
       String poolName, MysqlEndpoint endpoint, int size, Duration timeout) {
@@ -24,6 +24,7 @@ public final class QueryPools {
     config.addDataSourceProperty("socketTimeout", Long.toString(2 * timeoutMs));
     // Otherwise Connector/J sets and restores net_write_timeout around every streamed result.
     config.addDataSourceProperty("netTimeoutForStreamingResults", "0");
+    config.addDataSourceProperty("socketFactory", RowSizeGuard.class.getName());
     // MySQL keeps a statement waiting for a metadata lock even after its client has disconnected.
     config.setConnectionInitSql(
         TableReader.SESSION_SQL

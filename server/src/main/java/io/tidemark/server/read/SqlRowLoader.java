@@ -9,12 +9,14 @@ import io.tidemark.mysql.query.SchemaChangedException;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.stream.DecodedTransactionSource;
+import io.tidemark.server.stream.LargeEventLimiter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -72,17 +74,27 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
   private RowSet queryWithRetries(DescriptionId id, List<Key> keys, long minPosition) {
     for (int attempt = 1; ; attempt++) {
       try (Connection connection = pool.getConnection()) {
-        return queryRows(connection, id, keys, minPosition);
+        return trackLargeRows(queryRows(connection, id, keys, minPosition));
       } catch (SQLException e) {
         descriptions.invalidate(id);
         if (!(e instanceof SchemaChangedException) || attempt == MAX_ATTEMPT_COUNT) {
-          throw TidemarkException.of(
-              ErrorCode.UNAVAILABLE,
-              "the query on " + id.table() + " failed: " + e.getMessage(),
-              e);
+          String message = "the query on " + id.table() + " failed: " + e.getMessage();
+          throw RowSizeGuard.findRefusal(e)
+              .orElseGet(() -> TidemarkException.of(ErrorCode.UNAVAILABLE, message, e));
         }
+      } finally {
+        RowSizeGuard.finishQuery();
       }
     }
+  }
+
+  private static RowSet trackLargeRows(RowSet rows) {
+    for (Row row : rows.rows()) {
+      if (row != null && row.getLength() >= HeapLimit.LARGE_BUFFER_BYTES) {
+        LargeEventLimiter.SHARED.trackArray(row.getArray());
+      }
+    }
+    return rows;
   }
 
   private RowSet queryRows(

@@ -18,6 +18,7 @@ import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.read.QueryPools;
+import io.tidemark.server.read.RowSizeGuard;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.snapshot.SnapshotReader.EncodedChunk;
 import io.tidemark.server.stream.BatchEncoder;
@@ -189,7 +190,10 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
         result.completeExceptionally(
             createUnavailableError("every attempt conflicted with a concurrent change"));
       }
-    } catch (SQLException | UncheckedIOException e) {
+    } catch (SQLException e) {
+      result.completeExceptionally(
+          RowSizeGuard.findRefusal(e).orElseGet(() -> createUnavailableError(e.toString())));
+    } catch (UncheckedIOException e) {
       result.completeExceptionally(createUnavailableError(e.toString()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -199,6 +203,8 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
           TidemarkException.of(ErrorCode.POSITION_EXPIRED, String.valueOf(e.getMessage())));
     } catch (RuntimeException e) {
       result.completeExceptionally(e);
+    } finally {
+      RowSizeGuard.finishQuery();
     }
   }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJson;
 import io.tidemark.protocol.json.Json;
@@ -125,10 +126,15 @@ public final class BatchEncoder {
   }
 
   private void reserveBytes(long byteCount) {
+    HeapLimit.MESSAGE.checkAllocation(byteCount, 1);
     buffer.capacity(Math.toIntExact(buffer.writerIndex() + byteCount));
   }
 
   static long countValueBytes(ChangeEvent event) {
-    return (long) getLength(event.key()) + getLength(event.before()) + getLength(event.after());
+    long ddlLength = event.ddl() == null ? 0 : event.ddl().length();
+    return ddlLength
+        + getLength(event.key())
+        + getLength(event.before())
+        + getLength(event.after());
   }
 }

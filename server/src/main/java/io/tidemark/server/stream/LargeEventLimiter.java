@@ -42,24 +42,46 @@ public final class LargeEventLimiter {
 
   /** Runs {@code decoder} once there is memory, or throws {@code OVERLOADED} after the timeout. */
   public <T extends @Nullable Object> T runExclusively(Supplier<T> decoder) {
+    acquire();
+    try {
+      return decoder.get();
+    } finally {
+      release();
+    }
+  }
+
+  /**
+   * Starts a section like {@link #runExclusively}, which this thread ends with {@link #release}.
+   */
+  public void acquire() {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     lock.lock();
     try {
       awaitMemory(deadlineNs);
-      return decoder.get();
-    } finally {
-      lock.unlock();
+    } catch (RuntimeException e) {
+      release();
+      throw e;
     }
+  }
+
+  /** Ends the section that {@link #acquire} started. */
+  public void release() {
+    lock.unlock();
   }
 
   /** Counts {@code batch} against the limit for as long as it is reachable, and returns it. */
   public EncodedBatch trackBatch(EncodedBatch batch) {
-    if (isLarge(batch)) {
+    trackArray(batch.getData());
+    return batch;
+  }
+
+  /** Counts a large {@code array} against the limit for as long as it is reachable. */
+  public void trackArray(byte[] array) {
+    if (array.length >= LARGE_BATCH_BYTES) {
       synchronized (reachableArrays) {
-        reachableArrays.add(batch.getData());
+        reachableArrays.add(array);
       }
     }
-    return batch;
   }
 
   /** Returns whether any large batch may still be in use. */

@@ -84,6 +84,8 @@ final class TransactionEventReader implements AutoCloseable {
         heapBytes += CHANGE_OVERHEAD_BYTES;
         heapBytes += BatchEncoder.getLength(change.before());
         heapBytes += BatchEncoder.getLength(change.after());
+        // The event of each table repeats the statement.
+        heapBytes += change.ddl() == null ? 0 : change.ddl().length();
         if (heapBytes > MAX_BUFFERED_HEAP_BYTES) {
           return null;
         }
