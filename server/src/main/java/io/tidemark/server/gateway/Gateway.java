@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Gateway implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+  private static final long MAX_RECENT_BYTES = 64 << 20;
   private static final int MAX_FORWARDED_WAITS = 16_384;
   private static final long CERTIFICATE_CHECK_INTERVAL_SECONDS = 5;
 
@@ -106,15 +108,13 @@ public final class Gateway implements AutoCloseable {
     // The cache is correct only if the subscription omits no table, which the admin key ensures.
     ClientConfig nodes =
         config.withGateways(List.of()).withApiKey(requireNonNull(config.adminKey()));
-    TidemarkClient client =
-        TidemarkClient.connect(nodes, ClientOptions.DEFAULTS.withClientName("gateway"));
-    closeActions.push(client::close);
+    TidemarkClient client = connectClient(nodes);
     servingState.update(NodeRole.REPLICA, true);
     ListenerContext context =
         new ListenerContext(
             "gateway " + address,
             servingState,
-            startShards(client),
+            startShards(nodes, client),
             apiKeys::authenticate,
             tls == null ? null : tls::newListenerHandler);
     var socketAddress = new InetSocketAddress(address.host(), address.port());
@@ -127,19 +127,40 @@ public final class Gateway implements AutoCloseable {
     LOG.info("Serving {} shards on {}", client.getShardCount(), address);
   }
 
-  private List<ServedShard> startShards(TidemarkClient client) {
+  private TidemarkClient connectClient(ClientConfig nodes) {
+    TidemarkClient client =
+        TidemarkClient.connect(nodes, ClientOptions.DEFAULTS.withClientName("gateway"));
+    closeActions.push(client::close);
+    return client;
+  }
+
+  private List<ServedShard> startShards(ClientConfig nodes, TidemarkClient client) {
+    // Live events get threads and connections of their own, so that replays cannot delay them.
+    List<TidemarkClient> liveClients =
+        Stream.generate(() -> connectClient(nodes))
+            .limit(Math.min(client.getShardCount(), ListenerSettings.DEFAULTS.threadCount()))
+            .toList();
     long heapBytes = Runtime.getRuntime().maxMemory();
     // Decoded events take about three times their encoded size.
-    FairLimit relayLimit = new FairLimit(heapBytes / 2 / (3 * RelayReader.UPSTREAM_BUFFER_BYTES));
+    FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * RelayReader.UPSTREAM_BUFFER_BYTES));
     Upstream upstream = new Upstream(client, relayLimit, new FairLimit(MAX_FORWARDED_WAITS));
     ReadSettings settings =
         ReadSettings.DEFAULTS.withCacheBytes(
             ReadSettings.DEFAULTS.cacheBytes() / client.getShardCount());
+    long recentBytes = Math.min(MAX_RECENT_BYTES, heapBytes / 8 / client.getShardCount());
     StreamMetrics streamMetrics = StreamMetrics.register(registry);
     List<ServedShard> shards = new ArrayList<>();
     for (int number = 0; number < client.getShardCount(); number++) {
-      var shard = new GatewayShard(number, upstream, settings, scheduler, streamMetrics, registry);
-      shard.subscribeUpstream();
+      var shard =
+          new GatewayShard(
+              number,
+              upstream,
+              new RecentEvents(recentBytes),
+              settings,
+              scheduler,
+              streamMetrics,
+              registry);
+      shard.subscribeUpstream(liveClients.get(number % liveClients.size()));
       shards.add(shard.toServedShard());
     }
     return shards;

@@ -1,6 +1,7 @@
 package io.tidemark.server.gateway;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
@@ -62,6 +63,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   GatewayShard(
       int shard,
       Upstream upstream,
+      RecentEvents recentEvents,
       ReadSettings settings,
       ScheduledExecutorService scheduler,
       StreamMetrics streamMetrics,
@@ -70,7 +72,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     this.upstream = upstream;
     this.scheduler = scheduler;
     this.streamMetrics = streamMetrics;
-    recentEvents = new RecentEvents(Math.min(settings.cacheBytes(), 2 << 20));
+    this.recentEvents = recentEvents;
     assembler = new TransactionAssembler(watermarks, this::findCachePolicy);
     reader = new ShardReader(this, assembler, this, settings, System::nanoTime, registry);
   }
@@ -80,9 +82,9 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   }
 
   /** Subscribes from the latest event, and again after each failure that is not retryable. */
-  void subscribeUpstream() {
+  void subscribeUpstream(TidemarkClient client) {
     var request = io.tidemark.client.SubscriptionRequest.builder().shard(shard).build();
-    var subscription = upstream.client().subscribe(request);
+    var subscription = client.subscribe(request);
     subscription.setReadableListener(
         () -> {
           try {
@@ -96,7 +98,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
             assembler.reset();
             recentEvents.clear();
             scheduler.schedule(
-                this::subscribeUpstream, RESUBSCRIBE_DELAY_SECONDS, TimeUnit.SECONDS);
+                () -> subscribeUpstream(client), RESUBSCRIBE_DELAY_SECONDS, TimeUnit.SECONDS);
           }
         });
   }
