@@ -22,3 +22,16 @@ Only the chosen two were built. In `bench`, an answer that matches no received e
 ## A failure of the test itself
 
 The first pass over all 88 faults found no wrong answer, but two of five clusters broke the 5 s limit on another shard's delay (358 and 176 records). The reported examples were all from the run's first seconds, on a heavily overloaded machine. The lag had started before the first fault, and some writer threads returned 3 s after their events had been delivered, which points to the cold test JVM. Faults now start only after every observer has caught up. The limit, the workload and the seeds stayed the same.
+
+## What the long set found
+
+Commit `8b09927`, on 25 machines: 500 faults, 282 of them failovers, 2,754,914 acknowledged writes, 32,335,248 events, 17,738,268 reads and 1,471 snapshots. A 26th machine was released before it finished. No write was lost and no copy diverged, but two answers were wrong:
+
+- One snapshot lacked two rows. Their checksums identified them, and both changed within three positions after the snapshot's end. A chunk drops rows that change while it is read, and the snapshot had reported its end before their events. Fixed in `30ed4a5`.
+- After an administrator set `rpl_semi_sync_source_timeout=1`, the node took 115 ms to fence MySQL. In that time a SQL read on the primary returned a commit that had no quorum yet, six positions beyond the response's token. The node now checks those settings after such a query.
+
+A check of versions alone would have passed both. An earlier attempt aborted on 14 of 26 machines with port collisions, because temporary ports overlapped their ephemeral range.
+
+## The load generator's own pauses
+
+With 300 consumers the generator allocates about 1 GB a second, half of it in the client's frame buffers. Under G1 with a growing heap, its pauses were 20 to 500 ms about once a second on a busy machine, and they counted as latency. Once a backlog had promoted one version of a busy key, its link to the next kept the whole chain alive; decided versions are now unlinked. `bench` also has a fixed, pre-touched heap. The two changes were not measured apart on a quiet machine.
