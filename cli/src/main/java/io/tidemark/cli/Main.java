@@ -34,6 +34,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -103,11 +104,12 @@ public final class Main {
   public static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new Main());
     String commandName = arguments.length == 0 ? "" : arguments[0];
+    // Only the public constructor applies the modelTransformer of a command.
+    Consumer<Class<?>> addSubcommand = type -> commandLine.addSubcommand(new CommandLine(type));
     SUBCOMMANDS.stream()
         .filter(type -> type.getAnnotation(Command.class).name().equals(commandName))
         .findFirst()
-        .ifPresentOrElse(
-            commandLine::addSubcommand, () -> SUBCOMMANDS.forEach(commandLine::addSubcommand));
+        .ifPresentOrElse(addSubcommand, () -> SUBCOMMANDS.forEach(addSubcommand));
     commandLine
         .getCommandSpec()
         .version("Tidemark " + Main.class.getPackage().getImplementationVersion());

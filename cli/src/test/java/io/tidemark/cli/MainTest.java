@@ -86,6 +86,15 @@ class MainTest {
   }
 
   @Test
+  void acceptsSqlThatStartsWithAComment() {
+    String[] arguments = {"sql", "-- schema\nDO 1"};
+
+    var result = Main.createCommandLine(arguments).parseArgs(arguments);
+
+    assertThat(result.subcommand().matchedPositionalValue(0, "")).isEqualTo(arguments[1]);
+  }
+
+  @Test
   void writesBundleWithOnlyTheNodesOwnKey() throws IOException {
     initializeCluster("a.example b.example c.example");
     Path bundle = directory.resolve("out/bundles/s0-b");

@@ -248,9 +248,14 @@ public final class LocalCluster implements AutoCloseable {
         process.isPresent() ? status.detail() : "no process");
   }
 
-  /** Returns the process of the node's MySQL server, which is the node's only child. */
+  /** Returns the process of the node's MySQL server. A primary also has watchdog processes. */
   public Optional<ProcessIdentity> findMysqlProcess(String nodeId) throws IOException {
-    return findProcess(nodeId).flatMap(node -> node.findDescendants().stream().findFirst());
+    return findProcess(nodeId)
+        .flatMap(
+            node ->
+                node.findDescendants().stream()
+                    .filter(process -> process.getProgramName().startsWith("mysqld"))
+                    .findFirst());
   }
 
   private synchronized List<LocalNode> startProcesses(List<NodeSpec> nodes)

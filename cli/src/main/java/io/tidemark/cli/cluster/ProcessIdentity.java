@@ -43,6 +43,12 @@ public record ProcessIdentity(long pid, String startMarker) {
     return find(pid).equals(Optional.of(this));
   }
 
+  /** Returns the file name of the executable, or the empty string if the process has ended. */
+  String getProgramName() {
+    String path = ProcessHandle.of(pid).flatMap(process -> process.info().command()).orElse("");
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
   public List<ProcessIdentity> findDescendants() {
     return ProcessHandle.of(pid).stream()
         .flatMap(ProcessHandle::descendants)
