@@ -94,7 +94,9 @@ class JdbcClientIT {
 
   @Test
   void invalidCredentialsAreNotRetried() {
-    assertThatThrownBy(() -> jdbc.getPrimaryDataSource(0).getConnection("nobody", "invalid"))
+    // For an unknown user, MySQL reports the error of a randomly chosen authentication plugin.
+    String user = cluster.getClientConfig().mysql().user();
+    assertThatThrownBy(() -> jdbc.getPrimaryDataSource(0).getConnection(user, "invalid"))
         .hasMessageContaining("Access denied");
     try (JdbcClient rejected =
         JdbcClient.connect(cluster.getClientConfig().withApiKey("invalid"))) {
