@@ -23,3 +23,6 @@ Only the size of a binlog event was checked, and these inputs passed or bypassed
 | Also count loaded rows and JSON responses in `LargeEventLimiter` until they are unreachable | Chosen. That test passes, at about two such reads a second. |
 
 The wrong guess was that free bytes predict whether a large allocation succeeds. `HeapLimit` keeps that check only as a second line of protection.
+
+Eight HTTP streams of another shard's 30 MB rows then ended the forwarding node, whose client held one frame per stream. That client
+now allocates frames through the limiter. A refusal closes its connection and the streams resume, because waiting would delay other shards.

@@ -53,7 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   private final Map<Integer, Exchange> exchanges = new HashMap<>();
   private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
   private final Map<TableName, Integer> tableIds = new HashMap<>();
-  private final FrameAssembler assembler = new FrameAssembler();
+  private final FrameAssembler assembler;
   private final Runnable flushTask = this::flushOutput;
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf output;
@@ -62,7 +62,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   private boolean isReading;
   private boolean closed;
 
-  Connection(int node, String address, Message.Hello hello, Listener listener) {
+  Connection(
+      int node, String address, Message.Hello hello, FrameAssembler assembler, Listener listener) {
+    this.assembler = assembler;
     this.node = node;
     this.nodeId = address;
     this.hello = hello;

@@ -27,11 +27,13 @@ final class Connector {
   /** A listener of the binary protocol. */
   record Endpoint(String address, boolean usesTls) {}
 
+  private final EventLoops eventLoops;
   private final EventLoop eventLoop;
   private final Message.Hello hello;
   private final @Nullable SslContext sslContext;
 
-  Connector(EventLoop eventLoop, ClientConfig config, String clientName) {
+  Connector(EventLoops eventLoops, EventLoop eventLoop, ClientConfig config, String clientName) {
+    this.eventLoops = eventLoops;
     this.eventLoop = eventLoop;
     hello = new Message.Hello(Frames.PROTOCOL_VERSION, config.apiKey(), clientName);
     boolean usesTls =
@@ -45,7 +47,9 @@ final class Connector {
 
   /** Starts a connection. {@code listener} learns the outcome after this method has returned. */
   Connection openConnection(Endpoint endpoint, int node, Connection.Listener listener) {
-    Connection connection = new Connection(node, endpoint.address(), hello, listener);
+    Connection connection =
+        new Connection(
+            node, endpoint.address(), hello, eventLoops.createFrameAssembler(), listener);
     HostPort unresolved = ClientConfig.parseAddress(endpoint.address(), "address");
     String host = unresolved.host();
     Runnable resolveAndConnect =

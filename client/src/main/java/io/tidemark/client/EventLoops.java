@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 
 /**
  * Daemon I/O threads that several clients can share. Each client runs on one of them and keeps its
@@ -11,10 +12,24 @@ import java.util.concurrent.TimeUnit;
  */
 public final class EventLoops implements AutoCloseable {
   private final EventLoopGroup group;
+  private final IntFunction<byte[]> frameAllocator;
 
   /** Creates {@code threadCount} threads, which use epoll where it is available. */
   public EventLoops(int threadCount) {
+    this(threadCount, byte[]::new);
+  }
+
+  /**
+   * Creates threads whose connections take the array of each received frame from {@code
+   * frameAllocator}. If that throws, the connection closes and its requests are retried.
+   */
+  public EventLoops(int threadCount, IntFunction<byte[]> frameAllocator) {
+    this.frameAllocator = frameAllocator;
     group = NettyTransport.createEventLoopGroup(threadCount, "tidemark-client");
+  }
+
+  FrameAssembler createFrameAssembler() {
+    return new FrameAssembler(frameAllocator);
   }
 
   EventLoop selectEventLoop() {

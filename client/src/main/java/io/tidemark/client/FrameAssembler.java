@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.wire.Frames;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class FrameAssembler {
-  private final ByteBuf header = createBuffer(Frames.HEADER_BYTES);
+  private final ByteBuf header = Unpooled.wrappedBuffer(new byte[Frames.HEADER_BYTES]).clear();
+  private final IntFunction<byte[]> frameAllocator;
   private @Nullable ByteBuf partialFrame;
+
+  FrameAssembler(IntFunction<byte[]> frameAllocator) {
+    this.frameAllocator = frameAllocator;
+  }
 
   /** Returns the next complete frame, or null once {@code input} is consumed. */
   @Nullable ByteBuf readFrame(ByteBuf input) {
@@ -30,8 +36,8 @@ final class FrameAssembler {
     return isComplete ? frame : null;
   }
 
-  private static ByteBuf createBuffer(int capacity) {
-    return Unpooled.wrappedBuffer(new byte[capacity]).clear();
+  private ByteBuf createBuffer(int capacity) {
+    return Unpooled.wrappedBuffer(frameAllocator.apply(capacity)).clear();
   }
 
   private static boolean fillBuffer(ByteBuf target, ByteBuf input) {

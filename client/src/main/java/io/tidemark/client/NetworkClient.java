@@ -58,7 +58,7 @@ final class NetworkClient extends TidemarkClient {
     long tickMs = Math.max(MIN_TICK_MS, Math.min(MAX_TICK_MS, options.hedgeDelay().toMillis() / 2));
     tickNs = MILLISECONDS.toNanos(tickMs);
     clock = new TickClock(MILLISECONDS.toNanos(2 * MAX_TICK_MS), System.nanoTime());
-    Connector connector = new Connector(eventLoop, config, options.clientName());
+    Connector connector = new Connector(eventLoops, eventLoop, config, options.clientName());
     for (ClientConfig.Shard shard : config.shards()) {
       requestPermits.add(new Semaphore(options.maxPendingRequests()));
       shardRouters.add(new Router(listEndpoints(shard), connector, clock, options));

@@ -84,7 +84,7 @@ final class MockNode implements AutoCloseable {
 
   private final class Session {
     private final Socket socket;
-    private final FrameAssembler assembler = new FrameAssembler();
+    private final FrameAssembler assembler = new FrameAssembler(byte[]::new);
     private final ByteBuf input = Unpooled.buffer();
     private final ByteBuf output = Unpooled.buffer();
     private NodeRole reportedRole;

@@ -17,11 +17,13 @@ import java.io.InputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -99,6 +101,45 @@ class ReplayIT {
       assertThat(cluster.getStatuses()).extracting(NodeStatus::pid).isEqualTo(pids);
     } finally {
       executor.shutdownNow();
+    }
+  }
+
+  @Test
+  @Tag("long")
+  void forwardsALargeRowToManyStreamsWithASmallHeap() throws Exception {
+    ExecutorService executor = Executors.newCachedThreadPool();
+    try (TestCluster cluster =
+        TestCluster.builder().shardCount(2).nodeJavaOptions("-Xmx256m").start()) {
+      String query = "shard=0&from=" + createTable(cluster);
+      List<Long> pids = cluster.getStatuses().stream().map(NodeStatus::pid).toList();
+      cluster.executeSql(0, formatInsert(0, LARGE_ROW_BYTES));
+      Callable<Integer> consumer = () -> receiveForwardedRow(cluster, query);
+
+      for (Future<Integer> lineLength : executor.invokeAll(Collections.nCopies(8, consumer))) {
+        assertThat(lineLength.get()).isGreaterThan(LARGE_ROW_BYTES / 3 * 4);
+      }
+      assertThat(cluster.getStatuses()).extracting(NodeStatus::pid).isEqualTo(pids);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  /** Returns the length of the first large line, and reconnects after retryable errors. */
+  private static int receiveForwardedRow(TestCluster cluster, String query) throws Exception {
+    while (true) {
+      HttpResponse<Stream<String>> response =
+          cluster
+              .getHttpClient()
+              .send(
+                  cluster.newHttpRequest("s1-b", "/v1/events?" + query).build(),
+                  HttpResponse.BodyHandlers.ofLines());
+      try (Stream<String> lines = response.body()) {
+        String line = lines.filter(text -> !text.contains("heartbeat")).findFirst().orElseThrow();
+        if (line.length() > LARGE_ROW_BYTES) {
+          return line.length();
+        }
+        assertThat(line).contains("\"retryable\":true");
+      }
     }
   }
 

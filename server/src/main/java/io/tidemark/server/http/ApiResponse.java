@@ -2,9 +2,13 @@ package io.tidemark.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.server.stream.CountingOutputStream;
+import io.tidemark.server.stream.LargeEventLimiter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -12,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /** The result of an HTTP handler. Immutable and thread-safe. */
 public sealed interface ApiResponse {
@@ -46,6 +51,16 @@ public sealed interface ApiResponse {
   @FunctionalInterface
   interface JsonWriter {
     void writeTo(JsonGenerator generator) throws IOException;
+
+    /** Measures the line, lets {@code sizeCheck} refuse it, and encodes it into an exact array. */
+    default byte[] encodeLargeLine(LongConsumer sizeCheck) {
+      var counter = new CountingOutputStream();
+      writeLine(counter);
+      sizeCheck.accept(counter.getByteCount());
+      byte[] json = LargeEventLimiter.SHARED.allocateAdmittedArray(counter.getByteCount());
+      writeLine(new ByteBufOutputStream(Unpooled.wrappedBuffer(json).clear()));
+      return json;
+    }
 
     /** Writes the value and a line feed. */
     default void writeLine(OutputStream output) {

@@ -2,11 +2,13 @@ package io.tidemark.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJson;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.server.stream.BatchEncoder;
 import io.tidemark.server.stream.Delivery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,10 +50,21 @@ final class EventLineWriter {
   }
 
   void writeEvent(StreamOutput output, ChangeEvent event, @Nullable SnapshotProgress snapshot) {
-    writeLine(
-        output,
-        snapshot == null ? event.token() : snapshot.cursor(),
-        generator -> EventJson.writeEvent(generator, event, snapshot, isInt64AsString));
+    Object resumePosition = snapshot == null ? event.token() : snapshot.cursor();
+    ApiResponse.JsonWriter writer =
+        generator -> EventJson.writeEvent(generator, event, snapshot, isInt64AsString);
+    if (BatchEncoder.countValueBytes(event) < HeapLimit.LARGE_BUFFER_BYTES) {
+      writeLine(output, resumePosition, writer);
+      return;
+    }
+    byte[] line = writer.encodeLargeLine(unusedByteCount -> {});
+    if (isServerSent) {
+      writePrefix(output, resumePosition);
+    }
+    output.writeShared(line, 0, line.length);
+    if (isServerSent) {
+      output.write('\n');
+    }
   }
 
   void writeHeartbeat(StreamOutput output, Token token, @Nullable SnapshotProgress snapshot) {

@@ -2,7 +2,6 @@ package io.tidemark.server.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -22,13 +21,10 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.http.HttpRouter.Route;
 import io.tidemark.server.security.Principal;
-import io.tidemark.server.stream.CountingOutputStream;
 import io.tidemark.server.stream.Failures;
-import io.tidemark.server.stream.LargeEventLimiter;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -234,15 +230,7 @@ final class HttpExchange {
 
   private void sendLargeJson(ApiResponse.JsonWriter writer) {
     reserveBytes(RequestQuotas.SMALL_BODY_BYTES); // Refuses before the work of measuring.
-    var counter = new CountingOutputStream();
-    writer.writeLine(counter);
-    reserveBytes(counter.getByteCount());
-    HeapLimit.MESSAGE.checkAllocation(counter.getByteCount(), 1);
-    byte[] json = new byte[(int) counter.getByteCount()];
-    if (json.length >= HeapLimit.LARGE_BUFFER_BYTES) {
-      LargeEventLimiter.SHARED.trackArray(json);
-    }
-    writer.writeLine(new ByteBufOutputStream(Unpooled.wrappedBuffer(json).clear()));
+    byte[] json = writer.encodeLargeLine(this::reserveBytes);
     sendComplete(ApiResponse.of(HttpHeaderValues.APPLICATION_JSON.toString(), json));
   }
 

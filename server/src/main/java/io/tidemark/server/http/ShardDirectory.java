@@ -9,6 +9,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.LargeEventLimiter;
 import io.tidemark.server.watermark.ServingState;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class ShardDirectory {
   private final NodeSpec self;
   private final ServingState servingState;
   private final ClientConfig config;
-  private final EventLoops eventLoops = new EventLoops(1);
+  private final EventLoops eventLoops = new EventLoops(1, LargeEventLimiter.SHARED::allocateArray);
   private final Map<Principal, TidemarkClient> clientsByPrincipal = new HashMap<>();
 
   ShardDirectory(NodeSpec self, ServingState servingState, ClientConfig config) {

@@ -57,7 +57,7 @@ public final class RowSizeGuard extends StandardSocketFactory {
       return;
     }
     if (!HOLDS_LIMITER.get()) {
-      LargeEventLimiter.SHARED.acquire();
+      LargeEventLimiter.SHARED.acquire(byteCount);
       HOLDS_LIMITER.set(true);
     }
     // A small value after a large one needs no memory beyond what the earlier check has found.

@@ -130,7 +130,8 @@ public final class BatchEncoder {
     buffer.capacity(Math.toIntExact(buffer.writerIndex() + byteCount));
   }
 
-  static long countValueBytes(ChangeEvent event) {
+  /** Returns the size of the key, the rows and the statement of {@code event}. */
+  public static long countValueBytes(ChangeEvent event) {
     long ddlLength = event.ddl() == null ? 0 : event.ddl().length();
     return ddlLength
         + getLength(event.key())

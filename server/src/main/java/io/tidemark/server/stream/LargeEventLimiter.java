@@ -1,6 +1,7 @@
 package io.tidemark.server.stream;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.TidemarkException;
 import java.time.Duration;
 import java.util.Collections;
@@ -29,7 +30,7 @@ public final class LargeEventLimiter {
   private final long maxBytes;
   private final Duration timeout;
   private final Set<byte[]> reachableArrays = Collections.newSetFromMap(new WeakHashMap<>());
-  private long nextCollectionTimeNs = System.nanoTime();
+  private volatile long nextCollectionTimeNs = System.nanoTime();
 
   LargeEventLimiter(long maxBytes, Duration timeout) {
     this.maxBytes = maxBytes;
@@ -42,7 +43,7 @@ public final class LargeEventLimiter {
 
   /** Runs {@code decoder} once there is memory, or throws {@code OVERLOADED} after the timeout. */
   public <T extends @Nullable Object> T runExclusively(Supplier<T> decoder) {
-    acquire();
+    acquire(0);
     try {
       return decoder.get();
     } finally {
@@ -52,12 +53,14 @@ public final class LargeEventLimiter {
 
   /**
    * Starts a section like {@link #runExclusively}, which this thread ends with {@link #release}.
+   *
+   * @param expectedBytes the size of the row, or 0 if it is unknown
    */
-  public void acquire() {
+  public void acquire(long expectedBytes) {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     lock.lock();
     try {
-      awaitMemory(deadlineNs);
+      awaitMemory(expectedBytes, deadlineNs);
     } catch (RuntimeException e) {
       release();
       throw e;
@@ -67,6 +70,30 @@ public final class LargeEventLimiter {
   /** Ends the section that {@link #acquire} started. */
   public void release() {
     lock.unlock();
+  }
+
+  /** Returns a new, tracked array, or throws {@code OVERLOADED} without waiting for memory. */
+  public byte[] allocateArray(int length) {
+    if (length < HeapLimit.LARGE_BUFFER_BYTES) {
+      return new byte[length];
+    }
+    if (!hasRoomFor(length) && System.nanoTime() - nextCollectionTimeNs >= 0) {
+      collectGarbage();
+    }
+    if (!hasRoomFor(length)) {
+      throw createOverloadError();
+    }
+    return allocateAdmittedArray(length);
+  }
+
+  /** Returns a new, tracked array for the encoding of a row that this limiter has admitted. */
+  public byte[] allocateAdmittedArray(long length) {
+    HeapLimit.MESSAGE.checkAllocation(length, 1);
+    byte[] array = new byte[Math.toIntExact(length)];
+    if (length >= HeapLimit.LARGE_BUFFER_BYTES) {
+      trackArray(array);
+    }
+    return array;
   }
 
   /** Counts {@code batch} against the limit for as long as it is reachable, and returns it. */
@@ -95,19 +122,32 @@ public final class LargeEventLimiter {
     }
   }
 
-  private void awaitMemory(long deadlineNs) {
+  private void awaitMemory(long expectedBytes, long deadlineNs) {
     boolean hasCollected = false;
-    while (getReachableBytes() > maxBytes) {
+    while (!hasRoomFor(expectedBytes)) {
       if (hasCollected && System.nanoTime() - deadlineNs > 0) {
-        throw TidemarkException.of(
-            ErrorCode.OVERLOADED,
-            "slower subscribers hold more than " + maxBytes + " bytes of large events");
+        throw createOverloadError();
       }
       LockSupport.parkNanos(nextCollectionTimeNs - System.nanoTime());
-      // Batches have no reference counts, so only a collection shows which ones have been sent.
-      System.gc();
+      collectGarbage();
       hasCollected = true;
-      nextCollectionTimeNs = System.nanoTime() + COLLECTION_INTERVAL.toNanos();
     }
+  }
+
+  /** Caches can hold up to half of the limit for ever, so that much never delays a row. */
+  private boolean hasRoomFor(long byteCount) {
+    return getReachableBytes() <= Math.max(maxBytes / 2, maxBytes - byteCount);
+  }
+
+  /** Batches have no reference counts, so only a collection shows which ones have been sent. */
+  private void collectGarbage() {
+    System.gc();
+    nextCollectionTimeNs = System.nanoTime() + COLLECTION_INTERVAL.toNanos();
+  }
+
+  private TidemarkException createOverloadError() {
+    return TidemarkException.of(
+        ErrorCode.OVERLOADED,
+        "slower subscribers hold " + getReachableBytes() + " bytes of large events");
   }
 }
