@@ -19,3 +19,35 @@ One thread polls: each state class reads the consensus state, does a bounded ste
 - "The node sees MySQL begin to shut down and kills it in time." Not while the node is paused. With the JVM under SIGSTOP and SIGTERM to MySQL, the writer received OK for a commit that no other node had. MySQL takes SIGTERM with `sigwait`, so it cannot be started with the signal ignored. A separate process now holds a connection and sends SIGKILL when the connection ends (`ShutdownWatchdog`).
 - "Disabling semi-sync is immediate." Step-down took 1.1 to 1.3 s, during which the server was offline. The acknowledger's socket is now closed while the statement runs, to end the 1 s poll of MySQL's acknowledgment receiver.
 - The removal of orphan schema directories was written but never called. Every copy still converged, because the applier error led to a clone; only the test's assertion that a rewind needs no clone showed it.
+
+## The switchover pause
+
+With 128 writers at 1,458 tx/s, a switchover paused commits for 141 to 455 ms, and about 90 writes ended with an unknown outcome. All figures here are from a shared 32-core machine with a load average of 35 to 50, six switchovers a run. The changes were measured together, but each has its own phase or count.
+
+| Phase or count | Before | Change | Two runs after |
+| --- | --- | --- | --- |
+| Election | 16 to 95 ms | None | 11 to 140 ms |
+| Promotion | 50 to 135 ms | No log flush. A replica's binlog is already empty, and a flush takes 20 to 68 ms. | 43 to 139 ms: no gain that this noise shows |
+| From promotion to the first commit | 73 to 245 ms | The data source runs at most 8 handshakes at once. | 48 to 266 ms, median 79 |
+| Unknown outcomes | about 90 a switchover | The former primary disconnects writers only when its successor is ready. | 1 and 2 in six switchovers |
+| `cluster stop` | 12 s | Step-down kills the dump thread and the watchdog's session, for which a shutdown waits. | 4.2 and 4.6 s |
+
+`RecoveryTimeIT` still misses the target of 300 ms: its median was 447 ms and its worst 608 ms in four switchovers, against 352 to 460 ms in an earlier run. It restarts a replica shortly before each switchover, so it can promote a cold JVM. The two versions were not alternated on a quiet machine.
+
+The largest remaining steps of a promotion are `STOP REPLICA` (15 to 63 ms) and attaching the capture (17 to 55 ms, of which the catalog takes 4 to 18).
+
+`offline_mode` also ends an administrator's connection while it logs in. That failed the feed and restarted MySQL in one of 67 switchovers, so the feed retries its login once.
+
+## Faults found by reading the code
+
+Each has a test on real MySQL.
+
+| Fault | Result before the fix | Fix |
+| --- | --- | --- |
+| One `ALTER TABLE` moves `AUTO_INCREMENT` to another column | Ids 6 and 7 on the primary, 3 and 4 on the replica: the counter carries over, and a rollback had advanced it on one copy. | The capture refuses it. |
+| A corrupt InnoDB page | MySQL started, crashed in the applier and started again, forever. | A crash counts as a data failure, and a logged corruption causes a clone at once. |
+| A switchover while an XA transaction with read locks is prepared | The new primary recreates only its write locks, so the former primary's applier waited for a commit that lay behind it in the log. | A restart drops the read locks. |
+| The watchdog is killed | The primary went on without it. | Failover. |
+| A rewound primary without a leader | It admitted readers, whose `ANALYZE TABLE` could take the GTID of a commit that the peers still complete. Only the admission was reproduced. | Losing leadership ends "caught up". |
+
+Suspicions that were wrong: a rewind rolled back 16 other kinds of waiting statement exactly, partition changes and `DROP DATABASE` included, and lost the GTID of none after its commit. `DISCARD TABLESPACE` is the exception, and is documented as unsupported. MySQL itself refuses to add a column with a random default.

@@ -15,6 +15,7 @@ import java.sql.SQLTransientConnectionException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,12 @@ final class PrimaryDataSource extends AbstractDataSource {
   private static final int ER_SERVER_OFFLINE_MODE = 3032;
   private static final long RETRY_DELAY_MS = 20;
 
+  /**
+   * After a failover all writers reconnect at once, and a server does the full authentication for
+   * each login that starts before the first one ends. See journal/role-state-machine.md.
+   */
+  private static final int MAX_CONCURRENT_HANDSHAKES = 8;
+
   /** A handshake or abort can block on a frozen server, so each has a thread of its own. */
   private static final Executor EXECUTOR =
       new ThreadPerTaskExecutor(new DefaultThreadFactory("tidemark-jdbc", true));
@@ -42,6 +49,7 @@ final class PrimaryDataSource extends AbstractDataSource {
   private final MysqlConnector connector;
   private final Duration defaultTimeout;
   private final Set<Connection> connections = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Set<Object> handshakes = new HashSet<>();
   private @Nullable String primaryAddress;
   private @Nullable String lastPrimaryAddress;
   private @Nullable TidemarkException rejection;
@@ -61,6 +69,7 @@ final class PrimaryDataSource extends AbstractDataSource {
       lastPrimaryAddress = address;
       connections.forEach(PrimaryDataSource::abortConnection);
       connections.clear();
+      handshakes.clear();
     }
     notifyAll();
   }
@@ -100,7 +109,7 @@ final class PrimaryDataSource extends AbstractDataSource {
   private synchronized @Nullable Connection tryConnect(
       @Nullable MysqlAccount account, long deadlineNs)
       throws InterruptedException, ExecutionException, SQLException {
-    while (primaryAddress == null) {
+    while (primaryAddress == null || handshakes.size() >= MAX_CONCURRENT_HANDSHAKES) {
       if (rejection != null) {
         throw new SQLNonTransientConnectionException(rejection.getMessage(), "08004", rejection);
       }
@@ -111,6 +120,7 @@ final class PrimaryDataSource extends AbstractDataSource {
     String address = primaryAddress;
     CompletableFuture<Connection> attempt = new CompletableFuture<>();
     EXECUTOR.execute(() -> runAttempt(address, account, attempt));
+    handshakes.add(attempt);
     Connection connection = null;
     try {
       while (address.equals(lastPrimaryAddress)) {
@@ -150,9 +160,12 @@ final class PrimaryDataSource extends AbstractDataSource {
         abortConnection(connection);
       }
     }
-    synchronized (this) {
-      notifyAll();
-    }
+    endHandshake(attempt);
+  }
+
+  private synchronized void endHandshake(Object attempt) {
+    handshakes.remove(attempt);
+    notifyAll();
   }
 
   private static void checkWritable(Connection connection, String address) throws SQLException {

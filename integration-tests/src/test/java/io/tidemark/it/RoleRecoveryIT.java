@@ -91,6 +91,36 @@ class RoleRecoveryIT {
     waitUntilRestarted(primary);
   }
 
+  /** A reader's ANALYZE TABLE could take the GTID of a commit that the peers may still complete. */
+  @Test
+  void keepsRewoundPrimaryOfflineUntilItHasAnotherLeader() throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    List<NodeStatus> replicas = cluster.getReplicas(0);
+    try (Connection connection = cluster.openConnection(primary.mysqlAddress())) {
+      for (NodeStatus replica : replicas) {
+        cluster.signalNode(replica.id(), "STOP");
+      }
+      assertThatThrownBy(
+              () -> connection.createStatement().execute("INSERT INTO shop.orders VALUES (70, '')"))
+          .isInstanceOf(SQLException.class);
+      ProcessHandle.of(primary.mysqlPid()).ifPresent(ProcessHandle::destroyForcibly);
+      waitUntilRestarted(primary);
+      cluster.waitUntil(
+          "MySQL has started",
+          () ->
+              cluster
+                  .getStatus(primary.id())
+                  .detail()
+                  .matches("waiting for a leader|no leader is known"));
+      assertThatThrownBy(() -> cluster.openConnection(primary.mysqlAddress()).close())
+          .hasMessageContaining("offline");
+    } finally {
+      for (NodeStatus replica : replicas) {
+        cluster.signalNode(replica.id(), "CONT");
+      }
+    }
+  }
+
   @Test
   void clonesReplicaWithErrantTransaction() throws Exception {
     NodeStatus replica = cluster.getReplicas(0).get(0);
@@ -256,6 +286,22 @@ class RoleRecoveryIT {
     compareCopies();
 
     assertThat(readLog(replica).substring(logOffset)).doesNotContain("cloning");
+  }
+
+  @Test
+  void disconnectsWritersOfFormerPrimaryAfterSwitchover() throws Exception {
+    try (Connection writer = cluster.openPrimaryConnection(0)) {
+      switchOver();
+      cluster.waitUntil(
+          "the writer is disconnected",
+          () -> {
+            try {
+              return !writer.isValid(10);
+            } catch (SQLException e) {
+              throw new IOException(e);
+            }
+          });
+    }
   }
 
   @Test

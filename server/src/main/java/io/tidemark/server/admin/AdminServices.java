@@ -46,7 +46,8 @@ public final class AdminServices implements AutoCloseable {
   public void start(
       Consensus consensus, NodeControl control, MysqlEndpoint mysql, HttpRouter router)
       throws IOException {
-    apiKeys.setLoadedCondition(() -> consensus.getState().isCaughtUp());
+    apiKeys.setLoadedCondition(
+        () -> consensus.getState().isCaughtUp() || control.getStatus().role().isServing());
     new ServiceKeyRoutes(keyStore, consensus).addTo(router);
     new ConsoleRoutes(control, registry, collector).addTo(router);
     reloader.start(mysql);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     that its committed log is complete
  * @param isRecovering whether the node started with an old or empty disk and has not caught up
  * @param isCaughtUp whether the node has applied a current leader's commit index since its start
+ *     and since it last lost leadership
  * @param failure the storage error that has stopped Raft until its automatic restart, or null
  */
 public record ConsensusState(

@@ -90,7 +90,7 @@ public final class ReplicaFeed extends ReplicationTask {
   private void serveSession(ReplicaSession session)
       throws IOException, SQLException, RebuildRequiredException {
     LogCursor cursor = openCursorAfter(log, session.getReplicaGtidSet());
-    XaTranslator translator = new XaTranslator(endpoint, session);
+    XaTranslator translator = createTranslator(session);
     long heartbeatTimeNs = System.nanoTime();
     while (session.equals(currentSession.get())) {
       if (cursor.getPosition() < watermarks.durable().get()) {
@@ -102,6 +102,16 @@ public final class ReplicaFeed extends ReplicationTask {
       } else {
         parkThread(HEARTBEAT_INTERVAL);
       }
+    }
+  }
+
+  private XaTranslator createTranslator(ReplicaSession session) throws SQLException {
+    try {
+      return new XaTranslator(endpoint, session);
+    } catch (SQLException e) {
+      // Setting offline_mode also ends the node's own connections while they log in.
+      LOG.debug("Connecting to MySQL again", e);
+      return new XaTranslator(endpoint, session);
     }
   }
 

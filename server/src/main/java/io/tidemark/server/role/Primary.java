@@ -18,7 +18,8 @@ final class Primary implements RoleState {
   @Override
   public RoleState step() throws DatabaseException {
     if (!context.isLeaderOf(term)) {
-      return new SteppingDown(context, "lost the leadership of term " + term);
+      return new SteppingDown(
+          context, "lost the leadership of term " + term, /* isReadOnly= */ false);
     }
     try {
       context.database().checkHealth();
@@ -52,7 +53,7 @@ final class Primary implements RoleState {
       database.refuseWrites();
     }
     context.transferLeadershipOrStepDown(targetId);
-    return new SteppingDown(context, "switchover to " + targetId);
+    return new SteppingDown(context, "switchover to " + targetId, /* isReadOnly= */ true);
   }
 
   @Override

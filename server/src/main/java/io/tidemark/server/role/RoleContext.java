@@ -39,7 +39,10 @@ public record RoleContext(
     return Objects.requireNonNull(getLog().getGenesis(), "genesis").historyId();
   }
 
-  /** Returns whether the local committed log holds all that was committed before this start. */
+  /**
+   * Returns whether the local committed log holds all that was committed before this start, and all
+   * that will be committed of the terms that this node led.
+   */
   boolean isLogCurrent() {
     ConsensusState state = consensus.getState();
     return state.isCaughtUp() && !state.isRecovering();

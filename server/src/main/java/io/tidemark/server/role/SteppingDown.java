@@ -2,15 +2,21 @@ package io.tidemark.server.role;
 
 import io.tidemark.protocol.NodeRole;
 
-/** Turns a primary into a replica without a restart. Any failure leads to a kill and a rewind. */
-record SteppingDown(RoleContext context, String reason) implements RoleState {
+/**
+ * Turns a primary into a replica without a restart. Any failure leads to a kill and a rewind.
+ *
+ * @param isReadOnly whether {@link Database#refuseWrites} has already returned
+ */
+record SteppingDown(RoleContext context, String reason, boolean isReadOnly) implements RoleState {
   @Override
   public RoleState step() throws DatabaseException {
     Database database = context.database();
-    // Disconnects the writers, so that none of them can receive a false confirmation.
-    database.setOffline(true);
-    // Times out if a commit waits for an acknowledgment, which this node can no longer give.
-    database.refuseWrites();
+    if (!isReadOnly) {
+      // Disconnects the writers, so that none of them can receive a false confirmation.
+      database.setOffline(true);
+      // Times out if a commit waits for an acknowledgment, which this node can no longer give.
+      database.refuseWrites();
+    }
     if (!context.isDatabaseWithinLog()) {
       throw new DatabaseException("MySQL committed a transaction that is not in the log");
     }

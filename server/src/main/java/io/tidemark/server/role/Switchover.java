@@ -39,6 +39,9 @@ final class Switchover {
   RoleState step(RoleState state) throws DatabaseException {
     if (hasTransferred) {
       awaitNewPrimary();
+      if (result.isDone() && state instanceof Replica) {
+        disconnectWriters();
+      }
       return state;
     }
     if (!(state instanceof Primary primary)) {
@@ -65,6 +68,15 @@ final class Switchover {
       return primary.switchOver(target.get().nodeId());
     }
     return state;
+  }
+
+  /**
+   * Makes connection pools find the new primary. Until now a write got the read-only error, whereas
+   * one on a closed connection has an unknown outcome.
+   */
+  private void disconnectWriters() throws DatabaseException {
+    context.database().setOffline(true);
+    context.database().setOffline(false);
   }
 
   private boolean isCurrent(PeerStatus target) {

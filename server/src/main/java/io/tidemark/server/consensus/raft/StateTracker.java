@@ -49,7 +49,14 @@ final class StateTracker {
 
   void clearLeader(String reason) {
     LOGGER.info("No leader: {}", reason);
-    updateState(() -> leaderId = null);
+    updateState(
+        () -> {
+          // The next leader can still commit this one's last entries.
+          if (nodeId.equals(leaderId)) {
+            catchUpId = null;
+          }
+          leaderId = null;
+        });
   }
 
   void setAppliedId(EntryId newAppliedId) {
