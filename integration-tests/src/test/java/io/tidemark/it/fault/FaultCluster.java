@@ -93,11 +93,9 @@ final class FaultCluster implements AutoCloseable {
     Map<String, HostPort> addresses = new HashMap<>();
     for (NodeSpec peer : config.getNodes()) {
       if (peer.shard() == node.shard() && !peer.equals(node)) {
-        addresses.put(
-            peer.id(),
-            new HostPort(
-                "127.0.0.1",
-                network.addLink(node.id(), peer.id(), node.getRaftAddressOf(peer).resolve())));
+        int port = TestPorts.reservePort();
+        network.addLink(node.id(), peer.id(), port, node.getRaftAddressOf(peer).resolve());
+        addresses.put(peer.id(), new HostPort("127.0.0.1", port));
       }
     }
     return node.withRaftAddresses(addresses);

@@ -16,13 +16,11 @@ public final class ProxyNetwork implements AutoCloseable {
   private final Map<Link, TcpProxy> proxies = new HashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
 
-  /** Returns a loopback port through which node {@code sourceId} reaches {@code targetAddress}. */
-  public synchronized int addLink(
-      String sourceId, String targetId, InetSocketAddress targetAddress) {
+  /** Lets node {@code sourceId} reach {@code targetAddress} through the loopback {@code port}. */
+  public synchronized void addLink(
+      String sourceId, String targetId, int port, InetSocketAddress targetAddress) {
     try {
-      TcpProxy proxy = new TcpProxy(targetAddress);
-      proxies.put(new Link(sourceId, targetId), proxy);
-      return proxy.getPort();
+      proxies.put(new Link(sourceId, targetId), new TcpProxy(port, targetAddress));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,6 +2,7 @@ package io.tidemark.testkit.fault;
 
 import io.tidemark.testkit.load.Tasks;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -11,33 +12,26 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Forwards loopback connections to one address, and can block either direction. Blocked bytes are
- * delivered when the direction is unblocked, as TCP's retransmissions are after a partition.
- * Thread-safe.
+ * delivered when the direction is unblocked, as TCP's retransmissions are after a partition. While
+ * the target refuses connections, so does the proxy. Thread-safe.
  */
 final class TcpProxy implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 16;
 
-  private final ServerSocket listener;
+  private static final long PROBE_INTERVAL_MS = 20;
+
+  private final int port;
   private final InetSocketAddress target;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private ServerSocket listener;
+  private volatile boolean isClosed;
   private boolean isRequestBlocked;
   private boolean isResponseBlocked;
 
-  TcpProxy(InetSocketAddress target) throws IOException {
+  TcpProxy(int port, InetSocketAddress target) throws IOException {
+    this.port = port;
     this.target = target;
-    listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-    Tasks.startTask(
-        "proxy-accept",
-        () -> {
-          while (true) {
-            Socket client = listener.accept();
-            Tasks.startTask("proxy-request", () -> serveClient(client));
-          }
-        });
-  }
-
-  int getPort() {
-    return listener.getLocalPort();
+    listener = startListener();
   }
 
   synchronized void setBlocked(boolean blocksRequests, boolean blocksResponses) {
@@ -54,10 +48,52 @@ final class TcpProxy implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    isClosed = true;
     listener.close();
     closeConnections();
     setBlocked(false, false);
+  }
+
+  private ServerSocket startListener() throws IOException {
+    ServerSocket socket = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
+    Tasks.startTask(
+        "proxy-accept",
+        () -> {
+          while (true) {
+            Socket client = socket.accept();
+            Tasks.startTask("proxy-request", () -> serveClient(client));
+          }
+        });
+    return socket;
+  }
+
+  /** Closes the port until the target accepts again, because a refusal starts an election early. */
+  private void mirrorRefusal() throws IOException, InterruptedException {
+    synchronized (this) {
+      if (listener.isClosed()) {
+        return;
+      }
+      listener.close();
+    }
+    closeConnections();
+    do {
+      Thread.sleep(PROBE_INTERVAL_MS);
+    } while (!isClosed && !isTargetListening());
+    synchronized (this) {
+      if (!isClosed) {
+        listener = startListener();
+      }
+    }
+  }
+
+  private boolean isTargetListening() {
+    try (Socket probe = new Socket()) {
+      probe.connect(target);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private long serveClient(Socket client) throws IOException, InterruptedException {
@@ -68,6 +104,9 @@ final class TcpProxy implements AutoCloseable {
       server.connect(target);
       Tasks.startTask("proxy-response", () -> copyBytes(server, client, false));
       return copyBytes(client, server, true);
+    } catch (ConnectException e) {
+      mirrorRefusal();
+      throw e;
     } finally {
       sockets.remove(client);
     }
