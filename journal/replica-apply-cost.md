@@ -36,12 +36,31 @@ One thread cannot carry five times the usual rate. A third of its time goes to t
 No fixed setting wins everywhere, so `ApplierScaling` starts with one thread, tries workers when the backlog grows, and keeps them only while
 they are faster.
 
+At 7,290 tx/s for 40 s the replicas kept up in all six runs (read-back p99 117 to 283 ms, with a commit p99 of 67 to 152 ms). Both modes are near
+their limit there, and in four runs a replica changed mode more than once.
+
 ## Visibility tracker
 
 The tracker waited for the next single GTID, and sent a further query whenever a commit during the last query had left a stale wake-up.
 It now waits for up to 16 small transactions at once and ignores stale wake-ups. Its thread's wake-ups per burst from the feed fell from 2.2
 to 1.0 (one run each, busy machine). The first transaction of a group becomes visible together with the last; a DDL statement or a large
 transaction never delays an earlier one.
+
+## Pacing log entries
+
+A log entry costs wake-ups and fsyncs on three nodes whatever its size. `experiments/replica-apply-cost/entry-pacing.patch` proposes at most one entry
+per 1.4 ms. Idle machine, 1,458 tx/s with Zipf keys, two consumers, three alternating runs, each directly after a run at 7,290 tx/s:
+
+| | Server cores | Commit p50, ms | Commit p99, ms | Read-back p99, ms |
+| --- | --- | --- | --- | --- |
+| Propose at once | 5.09, 5.44, 5.00 | 1.8, 2.2, 1.7 | 10.4, 12.5, 7.9 | 22.5, 20.4, 16.6 |
+| Paced | 3.71, 3.92, 3.90 | 3.0, 3.2, 3.2 | 9.5, 19.2, 21.0 | 18.2, 27.1, 27.6 |
+
+Pacing saves a quarter of these cores, but a row stays locked about 1.2 ms longer and the hottest row's queue multiplies that. The key number is
+the p99, so it is not applied.
+
+The commit tail at high rates may come from the fsync at each binlog rotation. A comparison of `max_binlog_size` 8 MiB with 128 MiB on the busy
+machine decided nothing: the p99 of each varied by a factor of nine or more.
 
 ## Maximum commit rate
 
