@@ -99,6 +99,9 @@ class ConsumerGroupIT {
     assertThat(commitOffset(successor, offset).path("offset").asText()).isEqualTo(offset);
     Token future = Token.endOf(Token.parse(offset).historyId(), 0, Long.MAX_VALUE);
     assertThat(commitOffset(successor, future.toString()).at("/error/code").asText())
+        .isEqualTo("UNAVAILABLE");
+    Token foreign = Token.endOf(future.historyId() + 1, 0, 1);
+    assertThat(commitOffset(successor, foreign.toString()).at("/error/code").asText())
         .isEqualTo("INVALID_TOKEN");
     assertThat(commitOffset(successor, "latest").at("/error/code").asText())
         .isEqualTo("INVALID_REQUEST");

@@ -30,9 +30,16 @@ record OffsetResolver(int shard, CommittedLog log) {
           ErrorCode.INVALID_REQUEST, "'offset' must be a token or a snapshot cursor");
     }
     Token end = createToken(log.getLastPosition());
-    if (token.shard() != shard || token.historyId() != end.historyId() || token.isAfter(end)) {
+    if (token.shard() != shard || token.historyId() != end.historyId()) {
       throw TidemarkException.of(
           ErrorCode.INVALID_TOKEN, "'offset' is not a position in the log of shard " + shard);
+    }
+    if (token.isAfter(end)) {
+      // A leader learns late that it is deposed, and its successor may have issued the token.
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE,
+          "'offset' has position %d, but this node's log of shard %d ends at %d"
+              .formatted(token.position(), shard, end.position()));
     }
   }
 
