@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import io.tidemark.client.ClientConfig.MysqlAccount;
 import io.tidemark.protocol.TidemarkException;
 import java.sql.Connection;
@@ -16,11 +15,17 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,11 +48,17 @@ final class PrimaryDataSource extends AbstractDataSource {
 
   /** A handshake or abort can block on a frozen server, so each has a thread of its own. */
   private static final Executor EXECUTOR =
-      new ThreadPerTaskExecutor(new DefaultThreadFactory("tidemark-jdbc", true));
+      Executors.newCachedThreadPool(new DefaultThreadFactory("tidemark-jdbc", true));
 
   private final int shard;
   private final MysqlConnector connector;
   private final Duration defaultTimeout;
+  private final Lock lock = new ReentrantLock();
+
+  /** Signalled one thread at a time, so that queued writers do not delay the connected ones. */
+  private final Condition handshakeAllowed = lock.newCondition();
+
+  private final Condition handshakeEnded = lock.newCondition();
   private final Set<Connection> connections = Collections.newSetFromMap(new WeakHashMap<>());
   private final Set<Object> handshakes = new HashSet<>();
   private @Nullable String primaryAddress;
@@ -61,17 +72,29 @@ final class PrimaryDataSource extends AbstractDataSource {
   }
 
   /** Records the primary's address, or the error that prevents this client from learning it. */
-  synchronized void setPrimary(@Nullable String address, @Nullable TidemarkException error) {
-    primaryAddress = address;
-    rejection = error;
-    if (address != null && !address.equals(lastPrimaryAddress)) {
-      LOGGER.debug("The primary of shard {} is {}", shard, address);
-      lastPrimaryAddress = address;
-      connections.forEach(PrimaryDataSource::abortConnection);
-      connections.clear();
-      handshakes.clear();
+  void setPrimary(@Nullable String address, @Nullable TidemarkException error) {
+    lock.lock();
+    try {
+      primaryAddress = address;
+      rejection = error;
+      if (address != null && !address.equals(lastPrimaryAddress)) {
+        LOGGER.debug("The primary of shard {} is {}", shard, address);
+        lastPrimaryAddress = address;
+        List<Connection> staleConnections = List.copyOf(connections);
+        // Starting 128 aborts takes about 40 ms, for which no new handshake may wait.
+        EXECUTOR.execute(() -> staleConnections.forEach(PrimaryDataSource::abortConnection));
+        connections.clear();
+        handshakes.clear();
+        handshakeEnded.signalAll();
+      }
+      if (error == null) {
+        signalQueuedWriter();
+      } else {
+        handshakeAllowed.signalAll();
+      }
+    } finally {
+      lock.unlock();
     }
-    notifyAll();
   }
 
   @Override
@@ -106,21 +129,33 @@ final class PrimaryDataSource extends AbstractDataSource {
   }
 
   /** Returns null if the deadline passes or the primary changes first. */
-  private synchronized @Nullable Connection tryConnect(
-      @Nullable MysqlAccount account, long deadlineNs)
+  private @Nullable Connection tryConnect(@Nullable MysqlAccount account, long deadlineNs)
       throws InterruptedException, ExecutionException, SQLException {
-    while (primaryAddress == null || handshakes.size() >= MAX_CONCURRENT_HANDSHAKES) {
-      if (rejection != null) {
-        throw new SQLNonTransientConnectionException(rejection.getMessage(), "08004", rejection);
+    lock.lock();
+    try {
+      while (!canStartHandshake()) {
+        if (rejection != null) {
+          throw new SQLNonTransientConnectionException(rejection.getMessage(), "08004", rejection);
+        }
+        if (handshakeAllowed.awaitNanos(deadlineNs - System.nanoTime()) <= 0) {
+          // This thread may have consumed a signal.
+          signalQueuedWriter();
+          return null;
+        }
       }
-      if (!awaitChange(deadlineNs)) {
-        return null;
-      }
+      return runHandshake(Objects.requireNonNull(primaryAddress), account, deadlineNs);
+    } finally {
+      lock.unlock();
     }
-    String address = primaryAddress;
+  }
+
+  private @Nullable Connection runHandshake(
+      String address, @Nullable MysqlAccount account, long deadlineNs)
+      throws InterruptedException, ExecutionException {
     CompletableFuture<Connection> attempt = new CompletableFuture<>();
     EXECUTOR.execute(() -> runAttempt(address, account, attempt));
     handshakes.add(attempt);
+    signalQueuedWriter();
     Connection connection = null;
     try {
       while (address.equals(lastPrimaryAddress)) {
@@ -129,7 +164,7 @@ final class PrimaryDataSource extends AbstractDataSource {
           connections.add(connection);
           return connection;
         }
-        if (!awaitChange(deadlineNs)) {
+        if (handshakeEnded.awaitNanos(deadlineNs - System.nanoTime()) <= 0) {
           break;
         }
       }
@@ -141,10 +176,14 @@ final class PrimaryDataSource extends AbstractDataSource {
     }
   }
 
-  private boolean awaitChange(long deadlineNs) throws InterruptedException {
-    long remainingNs = deadlineNs - System.nanoTime();
-    NANOSECONDS.timedWait(this, remainingNs);
-    return remainingNs > 0;
+  private boolean canStartHandshake() {
+    return primaryAddress != null && handshakes.size() < MAX_CONCURRENT_HANDSHAKES;
+  }
+
+  private void signalQueuedWriter() {
+    if (canStartHandshake()) {
+      handshakeAllowed.signal();
+    }
   }
 
   private void runAttempt(
@@ -163,9 +202,15 @@ final class PrimaryDataSource extends AbstractDataSource {
     endHandshake(attempt);
   }
 
-  private synchronized void endHandshake(Object attempt) {
-    handshakes.remove(attempt);
-    notifyAll();
+  private void endHandshake(Object attempt) {
+    lock.lock();
+    try {
+      handshakes.remove(attempt);
+      handshakeEnded.signalAll();
+      signalQueuedWriter();
+    } finally {
+      lock.unlock();
+    }
   }
 
   private static void checkWritable(Connection connection, String address) throws SQLException {
@@ -184,7 +229,9 @@ final class PrimaryDataSource extends AbstractDataSource {
 
   private static void abortConnection(Connection connection) {
     try {
-      connection.abort(EXECUTOR);
+      if (!connection.isClosed()) {
+        connection.abort(EXECUTOR);
+      }
     } catch (SQLException e) {
       LOGGER.warn("Cannot abort a connection to a former primary", e);
     }
