@@ -55,6 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   private final Map<TableName, Integer> tableIds = new HashMap<>();
   private final FrameAssembler assembler;
   private final Runnable flushTask = this::flushOutput;
+  private final FrameAssembler.RefusalListener refusalListener = this::failRefusedExchange;
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf output;
   private String nodeId;
@@ -175,7 +176,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
         listener.onBytesReceived();
       }
       ByteBuf frame;
-      while (!closed && (frame = assembler.readFrame(input)) != null) {
+      while (!closed && (frame = assembler.readFrame(input, refusalListener)) != null) {
         handleFrame(frame);
       }
     } finally {
@@ -238,6 +239,17 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
     } else {
       closeAsUnavailable("unexpected frame " + message);
     }
+  }
+
+  private void failRefusedExchange(byte type, int id, TidemarkException error) {
+    if (type != FrameType.EVENTS && type != FrameType.READ_RESULT) {
+      // Closes the connection, because later frames can depend on this one.
+      throw error;
+    }
+    if (type == FrameType.EVENTS) {
+      sendMessage(new Message.Cancel(id));
+    }
+    failExchange(id, error);
   }
 
   private void failExchange(int id, TidemarkException error) {

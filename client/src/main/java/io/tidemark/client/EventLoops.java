@@ -21,7 +21,8 @@ public final class EventLoops implements AutoCloseable {
 
   /**
    * Creates threads whose connections take the array of each received frame from {@code
-   * frameAllocator}. If that throws, the connection closes and its requests are retried.
+   * frameAllocator}. If that throws a {@code TidemarkException}, the frame is discarded, and its
+   * read or subscription handles the exception like an error from the node.
    */
   public EventLoops(int threadCount, IntFunction<byte[]> frameAllocator) {
     this.frameAllocator = frameAllocator;

@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Frames;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,23 +13,31 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class FrameAssembler {
+  /** Learns of each frame that is discarded because the allocator refused it. */
+  interface RefusalListener {
+    void onFrameRefused(byte type, int id, TidemarkException error);
+  }
+
   private final ByteBuf header = Unpooled.wrappedBuffer(new byte[Frames.HEADER_BYTES]).clear();
   private final IntFunction<byte[]> frameAllocator;
   private @Nullable ByteBuf partialFrame;
+  private int bytesToDiscard;
 
   FrameAssembler(IntFunction<byte[]> frameAllocator) {
     this.frameAllocator = frameAllocator;
   }
 
   /** Returns the next complete frame, or null once {@code input} is consumed. */
-  @Nullable ByteBuf readFrame(ByteBuf input) {
+  @Nullable ByteBuf readFrame(ByteBuf input, RefusalListener refusalListener) {
     ByteBuf frame = partialFrame;
-    if (frame == null) {
+    while (frame == null) {
+      int discardedBytes = Math.min(bytesToDiscard, input.readableBytes());
+      input.skipBytes(discardedBytes);
+      bytesToDiscard -= discardedBytes;
       if (!fillBuffer(header, input)) {
         return null;
       }
-      frame = createBuffer(Frames.getFrameBytes(header, 0, Frames.MAX_RESPONSE_BYTES));
-      frame.writeBytes(header);
+      frame = startFrame(refusalListener);
       header.clear();
     }
     boolean isComplete = fillBuffer(frame, input);
@@ -36,8 +45,16 @@ final class FrameAssembler {
     return isComplete ? frame : null;
   }
 
-  private ByteBuf createBuffer(int capacity) {
-    return Unpooled.wrappedBuffer(frameAllocator.apply(capacity)).clear();
+  /** Returns a buffer that holds the header, or null if the allocator refuses the frame. */
+  private @Nullable ByteBuf startFrame(RefusalListener refusalListener) {
+    int frameBytes = Frames.getFrameBytes(header, 0, Frames.MAX_RESPONSE_BYTES);
+    try {
+      return Unpooled.wrappedBuffer(frameAllocator.apply(frameBytes)).clear().writeBytes(header);
+    } catch (TidemarkException e) {
+      bytesToDiscard = frameBytes - Frames.HEADER_BYTES;
+      refusalListener.onFrameRefused(Frames.getType(header, 0), Frames.getId(header, 0), e);
+      return null;
+    }
   }
 
   private static boolean fillBuffer(ByteBuf target, ByteBuf input) {

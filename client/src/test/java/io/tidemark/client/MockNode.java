@@ -104,7 +104,14 @@ final class MockNode implements AutoCloseable {
       } catch (SocketTimeoutException e) {
         // Events and role changes are sent without input too.
       }
-      for (ByteBuf frame; (frame = assembler.readFrame(input)) != null; ) {
+      for (ByteBuf frame;
+          (frame =
+                  assembler.readFrame(
+                      input,
+                      (type, id, error) -> {
+                        throw error;
+                      }))
+              != null; ) {
         if (Frames.getType(frame, 0) == FrameType.READ) {
           handleRead(frame);
         } else {

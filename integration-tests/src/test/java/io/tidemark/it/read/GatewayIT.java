@@ -202,7 +202,7 @@ class GatewayIT {
     }
   }
 
-  private static Subscription subscribeTo(TidemarkClient subscriber, String table) {
+  static Subscription subscribeTo(TidemarkClient subscriber, String table) {
     Subscription subscription =
         subscriber.subscribe(SubscriptionRequest.builder().table(table).build());
     subscription.whenStarted().join();

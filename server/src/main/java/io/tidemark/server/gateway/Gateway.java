@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
+import io.tidemark.client.EventLoops;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,7 +63,6 @@ public final class Gateway implements AutoCloseable {
   private Gateway(ApiKeys apiKeys, @Nullable NodeTls tls) {
     this.apiKeys = apiKeys;
     this.tls = tls;
-    closeActions.push(scheduler::shutdownNow);
   }
 
   /**
@@ -108,7 +109,7 @@ public final class Gateway implements AutoCloseable {
     // The cache is correct only if the subscription omits no table, which the admin key ensures.
     ClientConfig nodes =
         config.withGateways(List.of()).withApiKey(requireNonNull(config.adminKey()));
-    TidemarkClient client = connectClient(nodes);
+    TidemarkClient client = connectClient(nodes, UpstreamFrames::allocateRelayedFrame);
     servingState.update(NodeRole.REPLICA, true);
     ListenerContext context =
         new ListenerContext(
@@ -127,27 +128,33 @@ public final class Gateway implements AutoCloseable {
     LOG.info("Serving {} shards on {}", client.getShardCount(), address);
   }
 
-  private TidemarkClient connectClient(ClientConfig nodes) {
+  private TidemarkClient connectClient(ClientConfig nodes, IntFunction<byte[]> frameAllocator) {
+    EventLoops eventLoops = new EventLoops(1, frameAllocator);
+    closeActions.push(eventLoops::close);
     TidemarkClient client =
-        TidemarkClient.connect(nodes, ClientOptions.DEFAULTS.withClientName("gateway"));
+        TidemarkClient.connect(
+            nodes, ClientOptions.DEFAULTS.withClientName("gateway").withEventLoops(eventLoops));
     closeActions.push(client::close);
     return client;
   }
 
   private List<ServedShard> startShards(ClientConfig nodes, TidemarkClient client) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long recentBytes = Math.min(MAX_RECENT_BYTES, heapBytes / 8 / client.getShardCount());
     // Live events get threads and connections of their own, so that replays cannot delay them.
     List<TidemarkClient> liveClients =
-        Stream.generate(() -> connectClient(nodes))
+        Stream.generate(
+                () ->
+                    connectClient(
+                        nodes, length -> UpstreamFrames.allocateLiveFrame(length, recentBytes)))
             .limit(Math.min(client.getShardCount(), ListenerSettings.DEFAULTS.threadCount()))
             .toList();
-    long heapBytes = Runtime.getRuntime().maxMemory();
     // Decoded events take about three times their encoded size.
     FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * RelayReader.UPSTREAM_BUFFER_BYTES));
     Upstream upstream = new Upstream(client, relayLimit, new FairLimit(MAX_FORWARDED_WAITS));
     ReadSettings settings =
         ReadSettings.DEFAULTS.withCacheBytes(
             ReadSettings.DEFAULTS.cacheBytes() / client.getShardCount());
-    long recentBytes = Math.min(MAX_RECENT_BYTES, heapBytes / 8 / client.getShardCount());
     StreamMetrics streamMetrics = StreamMetrics.register(registry);
     List<ServedShard> shards = new ArrayList<>();
     for (int number = 0; number < client.getShardCount(); number++) {
@@ -178,6 +185,8 @@ public final class Gateway implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    // First, so that the shards do not treat the end of their subscriptions as a failure.
+    scheduler.shutdownNow();
     while (!closeActions.isEmpty()) {
       closeActions.pop().run();
     }

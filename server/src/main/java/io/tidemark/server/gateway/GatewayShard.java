@@ -60,6 +60,9 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   private volatile long historyId;
   private volatile long lastBatchTimeNs;
 
+  /** Whether events were skipped between the last batch and the next one. */
+  private volatile boolean hasGap;
+
   GatewayShard(
       int shard,
       Upstream upstream,
@@ -93,21 +96,44 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
               applyBatch(batch);
             }
           } catch (RuntimeException e) {
-            LOG.warn("The subscription to shard {} failed; restarting it from latest", shard, e);
             subscription.close();
-            assembler.reset();
-            recentEvents.clear();
-            scheduler.schedule(
-                () -> subscribeUpstream(client), RESUBSCRIBE_DELAY_SECONDS, TimeUnit.SECONDS);
+            restartUpstream(client, e);
           }
         });
+  }
+
+  private void restartUpstream(TidemarkClient client, RuntimeException failure) {
+    if (scheduler.isShutdown()) {
+      return;
+    }
+    if (failure instanceof TidemarkException error
+        && error.getCode() == ErrorCode.REQUEST_TOO_LARGE) {
+      // Each subscriber receives the skipped events through an upstream subscription of its own.
+      LOG.info(
+          "Restarting the subscription to shard {} from latest: {}", shard, error.getMessage());
+      hasGap = true;
+      scheduler.execute(() -> subscribeUpstream(client));
+      return;
+    }
+    LOG.warn("The subscription to shard {} failed; restarting it from latest", shard, failure);
+    assembler.reset();
+    recentEvents.clear();
+    scheduler.schedule(
+        () -> subscribeUpstream(client), RESUBSCRIBE_DELAY_SECONDS, TimeUnit.SECONDS);
   }
 
   private void applyBatch(EventBatch batch) {
     historyId = batch.resumeToken().historyId();
     lastBatchTimeNs = System.nanoTime();
-    assembler.addBatch(batch);
-    recentEvents.appendBatch(batch);
+    if (hasGap) {
+      hasGap = false;
+      assembler.reset();
+      assembler.addBatch(batch);
+      recentEvents.restartAt(batch);
+    } else {
+      assembler.addBatch(batch);
+      recentEvents.appendBatch(batch);
+    }
     listeners.forEach(Runnable::run);
   }
 

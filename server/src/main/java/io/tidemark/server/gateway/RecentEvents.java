@@ -34,6 +34,12 @@ final class RecentEvents {
     }
   }
 
+  /** Atomically discards all batches and continues after {@code heartbeat}. */
+  synchronized void restartAt(EventBatch heartbeat) {
+    clear();
+    appendBatch(heartbeat);
+  }
+
   synchronized void clear() {
     entriesByEndToken.clear();
     retainedBytes = 0;

@@ -14,6 +14,7 @@ import io.tidemark.server.stream.EncodedBatch;
 import io.tidemark.server.stream.EventFilter;
 import io.tidemark.server.stream.EventFormat;
 import io.tidemark.server.stream.EventReader;
+import io.tidemark.server.stream.LargeEventLimiter;
 import io.tidemark.server.stream.SubscriptionRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +110,13 @@ final class RelayReader implements EventReader {
     EventBatch batch = pollUpstream();
     if (batch != null) {
       Token endToken = batch.resumeToken();
-      delivery.addAccepted(BatchEncoder.encode(batch.events(), endToken, request.format()), filter);
+      EncodedBatch encoded = BatchEncoder.encode(batch.events(), endToken, request.format());
+      if (encoded.getRetainedBytes() >= LargeEventLimiter.LARGE_FRAME_BYTES) {
+        LargeEventLimiter.SHARED.trackBatch(encoded);
+        // Prefetching the next large row would hold shared memory until the subscriber has credit.
+        close();
+      }
+      delivery.addAccepted(encoded, filter);
       delivery.setResumeToken(endToken);
       delivery.setHasMore(true);
     }

@@ -23,6 +23,9 @@ public final class LargeEventLimiter {
   public static final LargeEventLimiter SHARED =
       new LargeEventLimiter(Runtime.getRuntime().maxMemory() / 8, Duration.ofSeconds(10));
 
+  /** The size from which {@link #allocateArray} counts an array against the limit. */
+  public static final int LARGE_FRAME_BYTES = 1 << 20;
+
   private static final long LARGE_BATCH_BYTES = 4L * ReplayDecoder.TARGET_BATCH_BYTES;
   private static final Duration COLLECTION_INTERVAL = Duration.ofMillis(500);
 
@@ -74,7 +77,7 @@ public final class LargeEventLimiter {
 
   /** Returns a new, tracked array, or throws {@code OVERLOADED} without waiting for memory. */
   public byte[] allocateArray(int length) {
-    if (length < HeapLimit.LARGE_BUFFER_BYTES) {
+    if (length < LARGE_FRAME_BYTES) {
       return new byte[length];
     }
     if (!hasRoomFor(length) && System.nanoTime() - nextCollectionTimeNs >= 0) {
@@ -83,7 +86,9 @@ public final class LargeEventLimiter {
     if (!hasRoomFor(length)) {
       throw createOverloadError();
     }
-    return allocateAdmittedArray(length);
+    byte[] array = allocateAdmittedArray(length);
+    addArray(array);
+    return array;
   }
 
   /** Returns a new, tracked array for the encoding of a row that this limiter has admitted. */
@@ -105,9 +110,13 @@ public final class LargeEventLimiter {
   /** Counts a large {@code array} against the limit for as long as it is reachable. */
   public void trackArray(byte[] array) {
     if (array.length >= LARGE_BATCH_BYTES) {
-      synchronized (reachableArrays) {
-        reachableArrays.add(array);
-      }
+      addArray(array);
+    }
+  }
+
+  private void addArray(byte[] array) {
+    synchronized (reachableArrays) {
+      reachableArrays.add(array);
     }
   }
 

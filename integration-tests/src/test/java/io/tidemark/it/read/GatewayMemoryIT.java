@@ -1,0 +1,165 @@
+package io.tidemark.it.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.ChildProcesses;
+import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends large rows through a gateway with a 256 MiB heap, and checks its log after SIGTERM. */
+@Timeout(180)
+class GatewayMemoryIT {
+  private static TestCluster cluster;
+
+  private final List<TidemarkClient> clients = new ArrayList<>();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final String address = "127.0.0.1:" + TestPorts.reservePort();
+  private Process gateway;
+  private Path logFile;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.builder().nodeJavaOptions("-Xmx1g").start();
+    cluster.executeSql(0, "CREATE DATABASE shop");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void startGateway(@TempDir Path directory) throws Exception {
+    logFile = directory.resolve("gateway.log");
+    ProcessBuilder builder =
+        Launcher.createProcessBuilder(
+            "gateway", "--client-config=" + cluster.getClientConfigFile(), "--listen=" + address);
+    builder.environment().put("TIDEMARK_NODE_JAVA_OPTS", "-Xmx256m");
+    gateway =
+        ChildProcesses.start(builder.redirectErrorStream(true).redirectOutput(logFile.toFile()));
+  }
+
+  @AfterEach
+  void stopGatewayAndCheckLog() throws Exception {
+    boolean wasAlive = gateway.isAlive();
+    gateway.destroy();
+    gateway.waitFor();
+    executor.shutdownNow();
+    clients.forEach(TidemarkClient::close);
+    assertThat(logFile).content().doesNotContain("OutOfMemoryError", "\tat ");
+    assertThat(wasAlive).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32, 1, 6", "3, 2, 40"})
+  void deliversLargeRowsToConcurrentConsumers(int rowMebibytes, int rowCount, int consumerCount)
+      throws Exception {
+    String table = createTable("shop.blobs" + rowMebibytes);
+    List<Future<?>> consumers = new ArrayList<>();
+    for (int index = 0; index < consumerCount; index++) {
+      TidemarkClient client = connectClient();
+      Subscription subscription = GatewayIT.subscribeTo(client, table);
+      consumers.add(
+          executor.submit(
+              () -> {
+                for (int id = 1; id <= rowCount; id++) {
+                  Token token = takeInsert(subscription, id, rowMebibytes << 20);
+                  assertThat(client.readRow(token, table, Key.of(id)).getLength())
+                      .isGreaterThan(rowMebibytes << 20);
+                }
+                return null;
+              }));
+    }
+    for (int id = 1; id <= rowCount; id++) {
+      insertRow(table, id, rowMebibytes << 20);
+    }
+    for (Future<?> consumer : consumers) {
+      consumer.get();
+    }
+  }
+
+  @Test
+  void refusesARowAboveItsLimitAndServesOtherTables() throws Exception {
+    String largeTable = createTable("shop.oversized");
+    String smallTable = createTable("shop.small");
+    TidemarkClient client = connectClient();
+    Subscription largeRows = GatewayIT.subscribeTo(client, largeTable);
+    Subscription smallRows = GatewayIT.subscribeTo(client, smallTable);
+    insertRow(smallTable, 1, 10);
+    // Caches the absence of the row whose event the gateway will skip.
+    assertThat(client.readRow(takeInsert(smallRows, 1, 10), largeTable, Key.of(1))).isNull();
+
+    insertRow(largeTable, 1, 48 << 20);
+    insertRow(smallTable, 2, 10);
+
+    Token token = takeInsert(smallRows, 2, 10);
+    assertThatThrownBy(() -> takeInsert(largeRows, 1, 48 << 20))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_TOO_LARGE)
+        .hasMessageContaining("gateway's heap");
+    assertThatThrownBy(() -> client.readRow(token, largeTable, Key.of(1)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_TOO_LARGE)
+        .hasMessageContaining("gateway's heap");
+    assertThat(client.readRow(token, smallTable, Key.of(2))).isNotNull();
+  }
+
+  private TidemarkClient connectClient() {
+    TidemarkClient client =
+        TidemarkClient.connect(
+            cluster
+                .getClientConfig()
+                .withGateways(List.of(new ClientConfig.Gateway(address, false))),
+            ClientOptions.DEFAULTS.withRequestTimeout(TestCluster.TIMEOUT));
+    clients.add(client);
+    return client;
+  }
+
+  private static String createTable(String table) throws Exception {
+    cluster.executeSql(0, "CREATE TABLE " + table + " (id INT PRIMARY KEY, body LONGBLOB)");
+    return table;
+  }
+
+  private static void insertRow(String table, int id, int bodyBytes) throws Exception {
+    cluster.executeSql(
+        0, "INSERT INTO %s VALUES (%d, REPEAT('x', %d))".formatted(table, id, bodyBytes));
+  }
+
+  /** Checks that the next row event has {@code id} and {@code bodyBytes}, and returns its token. */
+  private static Token takeInsert(Subscription subscription, int id, int bodyBytes)
+      throws InterruptedException {
+    while (true) {
+      for (ChangeEvent event : subscription.pollBatch(TestCluster.TIMEOUT).events()) {
+        if (event.operation() != Operation.DDL) {
+          assertThat(event.key()).isEqualTo(Key.of(id));
+          assertThat(event.after().getLength()).isGreaterThan(bodyBytes);
+          return event.token();
+        }
+      }
+    }
+  }
+}
