@@ -28,6 +28,9 @@ range sought its start again. A range of bulk transactions also ran on one threa
 multiple of the number of such transactions that fit 256 KiB, which needs no common starting point. A transaction above
 1 MiB is still decoded by one thread, after a pass that counts its events, and just misses the target.
 
+On a second, idle 32-core virtual machine, `StreamThroughputIT` gave only 0.35 to 0.69 million events/s with the first version and
+0.46 to 0.80 with the second, against 0.58 to 1.50 for the same test on the first machine. The cause was not found.
+
 Wrong guesses:
 
 - **Weak references to every evicted batch**, to share whatever a subscriber still holds. G1 promoted the batches and
