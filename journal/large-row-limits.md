@@ -25,4 +25,16 @@ Only the size of a binlog event was checked, and these inputs passed or bypassed
 The wrong guess was that free bytes predict whether a large allocation succeeds. `HeapLimit` keeps that check only as a second line of protection.
 
 Eight HTTP streams of another shard's 30 MB rows then ended the forwarding node, whose client held one frame per stream. That client
-now allocates frames through the limiter. A refusal closes its connection and the streams resume, because waiting would delay other shards.
+now allocates frames through the limiter. A refusal discards the frame and its stream resumes, because waiting would delay other shards.
+
+## Gateways
+
+A gateway with `-Xmx256m` survived eight fast consumers of a 32 MiB row. Seven stalled ones ended it with `OutOfMemoryError`,
+since each relay prefetches a row. Relays and reads now use the limiter, with three additions:
+
+- A refusal first closed the connection, which would retry a row that can never fit without end. It now fails one request with its error code.
+- A relay closes its upstream subscription after a large batch, so that it does not prefetch the next one.
+- The live subscription skips a large batch and restarts from latest. Under the shared limit, one stalled consumer could stop it for all.
+
+The cost is speed with a small heap, where each consumer fetches its own copy: eight consumers took 27 s to receive and read back
+four 32 MiB rows. A consumer that stalls just before a large row still holds the limit, and so delays other consumers' large rows.

@@ -38,6 +38,20 @@ The largest remaining steps of a promotion are `STOP REPLICA` (15 to 63 ms) and 
 
 `offline_mode` also ends an administrator's connection while it logs in. That failed the feed and restarted MySQL in one of 67 switchovers, so the feed retries its login once.
 
+### The data source's lock
+
+The guess was that authentication and TLS delay the first commit on a new primary. Timestamps at each step showed that a handshake takes 4 to 9 ms. `PrimaryDataSource` held its monitor for 36 to 65 ms while it started a thread to abort each old connection. A connected writer then waited 13 to 70 ms for the monitor, because `notifyAll` woke about 120 queued writers after each handshake. Aborts now start in the background, and queued writers are signalled one at a time. These two steps now take 0 to 7 ms and 0 to 2 ms.
+
+The versions alternated on the shared machine (load average 40 to 48), with the workload of `RecoveryTimeIT` but a shorter schedule: a killed replica and three switchovers, twice.
+
+| ms, three runs each | Before | After |
+| --- | --- | --- |
+| From promotion to the first commit, median | 104, 73, 71 | 11, 24, 27 |
+| Commit pause, median | 235, 183, 171 | 94, 182, 215 |
+| Commit pause, worst | 291, 278, 324 | 306, 338, 333 |
+
+The step is shorter in every run, but the whole pause is too noisy here to show it, and its worst case still misses 300 ms. After the change that was always a run's first switchover, with an election of 100 to 165 ms and a promotion of 108 to 154 ms. `STOP REPLICA` took 34 to 108 ms in first switchovers and mostly under 45 ms in later ones. An untested explanation is that it fsyncs the relay log, which `sync_relay_log=0` leaves dirty.
+
 ## Faults found by reading the code
 
 Each has a test on real MySQL.

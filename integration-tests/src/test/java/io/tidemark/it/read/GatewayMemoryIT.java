@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
@@ -14,6 +15,7 @@ import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import java.nio.file.Path;
@@ -26,11 +28,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends large rows through a gateway with a 256 MiB heap, and checks its log after SIGTERM. */
 @Timeout(180)
@@ -102,6 +106,27 @@ class GatewayMemoryIT {
     for (Future<?> consumer : consumers) {
       consumer.get();
     }
+  }
+
+  @ParameterizedTest
+  @Tag("long")
+  @ValueSource(strings = {"earliest", "snapshot"})
+  void relaysLargeRowsWhileOtherConsumersAreStalled(String start) throws Exception {
+    String table = createTable("shop.from_" + start);
+    for (int id = 1; id <= 3; id++) {
+      insertRow(table, id, 32 << 20);
+    }
+    var request =
+        SubscriptionRequest.builder().table(table).from(StartPosition.parse(start)).build();
+    List<Subscription> stalledSubscriptions = new ArrayList<>();
+    for (int index = 0; index < 7; index++) {
+      Subscription subscription = connectClient().subscribe(request);
+      // The client then buffers row 2, and has no credit for row 3.
+      takeInsert(subscription, 1, 32 << 20);
+      stalledSubscriptions.add(subscription);
+    }
+    takeInsert(stalledSubscriptions.get(0), 2, 32 << 20);
+    takeInsert(stalledSubscriptions.get(0), 3, 32 << 20);
   }
 
   @Test
