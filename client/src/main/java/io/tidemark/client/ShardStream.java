@@ -36,6 +36,7 @@ final class ShardStream implements Connection.Exchange {
   private final Executor eventLoop;
   private final long creditStepBytes;
   private final AtomicLong consumedBytes = new AtomicLong();
+  private final MoveLimiter moveLimiter = new MoveLimiter();
   private RetryState retryState = new RetryState();
   private StartPosition resumePosition;
   private @Nullable Connection connection;
@@ -83,7 +84,9 @@ final class ShardStream implements Connection.Exchange {
       if (retryState.hasFailures() && (getNodeMask() & nodes.getSelector().getUsableMask()) == 0) {
         nextActionNs = nowNs + retryState.endRound();
       }
-    } else if (getNodeMask() != 1 << node && getFreeBytes() > 0) {
+    } else if (getNodeMask() != 1 << node
+        && getFreeBytes() > 0
+        && (connection == null || moveLimiter.tryMove(nowNs))) {
       cancelSubscription();
       openSubscription(nodes.getConnection(node));
     }
