@@ -49,3 +49,8 @@ Same command and commit, at the 10 ms interval:
 | G1, fixed pre-touched heap, huge pages | 5 to 8, every 2 s | 15.7 | 3.5 |
 | The same with a 64 MiB young generation and immediate promotion | 3 to 6, every 0.7 s | 15.0 | 3.2 |
 | ZGC, fixed pre-touched heap | at most 1 | 16.0 | 3.4 |
+
+At `7100b18`, with the new default and data on disk, G1 gave p99 24.2 and 20.6 ms and ZGC 23.9 ms, but the host
+withheld 1.4, 0.1 and 3.7 cores in those runs. With ZGC in the load generator too, one run had a stall of
+1.7 s whose cause I did not find. G1 stays because no gain is proven. Quiet seconds have a p99 of 9 to 11 ms and
+the others 14 to 45 ms, so collector pauses remain the first suspect.

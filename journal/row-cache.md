@@ -48,6 +48,9 @@ that never changes is evicted once per lap, which is one merged query.
 I expected the ring to halve the cost, and these runs show no gain from it. On this virtual machine the
 two remaining cache and TLB misses still take about 400 ns. The ring stays for its eviction order.
 
+On a quiet machine at `7100b18` the same case costs 509 to 543 ns, and 386 to 391 ns with the 1,500 rows
+that read-backs touch in a second. Caffeine was not measured there.
+
 ## Misses under overload
 
 With a cache of 8 MiB and 437,000 additional random uncached reads a second, on the same loaded machine,
@@ -59,3 +62,10 @@ used more CPU than the listener. The changes, made together and not measured sep
 - array queues with lazy removal, and one lock acquisition per batch;
 - Connector/J no longer sets `net_write_timeout` before and after each streamed result;
 - up to 12 connections on large machines, and a miss on a primary counts as ten reads.
+
+The same load then ran at 469,000 misses a second instead of 199,000, with no failed read instead of
+868,000, and a backlog from the warm-up that was shrinking (11 to 7.5 s). The machine's other load
+differed between the two runs.
+
+Not done: with 12 connections, 196,000 misses a second ran as 16,000 queries of 12 keys, and the replicas'
+MySQL servers used 6.7 cores. Using more than four connections only when a large batch is waiting should be cheaper.
