@@ -153,8 +153,7 @@ public final class Gateway implements AutoCloseable {
     FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * RelayReader.UPSTREAM_BUFFER_BYTES));
     Upstream upstream = new Upstream(client, relayLimit, new FairLimit(MAX_FORWARDED_WAITS));
     ReadSettings settings =
-        ReadSettings.DEFAULTS.withCacheBytes(
-            ReadSettings.DEFAULTS.cacheBytes() / client.getShardCount());
+        ReadSettings.DEFAULTS.withCacheBytes(heapBytes / 8 / client.getShardCount());
     StreamMetrics streamMetrics = StreamMetrics.register(registry);
     List<ServedShard> shards = new ArrayList<>();
     for (int number = 0; number < client.getShardCount(); number++) {

@@ -11,6 +11,14 @@ import org.jspecify.annotations.Nullable;
 final class WriteSchedule {
   record Slot(int writeId, long scheduledUs) {}
 
+  /**
+   * The end of the warm-up runs at the full rate. Before that, the rate rises while JVMs compile.
+   */
+  private static final long FULL_RATE_WARMUP_MS = 30_000;
+
+  private static final double MIN_RATE_FRACTION = 0.05;
+
+  private final double rampUs;
   private final double meanIntervalUs;
   private final @Nullable SplittableRandom arrivalRandom;
   private final long startUs;
@@ -24,6 +32,7 @@ final class WriteSchedule {
         settings.workload() == WorkloadKind.ORDERS
             ? new SplittableRandom(settings.seed() + shard)
             : null;
+    rampUs = 1000.0 * (settings.warmupMs() - FULL_RATE_WARMUP_MS);
     startUs = window.startUs();
     endUs = window.endUs();
     elapsedUs = meanIntervalUs * shard / settings.countShards();
@@ -35,7 +44,11 @@ final class WriteSchedule {
     if (scheduledUs >= endUs) {
       return null;
     }
-    elapsedUs += meanIntervalUs * (arrivalRandom == null ? 1 : arrivalRandom.nextExponential());
+    double rateFraction = elapsedUs < rampUs ? Math.max(MIN_RATE_FRACTION, elapsedUs / rampUs) : 1;
+    elapsedUs +=
+        meanIntervalUs
+            / rateFraction
+            * (arrivalRandom == null ? 1 : arrivalRandom.nextExponential());
     return new Slot(++lastWriteId, scheduledUs);
   }
 
