@@ -15,21 +15,38 @@ public final class HistogramSeries {
 
   private final List<Histogram> histograms = new ArrayList<>();
 
+  /** Decoded on first use, so that a coordinator expands only one worker's result at a time. */
+  private List<byte[]> undecoded = List.of();
+
   @JsonCreator
-  static HistogramSeries decodeHistograms(List<byte[]> encoded) throws DataFormatException {
+  static HistogramSeries wrapEncoded(List<byte[]> encoded) {
     HistogramSeries series = new HistogramSeries();
-    for (int index = 0; index < encoded.size(); index++) {
-      series
-          .getHistogram(index)
-          .add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded.get(index)), 0));
-    }
+    series.undecoded = encoded;
     return series;
+  }
+
+  private List<Histogram> getHistograms() {
+    if (!undecoded.isEmpty()) {
+      undecoded.forEach(bytes -> histograms.add(decodeHistogram(bytes)));
+      undecoded = List.of();
+    }
+    return histograms;
+  }
+
+  private static Histogram decodeHistogram(byte[] bytes) {
+    Histogram histogram = new Histogram(SIGNIFICANT_DIGITS);
+    try {
+      histogram.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0));
+    } catch (DataFormatException e) {
+      throw new IllegalArgumentException("a worker sent a malformed histogram", e);
+    }
+    return histogram;
   }
 
   @JsonValue
   List<byte[]> encodeHistograms() {
     List<byte[]> encoded = new ArrayList<>();
-    for (Histogram histogram : histograms) {
+    for (Histogram histogram : getHistograms()) {
       ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
       int length = histogram.encodeIntoCompressedByteBuffer(buffer);
       encoded.add(Arrays.copyOf(buffer.array(), length));
@@ -39,25 +56,25 @@ public final class HistogramSeries {
 
   /** Returns histogram {@code index}, which is created on first use. */
   public Histogram getHistogram(int index) {
-    while (histograms.size() <= index) {
+    while (getHistograms().size() <= index) {
       histograms.add(new Histogram(SIGNIFICANT_DIGITS));
     }
     return histograms.get(index);
   }
 
   void addSeries(HistogramSeries other) {
-    for (int index = 0; index < other.histograms.size(); index++) {
+    for (int index = 0; index < other.getHistograms().size(); index++) {
       getHistogram(index).add(other.histograms.get(index));
     }
   }
 
   List<Percentiles> summarizeEach() {
-    return histograms.stream().map(Percentiles::of).toList();
+    return getHistograms().stream().map(Percentiles::of).toList();
   }
 
   Percentiles summarizeTotal() {
     Histogram total = new Histogram(SIGNIFICANT_DIGITS);
-    histograms.forEach(total::add);
+    getHistograms().forEach(total::add);
     return Percentiles.of(total);
   }
 }
