@@ -32,6 +32,8 @@ Commit `8b09927`, on 25 machines: 500 faults, 282 of them failovers, 2,754,914 a
 
 A check of versions alone would have passed both. An earlier attempt aborted on 14 of 26 machines with port collisions, because temporary ports overlapped their ephemeral range.
 
+After those fixes, `e10f672` passed the same plan on all 26 machines: 520 faults, 288 failovers, no violation. Each of the two bugs had appeared once in 500 faults, so this pass alone is weak evidence for the fixes. The only change to the harness was that its proxies now refuse connections to a dead node. Before, they hid the early election that a refusal starts.
+
 ## The load generator's own pauses
 
 With 300 consumers the generator allocates about 1 GB a second, half of it in the client's frame buffers. Under G1 with a growing heap, its pauses were 20 to 500 ms about once a second on a busy machine, and they counted as latency. Once a backlog had promoted one version of a busy key, its link to the next kept the whole chain alive; decided versions are now unlinked. `bench` also has a fixed, pre-touched heap. The two changes were not measured apart on a quiet machine.

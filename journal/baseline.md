@@ -16,6 +16,17 @@ Machine: 32 virtual cores (AMD EPYC), JDK 17, everything on loopback. The host w
 
 The tail is in the commit, not in delivery. The likely cause is the busiest row: it gets 86 updates a second and is locked for the whole commit, so a commit time of 11.6 ms saturates it.
 
+### Repeated on a quiet host
+
+JDK 25, 30 s of warm-up, alternating with `e10f672`. Each commit used its own load generator.
+
+| Commit | Read-back p50 ms | Read-back p99 ms | Commit p99 ms | Server cores |
+| --- | --- | --- | --- | --- |
+| `be6b9b9` | 11.1, 10.6, 11.0 | 21.4, 20.0, 22.1 | 12.6, 10.2, 12.1 | 7.0, 7.1, 7.2 |
+| `e10f672` | 4.6, 4.7, 4.7 | 15.2, 16.3, 13.8 | 6.1, 7.0, 6.3 | 9.5, 9.4, 9.7 |
+
+So the first table mostly measured the host. Compare against this one: p99 fell by 29% and p50 by 58%, and server cores rose by 35%. The replica nodes went from 3.3 to 6.1 cores.
+
 ## Acceptance
 
 | Check | Result |

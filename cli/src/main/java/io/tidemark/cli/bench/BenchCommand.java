@@ -144,6 +144,12 @@ public final class BenchCommand extends BaseCommand {
       }
     }
     checkPassed(report);
+    if (report.commitMs().count() == 0) {
+      throw new CommandException(
+          "no write of the measured time was committed, so there are no latencies; "
+              + report.counts().unsentWrites()
+              + " writes were not sent");
+    }
   }
 
   static void checkPassed(BenchReport report) {
