@@ -34,5 +34,5 @@ So the first table mostly measured the host. Compare against this one: p99 fell 
 | `demo` on 2 cores | 59 s. Stale read-backs of 1,600: raw binlog 1,188, with a 1 s sleep 0, Tidemark 0. |
 | 4 shards, 30 consumers, 60 s | 18,889,500 read-backs, none wrong or undelivered, 12 equal copies. The machine sustained only 4,364 of the 5,832 scheduled tx/s. |
 | Followers paused for 200 ms | Nothing confirmed or emitted, and no failover (`GateIT`). |
-| Other shards' p99 within 20% meanwhile | **Not shown.** The two other shards had 14 and 14, 27 and 27, 24 and 26 ms without stalls, and 67 and 108, 51 and 71, 30 and 30 ms with them (`StallIsolationIT`). All nodes shared one machine's cores and disk. |
+| Other shards' p99 within 20% meanwhile | **Not shown.** The two other shards had 14 and 14, 27 and 27, 24 and 26 ms without stalls, and 67 and 108, 51 and 71, 30 and 30 ms with them (`StallIsolationIT`). All nodes shared one machine's cores and disk. `8b09927` later showed it on separate machines: 70 ms in the seconds of a pause against 64 to 91 ms in the others. With one writer machine for all shards it was 106 against 85 to 98 ms. |
 | Paused replica; primary held before visibility | Pass (`GateIT`). |
