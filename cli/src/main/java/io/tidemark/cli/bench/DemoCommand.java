@@ -173,6 +173,7 @@ public final class DemoCommand extends BaseCommand {
             LoadSettings.DEFAULT_KEY_SKEW,
             LoadSettings.getDefaultWriterCount(ratePerSecond),
             LoadSettings.ColdReads.NONE,
+            /* keysOnly= */ false,
             Set.of(),
             ThreadLocalRandom.current().nextLong());
     return new LoadRun(config, settings, List.of(worker), clock, history);

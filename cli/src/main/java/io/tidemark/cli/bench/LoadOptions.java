@@ -100,6 +100,12 @@ final class LoadOptions {
   private LoadSettings.ColdReads coldReads;
 
   @Option(
+      names = "--keys-only",
+      description =
+          "Subscribe without rows, and check each answer's version against the number of its key's events. Requires --workload single-row.")
+  private boolean keysOnly;
+
+  @Option(
       names = "--watch-shards",
       paramLabel = "S",
       split = ",",
@@ -142,6 +148,7 @@ final class LoadOptions {
         Objects.requireNonNullElse(
             writerCount, LoadSettings.getDefaultWriterCount(Collections.max(rates))),
         coldReads,
+        keysOnly,
         watchedShards,
         seed);
   }

@@ -68,11 +68,19 @@ class BenchIT {
     workers.get().forEach(CommandResult::assertSuccess);
     assertThat(report.at("/clock/max_error_ms").asDouble()).isPositive();
     assertThat(report.at("/details/watched_read_back_ms_by_second")).hasSize(2);
+    assertThat(report.at("/details/read_back_ms_by_worker")).hasSize(2);
+  }
+
+  @Test
+  void checksReadBacksOfKeysOnlyEvents() throws Exception {
+    JsonNode report = runBench("--keys-only", "--workload=single-row");
+    assertThat(report.at("/settings/keys_only").asBoolean()).isTrue();
   }
 
   @Test
   void rejectsInvalidOptions() throws Exception {
-    for (String option : List.of("--rate=NaN", "--shards=3", "--duration=0s", "--workers=2")) {
+    for (String option :
+        List.of("--rate=NaN", "--shards=3", "--duration=0s", "--workers=2", "--keys-only")) {
       assertThat(cluster.runCommand("bench", option).exitStatus()).as(option).isEqualTo(2);
     }
   }

@@ -54,6 +54,7 @@ class RecoveryTimeIT {
             LoadSettings.DEFAULT_KEY_SKEW,
             128,
             LoadSettings.ColdReads.NONE,
+            /* keysOnly= */ false,
             Set.of(),
             1);
     try (FaultCluster cluster =

@@ -78,6 +78,7 @@ class StallIsolationIT {
             LoadSettings.DEFAULT_KEY_SKEW,
             128,
             LoadSettings.ColdReads.NONE,
+            /* keysOnly= */ false,
             Set.of(),
             1);
     RunClock clock = new RunClock();

@@ -39,12 +39,14 @@ public record BenchReport(
       int comparedCopies,
       int measuredNodes) {}
 
-  /** Breakdowns by shard, second and node. */
+  /** Breakdowns by shard, worker, second and node. */
   public record Details(
       List<Percentiles> readBackMsByShard,
+      List<Percentiles> readBackMsByWorker,
       List<Percentiles> readBackMsBySecond,
       List<Percentiles> watchedReadBackMsBySecond,
       List<Percentiles> commitMsBySecond,
+      List<Percentiles> commitMsByShard,
       Map<String, Long> readBacksByNode,
       Map<String, Double> serverRatesPerS) {}
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -43,10 +44,7 @@ final class ConsumerPool implements AutoCloseable {
       int threadCount,
       Supplier<Recorder> recorderFactory)
       throws IOException, InterruptedException {
-    SubscriptionRequest.Builder request = SubscriptionRequest.builder();
-    assignment.startTokens().stream()
-        .map(Token::parse)
-        .forEach(token -> request.shard(token.shard()).from(token));
+    List<Token> startTokens = assignment.startTokens().stream().map(Token::parse).toList();
     List<Recorder> recorders = new ArrayList<>();
     List<CompletableFuture<?>> starts = new ArrayList<>();
     for (int consumerIndex : assignment.consumerIndexes()) {
@@ -70,9 +68,16 @@ final class ConsumerPool implements AutoCloseable {
                           context, client, recorders.get(threadIndex), consumerIndex, shard))
               .toList();
       shardConsumers.addAll(handlers);
-      Subscription subscription = client.subscribe(request.build());
-      subscription.setReadableListener(() -> dispatchBatches(subscription, handlers));
-      starts.add(subscription.whenStarted());
+      startTokens.stream()
+          .collect(Collectors.groupingBy(token -> handlers.get(token.shard()).isKeysOnly()))
+          .forEach(
+              (keysOnly, tokens) -> {
+                var request = SubscriptionRequest.builder().keysOnly(keysOnly);
+                tokens.forEach(token -> request.shard(token.shard()).from(token));
+                Subscription subscription = client.subscribe(request.build());
+                subscription.setReadableListener(() -> dispatchBatches(subscription, handlers));
+                starts.add(subscription.whenStarted());
+              });
     }
     if (!awaitAll(starts, START_TIMEOUT)) {
       throw new IOException(

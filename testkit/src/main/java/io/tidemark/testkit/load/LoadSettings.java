@@ -22,6 +22,7 @@ import java.util.Set;
  * @param orderCount orders per shard that exist before the run
  * @param keySkew the Zipf exponent of the choice of an order; 0 is uniform
  * @param writerCount MySQL connections per shard
+ * @param keysOnly whether events omit their rows, except for the consumer that audits their shard
  * @param watchedShards shards that get a timeline apart from the other shards'
  */
 public record LoadSettings(
@@ -34,6 +35,7 @@ public record LoadSettings(
     double keySkew,
     int writerCount,
     ColdReads coldReads,
+    boolean keysOnly,
     Set<Integer> watchedShards,
     long seed) {
   /** The Zipf exponent of YCSB. */
@@ -74,6 +76,11 @@ public record LoadSettings(
     checkRange("the number of orders", orderCount, 1, 10_000_000);
     checkRange("the key skew", keySkew, 0, 10);
     checkRange("the number of writers", writerCount, 1, 1000);
+    if (keysOnly && (workload != WorkloadKind.SINGLE_ROW || coldReads != ColdReads.NONE)) {
+      throw new IllegalArgumentException(
+          "the workload is %s and cold reads are %s; keys-only events require %s and %s"
+              .formatted(workload, coldReads, WorkloadKind.SINGLE_ROW, ColdReads.NONE));
+    }
   }
 
   /** Returns an orders workload with equal shards, a small table and no warm-up. */
@@ -89,6 +96,7 @@ public record LoadSettings(
         DEFAULT_KEY_SKEW,
         getDefaultWriterCount(ratePerSecond),
         ColdReads.NONE,
+        /* keysOnly= */ false,
         Set.of(),
         seed);
   }

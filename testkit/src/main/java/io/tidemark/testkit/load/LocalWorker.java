@@ -152,7 +152,12 @@ public final class LocalWorker implements Worker {
         .processes()
         .add(
             new WorkerResult.ProcessReport(
-                role, cores, stealCores, violations.getTotalCount(), violations.getExamples()));
+                role,
+                cores,
+                stealCores,
+                result.measurements().summarizeTimer(Measurements.Timer.READ_BACK),
+                violations.getTotalCount(),
+                violations.getExamples()));
     return result;
   }
 

@@ -45,6 +45,10 @@ public record Measurements(
     return latencies.computeIfAbsent(timer, key -> Latencies.createEmpty());
   }
 
+  Percentiles summarizeTimer(Timer timer) {
+    return getLatencies(timer).byShard().summarizeTotal();
+  }
+
   /** Adds to the operations that completed within the measured time, and returns their number. */
   long addCompleted(Timer timer, long count) {
     long[] total = completedCounts.computeIfAbsent(timer, key -> new long[1]);

@@ -42,14 +42,19 @@ final class ReportBuilder {
     var details =
         new BenchReport.Details(
             readBacks.byShard().summarizeEach(),
+            total.processes().stream()
+                .map(WorkerResult.ProcessReport::readBackMs)
+                .filter(percentiles -> percentiles.count() > 0)
+                .toList(),
             readBacks.bySecond().summarizeEach(),
             readBacks.watchedBySecond().summarizeEach(),
             measurements.getLatencies(Timer.COMMIT).bySecond().summarizeEach(),
+            measurements.getLatencies(Timer.COMMIT).byShard().summarizeEach(),
             total.readCountsByNode(),
             roundValues(usage.ratesPerSecond()));
     return new BenchReport(
-        summarizeTimer(Timer.READ_BACK),
-        summarizeTimer(Timer.COMMIT),
+        measurements.summarizeTimer(Timer.READ_BACK),
+        measurements.summarizeTimer(Timer.COMMIT),
         computeRate(Timer.READ_BACK),
         wrongCount,
         roundValue(serverCores),
@@ -59,9 +64,9 @@ final class ReportBuilder {
                 .max()
                 .orElse(0)),
         computeRate(Timer.COMMIT),
-        summarizeTimer(Timer.EVENT),
-        summarizeTimer(Timer.COMMIT_SERVICE),
-        summarizeTimer(Timer.COLD_READ),
+        measurements.summarizeTimer(Timer.EVENT),
+        measurements.summarizeTimer(Timer.COMMIT_SERVICE),
+        measurements.summarizeTimer(Timer.COLD_READ),
         buildCounts(settings, copyCount, usage.nodeCount()),
         roundValues(coresByRole),
         examples,
@@ -90,10 +95,6 @@ final class ReportBuilder {
         measurements.getCount(Counter.INCOMPLETE_STREAM),
         copyCount,
         nodeCount);
-  }
-
-  private Percentiles summarizeTimer(Timer timer) {
-    return measurements.getLatencies(timer).byShard().summarizeTotal();
   }
 
   private double computeRate(Timer timer) {

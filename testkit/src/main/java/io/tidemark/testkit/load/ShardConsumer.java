@@ -3,6 +3,7 @@ package io.tidemark.testkit.load;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
@@ -18,9 +19,11 @@ import io.tidemark.testkit.history.RowId;
 import io.tidemark.testkit.load.Measurements.Counter;
 import io.tidemark.testkit.load.Measurements.Timer;
 import io.tidemark.testkit.workload.BenchSchema;
+import io.tidemark.testkit.workload.OrderVersions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,13 +43,25 @@ final class ShardConsumer {
 
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  private record PendingRead(
+      RowId rowId,
+      long position,
+      @Nullable Object expected,
+      ReadBackChecker.Version<Object> version,
+      long scheduledUs,
+      long receivedUs) {}
+
   private final RunContext context;
   private final TidemarkClient client;
   private final Recorder recorder;
   private final int consumerIndex;
   private final String name;
   private final int shard;
-  private final ReadBackChecker<Row> checker;
+  private final ReadBackChecker<Object> checker;
+
+  /** Null if events have their rows, in which case {@link #checker} compares rows, not versions. */
+  private final @Nullable OrderVersions versions;
+
   private final @Nullable LogAuditor auditor;
   private final @Nullable HistoryWriter history;
   private final CRC32C rowChecksum = new CRC32C();
@@ -78,7 +93,16 @@ final class ShardConsumer {
                 context.violations())
             : null;
     history = consumerIndex < RECORDED_CONSUMER_COUNT ? context.history() : null;
+    versions =
+        context.settings().keysOnly() && auditor == null && history == null
+            ? new OrderVersions(context.settings().orderCount())
+            : null;
     appendRecord(new HistoryRecord.Subscribe(name, shard));
+  }
+
+  /** Returns whether this consumer's subscription must omit the rows. */
+  boolean isKeysOnly() {
+    return versions != null;
   }
 
   void handleBatch(EventBatch batch) {
@@ -128,8 +152,10 @@ final class ShardConsumer {
     eventCount++;
     rowChecksum.reset();
     updateChecksum(event.key());
-    updateChecksum(event.before());
-    updateChecksum(event.after());
+    if (!context.settings().keysOnly()) {
+      updateChecksum(event.before());
+      updateChecksum(event.after());
+    }
     hash = ((hash + token.position()) * HASH_MULTIPLIER + token.index()) * HASH_MULTIPLIER;
     hash = (hash + rowChecksum.getValue()) * HASH_MULTIPLIER;
     if (auditor != null || history != null) {
@@ -161,40 +187,62 @@ final class ShardConsumer {
     if (event.after() != null) {
       transactionScheduledUs = BenchSchema.getScheduledUs(event.after());
     }
-    long scheduledUs = transactionScheduledUs;
+    Object expected = versions == null ? event.after() : (Object) versions.countEvent(rowId.id());
     long position = event.token().position();
-    recorder.recordLatency(Timer.EVENT, shard, scheduledUs, receivedUs);
-    var version = checker.addEvent(rowId, position, event.after());
+    var read =
+        new PendingRead(
+            rowId,
+            position,
+            expected,
+            checker.addEvent(rowId, position, expected),
+            transactionScheduledUs,
+            receivedUs);
     client
         .readAsync(event)
         .whenComplete(
             (result, error) -> {
               if (error != null) {
-                checker.releaseVersion(version);
+                checker.releaseVersion(read.version());
                 recordFailure(error);
               } else {
-                long endUs = context.clock().getTimeUs();
-                checker.checkAnswer(version, result.getFirstRow(), result.token().position());
-                recorder.recordLatency(Timer.READ_BACK, shard, scheduledUs, endUs);
-                readCountsByNode.computeIfAbsent(result.nodeId(), node -> new long[1])[0]++;
-                if (history != null) {
-                  history.append(
-                      new HistoryRecord.Read(
-                          name,
-                          shard,
-                          position,
-                          List.of(rowId),
-                          Collections.singletonList(BenchSchema.toImage(result.getFirstRow())),
-                          result.token().position(),
-                          result.nodeId(),
-                          receivedUs,
-                          endUs));
-                }
+                checkAnswer(read, result);
               }
               finishIfDone();
             });
     if (context.settings().coldReads() != LoadSettings.ColdReads.NONE) {
-      readCustomer(event.token(), scheduledUs);
+      readCustomer(event.token(), transactionScheduledUs);
+    }
+  }
+
+  private void checkAnswer(PendingRead read, ReadResult result) {
+    long endUs = context.clock().getTimeUs();
+    Row row = result.getFirstRow();
+    Object actual =
+        versions == null ? row : (Object) OrderVersions.readVersion(row, read.rowId().id());
+    checker.checkAnswer(read.version(), actual, result.token().position());
+    long scheduledUs = read.scheduledUs();
+    if (versions != null) {
+      // A newer row would understate the latency, so its read takes the preceding read's time.
+      if (row != null && Objects.equals(actual, read.expected())) {
+        transactionScheduledUs = BenchSchema.getScheduledUs(row);
+      }
+      scheduledUs = transactionScheduledUs;
+    }
+    recorder.recordLatency(Timer.EVENT, shard, scheduledUs, read.receivedUs());
+    recorder.recordLatency(Timer.READ_BACK, shard, scheduledUs, endUs);
+    readCountsByNode.computeIfAbsent(result.nodeId(), node -> new long[1])[0]++;
+    if (history != null) {
+      history.append(
+          new HistoryRecord.Read(
+              name,
+              shard,
+              read.position(),
+              List.of(read.rowId()),
+              Collections.singletonList(BenchSchema.toImage(row)),
+              result.token().position(),
+              result.nodeId(),
+              read.receivedUs(),
+              endUs));
     }
   }
 

@@ -28,7 +28,21 @@ public record WorkerResult(
    * @param examples the first of its {@code wrongCount} violations
    */
   public record ProcessReport(
-      WorkerRole role, double cores, double stealCores, long wrongCount, List<String> examples) {}
+      WorkerRole role,
+      double cores,
+      double stealCores,
+      Percentiles readBackMs,
+      long wrongCount,
+      List<String> examples) {}
+
+  /** Returns the result of a consumer worker that failed: all of its streams are incomplete. */
+  public static WorkerResult createIncomplete(Assignment assignment) {
+    WorkerResult result = createEmpty();
+    result.measurements.addCount(
+        Measurements.Counter.INCOMPLETE_STREAM,
+        (long) assignment.consumerIndexes().size() * assignment.settings().countShards());
+    return result;
+  }
 
   static WorkerResult createEmpty() {
     return new WorkerResult(

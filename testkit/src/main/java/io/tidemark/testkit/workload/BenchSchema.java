@@ -154,10 +154,14 @@ public record BenchSchema(String database) {
   /** Returns the time for which the write of {@code row} was scheduled. */
   public static long getScheduledUs(Row row) {
     // A reader avoids the offset table that Row builds for access by index.
-    ValueReader reader = row.openReader();
-    reader.next();
-    reader.next();
-    reader.next();
+    return readLong(row.openReader(), 2);
+  }
+
+  /** Skips {@code skippedCount} values and returns the next one. */
+  static long readLong(ValueReader reader, int skippedCount) {
+    for (int index = 0; index <= skippedCount; index++) {
+      reader.next();
+    }
     return reader.getLong();
   }
 

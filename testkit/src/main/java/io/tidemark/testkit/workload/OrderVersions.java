@@ -1,0 +1,54 @@
+package io.tidemark.testkit.workload;
+
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.ValueReader;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives each order's {@code version} from the keys of one shard's events, so that a consumer of
+ * the single-row workload can check answers without the events' rows. Not thread-safe.
+ */
+public final class OrderVersions {
+  /** The result of {@link #readVersion} for a row that is no version of the order. */
+  public static final long NO_VERSION = 0;
+
+  private static final long FIRST_VERSION = 1;
+  private static final long FIRST_AMOUNT_CENTS = 1999;
+
+  /** The encoded text columns at the end of every order. */
+  private static final byte[] TEXT_VALUES =
+      Key.of("0".repeat(32), "0".repeat(80), "0".repeat(100)).toByteArray();
+
+  private final int[] updateCounts;
+
+  /** Creates the state before the first write to a table of {@code orderCount} orders. */
+  public OrderVersions(int orderCount) {
+    updateCounts = new int[orderCount];
+  }
+
+  /** Counts an event of {@code orderId} and returns the version that its write stored. */
+  public long countEvent(long orderId) {
+    // An order beyond the initial ones is inserted and never updated.
+    return FIRST_VERSION + (orderId > updateCounts.length ? 0 : ++updateCounts[(int) orderId - 1]);
+  }
+
+  /** Returns the version of {@code row} if its id, amount and text are those of that version. */
+  public static long readVersion(@Nullable Row row, long orderId) {
+    if (row == null || row.getLength() < TEXT_VALUES.length) {
+      return NO_VERSION;
+    }
+    ValueReader reader = row.openReader();
+    long id = BenchSchema.readLong(reader, 0);
+    long version = BenchSchema.readLong(reader, 2);
+    long amountCents = BenchSchema.readLong(reader, 0);
+    int end = row.getOffset() + row.getLength();
+    boolean isValid =
+        id == orderId
+            && amountCents - FIRST_AMOUNT_CENTS == version - FIRST_VERSION
+            && Arrays.equals(
+                row.getArray(), end - TEXT_VALUES.length, end, TEXT_VALUES, 0, TEXT_VALUES.length);
+    return isValid ? version : NO_VERSION;
+  }
+}
