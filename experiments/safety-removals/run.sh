@@ -56,7 +56,10 @@ check_removal event-gate watermark/Watermarks.java \
   "$simulation" 'GateIT#emitsNothingBetweenAcknowledgmentAndVisibility'
 check_removal read-gate read/GatedRequest.java \
   's/this.position = position;/this.position = 0;/' \
-  "$simulation" 'GateIT#readsAvoidReplicaWhoseMysqlIsPaused'
+  "$simulation" 'GateIT#onlyCachedReadsUseReplicaWhoseMysqlIsPaused'
+check_removal fill-look-back read/RowCache.java \
+  's/ && tryRecordAppliedChanges(fill)//' \
+  "$simulation" RowCacheTest
 # The leader counts each append as stored by the follower as soon as it is sent.
 check_removal quorum-wait consensus/raft/JraftRpcClient.java \
   's/byte\[\] body = ((Message)/if (call.isInline()) callback.executor().execute(() ->\

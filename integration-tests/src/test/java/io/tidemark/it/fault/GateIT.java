@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -125,7 +126,7 @@ class GateIT {
   }
 
   @Test
-  void readsAvoidReplicaWhoseMysqlIsPaused() throws Exception {
+  void onlyCachedReadsUseReplicaWhoseMysqlIsPaused() throws Exception {
     NodeStatus primary = cluster.waitForPrimary(0);
     try (TidemarkClient client = cluster.connectClient()) {
       int oldId = LAST_ID.incrementAndGet();
@@ -135,22 +136,27 @@ class GateIT {
       for (NodeStatus replica : cluster.getReplicas(0)) {
         int id = LAST_ID.incrementAndGet();
         Future<String> event = watchEvent(primary, id);
-        // Caches the row's absence, so that only the read gate prevents a stale answer.
-        assertThat(readOrder(replica, oldToken, id, READ_TIMEOUT).at("/rows/0").isNull()).isTrue();
+        // Caches the row's absence, which would be a stale answer after the insert.
+        assertThat(readOrders(replica, oldToken, READ_TIMEOUT, id).at("/rows/0").isNull()).isTrue();
         try (AutoCloseable pause = pauseProcesses(List.of(replica.mysqlPid()))) {
           cluster.executeSql(0, "INSERT INTO shop.orders VALUES (" + id + ")");
           assertThat(event).succeedsWithin(TestCluster.TIMEOUT);
-          assertThat(readOrder(replica, event.get(), id, HOLD_TIME).at("/error/code").asText())
+          assertThat(readOrders(replica, event.get(), READ_TIMEOUT, id).at("/rows/0/id").asInt())
+              .isEqualTo(id);
+          Token token = Token.parse(event.get());
+          assertThat(cluster.getStatus(replica.id()).visiblePosition())
+              .isLessThan(token.position());
+          // Key -id is not cached, so MySQL must answer the whole request.
+          assertThat(
+                  readOrders(replica, event.get(), HOLD_TIME, id, -id).at("/error/code").asText())
               .isEqualTo("NOT_VISIBLE_YET");
-
           ReadResult result =
-              client.read(
-                  Token.parse(event.get()), TableName.parse("shop.orders"), List.of(Key.of(id)));
+              client.read(token, TableName.parse("shop.orders"), List.of(Key.of(id), Key.of(-id)));
           assertThat(result.getFirstRow().getInt("id")).isEqualTo(id);
           assertThat(result.nodeId()).isNotIn(replica.id(), primary.id());
         }
         cluster.waitUntilHealthy();
-        assertThat(readOrder(replica, event.get(), id, READ_TIMEOUT).at("/rows/0/id").asInt())
+        assertThat(readOrders(replica, event.get(), READ_TIMEOUT, id, -id).at("/rows/0/id").asInt())
             .isEqualTo(id);
       }
     }
@@ -209,7 +215,7 @@ class GateIT {
         });
   }
 
-  private static JsonNode readOrder(NodeStatus node, String token, int id, Duration timeout)
+  private static JsonNode readOrders(NodeStatus node, String token, Duration timeout, int... ids)
       throws Exception {
     return new NodeHttp(cluster.getClientConfig())
         .postJson(
@@ -222,7 +228,7 @@ class GateIT {
                 "table",
                 "shop.orders",
                 "keys",
-                List.of(Map.of("id", id)),
+                IntStream.of(ids).mapToObj(id -> Map.of("id", id)).toList(),
                 "timeout_ms",
                 timeout.toMillis()));
   }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A query whose result may enter the {@link RowCache}. It records which of its keys change after
- * the query starts. Guarded by the cache's lock, apart from the final fields.
+ * {@code startPosition}, the lower bound of the state that it reads. Guarded by the cache's lock,
+ * apart from the final fields.
  */
 final class CacheFill {
   final TableName table;

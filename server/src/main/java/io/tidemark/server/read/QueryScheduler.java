@@ -101,7 +101,7 @@ public final class QueryScheduler {
 
   private synchronized @Nullable List<Query> takeBatch() {
     while (queue.hasQueuedQuery() && runningCount < maxConcurrency.getAsInt()) {
-      List<Query> batch = queue.takeBatch(cache.getPosition());
+      List<Query> batch = queue.takeBatch(cache.getQueryStartPosition());
       if (!batch.isEmpty()) {
         runningCount++;
         batchCount++;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -17,8 +18,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one thread's requests through the read gate, the cache and, on a miss, the query scheduler.
- * A waiting request holds no thread and no MySQL connection.
+ * Takes one thread's requests through the read gates, the cache and the query scheduler. A read
+ * waits until the cache reaches its position, and only on a miss until {@code visible} does too. A
+ * waiting request holds no thread and no MySQL connection.
  *
  * <p>Confined to the single thread of its executor, on which it also answers.
  */
@@ -70,13 +72,15 @@ public final class ReadDispatcher implements AutoCloseable {
   private final ScheduledExecutorService executor;
   private final FairLimit waitingBytes;
   private final ResultBudget resultBudget;
-  private final ReadGate<GatedRequest> gate = new ReadGate<>();
+  private final Watermark visible;
+  private final ReadGate<GatedRequest> cacheGate = new ReadGate<>();
+  private final ReadGate<GatedRequest> visibleGate = new ReadGate<>();
+  private final List<ReadGate<GatedRequest>> gates = List.of(cacheGate, visibleGate);
   // In deadline order, because every miss has the same timeout. Answered ones leave lazily.
   private final Queue<Miss> pendingMisses = new ArrayDeque<>();
   private final Queue<Miss> loadedMisses = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
-  private final Runnable visibilityListener = this::checkGate;
-  private volatile long lowestAwaitedPosition = Long.MAX_VALUE;
+  private final Runnable watermarkListener = this::checkGates;
   private boolean isDeadlineCheckScheduled;
 
   /** Creates a dispatcher whose unanswered requests count against {@code waitingBytes}. */
@@ -86,7 +90,9 @@ public final class ReadDispatcher implements AutoCloseable {
     this.executor = executor;
     this.waitingBytes = waitingBytes;
     resultBudget = new ResultBudget(reader.settings.maxWaitingBytes() / 2);
-    reader.visible.addListener(visibilityListener);
+    visible = reader.watermarks.visible();
+    visible.addListener(watermarkListener);
+    reader.watermarks.emittable().addListener(watermarkListener);
   }
 
   public ShardReader getReader() {
@@ -105,31 +111,28 @@ public final class ReadDispatcher implements AutoCloseable {
       return;
     }
     request.submitTimeNs = reader.clockNs.getAsLong();
-    long visiblePosition = reader.visible.get();
-    if (request.getPosition() <= visiblePosition) {
-      serveRequest(request, visiblePosition);
-    } else if (request.timeoutMs <= 0) {
-      failRequest(request, createNotVisibleError(request));
+    long timeoutMs = Math.min(request.timeoutMs, reader.settings.maxWait().toMillis());
+    request.deadlineNs = request.submitTimeNs + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    if (request instanceof GatedRequest.Read
+        && request.getPosition() > reader.cache.getPosition()) {
+      addWaiter(cacheGate, request);
     } else {
-      long timeoutMs = Math.min(request.timeoutMs, reader.settings.maxWait().toMillis());
-      request.deadlineNs = request.submitTimeNs + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-      gate.addWaiter(request);
-      if (request.getPosition() < lowestAwaitedPosition) {
-        publishLowestAwaitedPosition();
-      }
-      scheduleDeadlineCheck();
+      serveRequest(request, visible.get());
     }
   }
 
-  /** Fails the requests at the gate that match {@code condition}, such as a closed connection's. */
+  /** Fails the requests at a gate that match {@code condition}, such as a closed connection's. */
   public void failWaiting(Predicate<GatedRequest> condition, TidemarkException error) {
-    gate.removeMatching(condition).forEach(request -> failRequest(request, error));
+    for (ReadGate<GatedRequest> gate : gates) {
+      gate.removeMatching(condition).forEach(request -> failRequest(request, error));
+    }
   }
 
-  /** Fails all unanswered requests and stops following the watermark. */
+  /** Fails all unanswered requests and stops following the watermarks. */
   @Override
   public void close() {
-    reader.visible.removeListener(visibilityListener);
+    visible.removeListener(watermarkListener);
+    reader.watermarks.emittable().removeListener(watermarkListener);
     failAll(createShutdownError());
   }
 
@@ -137,22 +140,39 @@ public final class ReadDispatcher implements AutoCloseable {
     return TidemarkException.of(ErrorCode.UNAVAILABLE, "the server is shutting down");
   }
 
+  private void addWaiter(ReadGate<GatedRequest> gate, GatedRequest request) {
+    if (request.timeoutMs <= 0) {
+      failRequest(request, createNotVisibleError(request));
+      return;
+    }
+    gate.addWaiter(request);
+    // A watermark may have advanced before its listener could see the request.
+    checkGates();
+    scheduleDeadlineCheck();
+  }
+
+  private void awaitVisible(GatedRequest request) {
+    addWaiter(visibleGate, request);
+  }
+
   private void serveRequest(GatedRequest request, long visiblePosition) {
     if (request instanceof GatedRequest.Read read) {
-      serveRead(read);
+      serveRead(read, visiblePosition);
+    } else if (request.getPosition() > visiblePosition) {
+      awaitVisible(request);
     } else {
       releaseRequest(request);
       ((GatedRequest.Wait) request).onVisible(visiblePosition);
     }
   }
 
-  private void serveRead(GatedRequest.Read read) {
+  private void serveRead(GatedRequest.Read read, long visiblePosition) {
     RowSet rows;
     try {
       reader.checkServing();
       rows = reader.findCachedRows(read.getPosition(), read.table, read.keys);
       if (rows == null) {
-        rows = resolveMiss(read);
+        rows = resolveMiss(read, visiblePosition);
       }
     } catch (TidemarkException e) {
       failRequest(read, e);
@@ -163,14 +183,18 @@ public final class ReadDispatcher implements AutoCloseable {
     }
   }
 
-  /** Returns the rows if the normalized keys are cached; otherwise submits a query. */
-  private @Nullable RowSet resolveMiss(GatedRequest.Read read) {
+  /**
+   * Returns the rows if the normalized keys are cached; otherwise queries MySQL or waits for it.
+   */
+  private @Nullable RowSet resolveMiss(GatedRequest.Read read, long visiblePosition) {
     RowSet definition = reader.cache.findRows(read.table, List.of(), read.getPosition());
     List<Key> keys =
         definition == null ? read.keys : KeyLists.normalizeKeys(definition.schema(), read.keys);
     RowSet rows =
         keys.equals(read.keys) ? null : reader.findCachedRows(read.getPosition(), read.table, keys);
-    if (rows == null) {
+    if (rows == null && read.getPosition() > visiblePosition) {
+      awaitVisible(read);
+    } else if (rows == null) {
       Miss miss = new Miss(read);
       miss.registration =
           reader.scheduler.submitQuery(read.principal, read.table, keys, read.getPosition(), miss);
@@ -215,15 +239,10 @@ public final class ReadDispatcher implements AutoCloseable {
     waitingBytes.release(request.principal, request.estimateBytes());
   }
 
-  /** Checks the gate again, because the watermark may have advanced before the position was set. */
-  private void publishLowestAwaitedPosition() {
-    lowestAwaitedPosition = gate.getLowestPosition();
-    checkGate();
-  }
-
   /** Runs on any thread. */
-  private void checkGate() {
-    if (lowestAwaitedPosition <= reader.visible.get()) {
+  private void checkGates() {
+    if (cacheGate.getLowestPosition() <= reader.cache.getPosition()
+        || visibleGate.getLowestPosition() <= visible.get()) {
       scheduleDrain();
     }
   }
@@ -241,9 +260,10 @@ public final class ReadDispatcher implements AutoCloseable {
 
   private void drainReadyRequests() {
     isDrainScheduled.set(false);
-    long visiblePosition = reader.visible.get();
-    gate.releaseVisible(visiblePosition, request -> serveRequest(request, visiblePosition));
-    publishLowestAwaitedPosition();
+    cacheGate.releaseVisible(
+        reader.cache.getPosition(), request -> serveRequest(request, visible.get()));
+    long visiblePosition = visible.get();
+    visibleGate.releaseVisible(visiblePosition, request -> serveRequest(request, visiblePosition));
     for (Miss miss = loadedMisses.poll(); miss != null; miss = loadedMisses.poll()) {
       if (miss.read != null) {
         answerMiss(miss, miss.read);
@@ -272,14 +292,16 @@ public final class ReadDispatcher implements AutoCloseable {
       failAll(e);
     }
     long nowNs = reader.clockNs.getAsLong();
-    for (GatedRequest request : gate.removeExpired(nowNs)) {
-      failRequest(request, createNotVisibleError(request));
+    for (ReadGate<GatedRequest> gate : gates) {
+      for (GatedRequest request : gate.removeExpired(nowNs)) {
+        failRequest(request, createNotVisibleError(request));
+      }
     }
     failOldestMisses(
         read -> read.deadlineNs - nowNs <= 0,
         TidemarkException.of(
             ErrorCode.UNAVAILABLE, "the query for uncached rows exceeded query_timeout"));
-    if (!gate.isEmpty() || !pendingMisses.isEmpty()) {
+    if (!cacheGate.isEmpty() || !visibleGate.isEmpty() || !pendingMisses.isEmpty()) {
       scheduleDeadlineCheck();
     }
   }
@@ -310,6 +332,6 @@ public final class ReadDispatcher implements AutoCloseable {
         "position "
             + request.getPosition()
             + " did not become visible within the timeout; the visible position is "
-            + reader.visible.get());
+            + visible.get());
   }
 }

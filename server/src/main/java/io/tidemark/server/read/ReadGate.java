@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Holds requests until a position is visible or their deadline passes. Not thread-safe; the caller
- * supplies the watermark and the clock.
+ * Holds requests until a position is visible or their deadline passes. The caller supplies the
+ * watermark and the clock. Only {@link #getLowestPosition} is thread-safe.
  *
  * @param <T> the type of a waiting request
  */
@@ -22,6 +22,7 @@ public final class ReadGate<T extends ReadGate.Waiter> {
 
   // Hundreds of consumers wait for the same few positions, so waiters are grouped by position.
   private final TreeMap<Long, List<T>> waitersByPosition = new TreeMap<>();
+  private volatile long lowestPosition = Long.MAX_VALUE;
   private long earliestDeadlineNs;
 
   /** Adds a request that waits for its position. */
@@ -30,12 +31,17 @@ public final class ReadGate<T extends ReadGate.Waiter> {
       earliestDeadlineNs = waiter.getDeadlineNs();
     }
     waitersByPosition.computeIfAbsent(waiter.getPosition(), key -> new ArrayList<>()).add(waiter);
+    if (waiter.getPosition() < lowestPosition) {
+      lowestPosition = waiter.getPosition();
+    }
   }
 
   /** Removes the waiters at or before {@code visiblePosition} and passes them in position order. */
   public void releaseVisible(long visiblePosition, Consumer<T> action) {
     while (!isEmpty() && getLowestPosition() <= visiblePosition) {
-      waitersByPosition.pollFirstEntry().getValue().forEach(action);
+      List<T> released = waitersByPosition.pollFirstEntry().getValue();
+      lowestPosition = isEmpty() ? Long.MAX_VALUE : waitersByPosition.firstKey();
+      released.forEach(action);
     }
   }
 
@@ -51,6 +57,7 @@ public final class ReadGate<T extends ReadGate.Waiter> {
     List<List<T>> groups = new ArrayList<>(waitersByPosition.values());
     List<T> removed = new ArrayList<>();
     waitersByPosition.clear();
+    lowestPosition = Long.MAX_VALUE;
     for (List<T> group : groups) {
       for (T waiter : group) {
         if (condition.test(waiter)) {
@@ -65,7 +72,7 @@ public final class ReadGate<T extends ReadGate.Waiter> {
 
   /** Returns the lowest awaited position, or {@link Long#MAX_VALUE} if nothing waits. */
   public long getLowestPosition() {
-    return isEmpty() ? Long.MAX_VALUE : waitersByPosition.firstKey();
+    return lowestPosition;
   }
 
   public boolean isEmpty() {

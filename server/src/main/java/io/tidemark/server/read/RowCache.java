@@ -12,8 +12,9 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded subset of the rows of the committed state at one log position, which follows the {@code
- * visible} watermark. Thread-safe; it starts no thread.
+ * A bounded subset of the rows of the committed state at one log position: the event gate or {@code
+ * visible}, whichever is higher. It can therefore be ahead of the MySQL server that fills it;
+ * journal/cache-ahead-of-mysql.md has the correctness argument. Thread-safe; it starts no thread.
  *
  * <p>Writers exclude each other with the monitor. Only a change of position also takes {@code
  * positionLock}, against which readers validate: admitting a row adds to the same state, so readers
@@ -23,12 +24,19 @@ public final class RowCache implements VisibilityObserver {
   /** Bounds the query results that wait for a lagging applier before admission. */
   private static final int MAX_FILL_COUNT = 64;
 
+  /** Bounds the transactions plus row images that one call inspects behind the cache's position. */
+  private static final int MAX_LOOK_BACK_COUNT = 2_048;
+
   private final long capacityBytes;
   private final DecodedTransactionSource transactions;
   private final StampedLock positionLock = new StampedLock();
   private final List<CacheFill> fills = new ArrayList<>();
   private final RowStore store;
   private volatile long position = Watermark.VOID;
+  private volatile long visiblePosition = Watermark.VOID;
+  private long emittablePosition;
+  private long lastClearPosition = Watermark.VOID;
+  private long clearCount;
   private long schemaEpoch;
   private long serverEpoch;
 
@@ -60,28 +68,34 @@ public final class RowCache implements VisibilityObserver {
   }
 
   @Override
-  public void prepareVisible(long visiblePosition) {
-    while (position < visiblePosition) {
-      DecodedTransaction transaction =
-          position == Watermark.VOID ? null : transactions.getDecoded(position + 1);
-      if (transaction == null) {
-        clearAt(visiblePosition);
-      } else {
-        applyTransaction(transaction);
-      }
+  public synchronized void prepareVisible(long newPosition) {
+    if (visiblePosition < lastClearPosition) {
+      // MySQL may only now have executed a DDL that the cache passed earlier.
+      schemaEpoch++;
+    }
+    visiblePosition = newPosition;
+    applyTransactions();
+  }
+
+  @Override
+  public synchronized void prepareEmittable(long newPosition) {
+    emittablePosition = Math.max(emittablePosition, newPosition);
+    if (visiblePosition != Watermark.VOID) {
+      applyTransactions();
     }
   }
 
   @Override
   public synchronized void handleVoid() {
     serverEpoch++;
+    visiblePosition = Watermark.VOID;
     clearAt(Watermark.VOID);
   }
 
   /** Registers a query, which must start after this call. */
   synchronized CacheFill beginFill(TableName table, List<Key> keys) {
-    CacheFill fill = new CacheFill(table, keys, position, schemaEpoch, serverEpoch);
-    if (fills.size() < MAX_FILL_COUNT) {
+    CacheFill fill = new CacheFill(table, keys, getQueryStartPosition(), schemaEpoch, serverEpoch);
+    if (fills.size() < MAX_FILL_COUNT && tryRecordAppliedChanges(fill)) {
       fills.add(fill);
     }
     return fill;
@@ -111,12 +125,17 @@ public final class RowCache implements VisibilityObserver {
     return position;
   }
 
+  /** Returns a lower bound of the state that a query reads if it starts after this call. */
+  long getQueryStartPosition() {
+    return Math.min(visiblePosition, position);
+  }
+
   long getSizeBytes() {
     return store.getSizeBytes();
   }
 
   synchronized long getClearCount() {
-    return schemaEpoch;
+    return clearCount;
   }
 
   /** Limits the results that wait for admission to a quarter of the capacity in all. */
@@ -124,7 +143,45 @@ public final class RowCache implements VisibilityObserver {
     return result.countBytes() <= capacityBytes / (4 * MAX_FILL_COUNT);
   }
 
-  private synchronized void applyTransaction(DecodedTransaction transaction) {
+  /**
+   * Records in {@code fill} the changes that the cache has applied and its query may not see.
+   * Returns false if some are unknown, so that the result must not be admitted.
+   */
+  private boolean tryRecordAppliedChanges(CacheFill fill) {
+    if (fill.startPosition < lastClearPosition) {
+      return false;
+    }
+    long inspectedCount = position - fill.startPosition;
+    for (long applied = position; applied > fill.startPosition; applied--) {
+      DecodedTransaction transaction = transactions.getDecoded(applied);
+      if (transaction == null) {
+        return false;
+      }
+      inspectedCount += transaction.images().size();
+      if (inspectedCount > MAX_LOOK_BACK_COUNT) {
+        return false;
+      }
+      transaction.images().forEach(fill::recordChange);
+    }
+    return true;
+  }
+
+  private void applyTransactions() {
+    long targetPosition = Math.max(visiblePosition, emittablePosition);
+    if (position == Watermark.VOID) {
+      clearAt(targetPosition);
+    }
+    while (position < targetPosition) {
+      DecodedTransaction transaction = transactions.getDecoded(position + 1);
+      if (transaction == null) {
+        clearAt(Math.max(position + 1, targetPosition - MAX_LOOK_BACK_COUNT));
+      } else {
+        applyTransaction(transaction);
+      }
+    }
+  }
+
+  private void applyTransaction(DecodedTransaction transaction) {
     if (transaction.position() != position + 1) {
       throw new IllegalStateException(
           "transaction " + transaction.position() + " does not follow cache position " + position);
@@ -142,13 +199,15 @@ public final class RowCache implements VisibilityObserver {
     fills.removeIf(fill -> fill.tryAdmit(store, position));
   }
 
-  private synchronized void clearAt(long newPosition) {
+  private void clearAt(long newPosition) {
 
     long stamp = positionLock.writeLock();
     store.clear();
     position = newPosition;
     positionLock.unlockWrite(stamp);
     fills.clear();
+    lastClearPosition = newPosition;
+    clearCount++;
     schemaEpoch++;
   }
 }

@@ -12,6 +12,6 @@ public interface ShardCopy {
   /** Returns the shard's history id. It is known whenever the role is a serving one. */
   long getHistoryId();
 
-  /** Returns the watermarks, of which {@code visible} is the read gate. */
+  /** Returns the watermarks that the cache and the read gates follow. */
   Watermarks watermarks();
 }

@@ -10,7 +10,7 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.DecodedTransactionSource;
-import io.tidemark.server.watermark.Watermark;
+import io.tidemark.server.watermark.Watermarks;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -27,7 +27,7 @@ public final class ShardReader {
 
   final ReadSettings settings;
   final LongSupplier clockNs;
-  final Watermark visible;
+  final Watermarks watermarks;
   final RowCache cache;
   final QueryScheduler scheduler;
   final ReadMetrics metrics;
@@ -45,7 +45,7 @@ public final class ShardReader {
     this.copy = copy;
     this.settings = settings;
     this.clockNs = clockNs;
-    visible = copy.watermarks().visible();
+    watermarks = copy.watermarks();
     cache = new RowCache(settings.cacheBytes(), transactions);
     IntSupplier concurrency =
         () ->
@@ -55,7 +55,7 @@ public final class ShardReader {
     scheduler = new QueryScheduler(cache, loader, concurrency, settings.maxQueuedKeys());
     primaryLimiter = new RateLimiter(settings.primaryKeysPerSecond(), clockNs);
     metrics = new ReadMetrics(registry, copy.shard(), cache, scheduler);
-    copy.watermarks().addObserver(cache);
+    watermarks.addObserver(cache);
   }
 
   /** Throws {@code UNAVAILABLE} unless the copy serves reads. */
@@ -116,12 +116,9 @@ public final class ShardReader {
 
   /**
    * Answers an admitted read from the cache. Returns null if the read needs a {@link
-   * ReadDispatcher}, because {@code position} is not visible or a key is not cached.
+   * ReadDispatcher}, because the cache is behind {@code position} or lacks a key.
    */
   public @Nullable RowSet tryRead(long position, TableName table, List<Key> keys) {
-    if (position > visible.get()) {
-      return null;
-    }
     boolean isSampled = ReadMetrics.drawSample();
     long startTimeNs = isSampled ? clockNs.getAsLong() : 0;
     RowSet rows = findCachedRows(position, table, keys);

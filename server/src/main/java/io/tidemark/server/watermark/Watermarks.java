@@ -14,10 +14,8 @@ public final class Watermarks {
   private boolean isPrimary;
 
   public Watermarks() {
-    Runnable updateEventGate =
-        () -> emittable.advance(Math.min(durable.get(), primaryVisible.get()));
-    durable.addListener(updateEventGate);
-    primaryVisible.addListener(updateEventGate);
+    durable.addListener(this::updateEventGate);
+    primaryVisible.addListener(this::updateEventGate);
   }
 
   /** The last position that a quorum has fsynced and that this node's committed log holds. */
@@ -44,8 +42,8 @@ public final class Watermarks {
   }
 
   /**
-   * The read gate: the last position visible on this node's MySQL, or {@link Watermark#VOID}. It
-   * changes only through {@link #publishVisible} and {@link #voidVisible}.
+   * The last position visible on this node's MySQL, or {@link Watermark#VOID}. It changes only
+   * through {@link #publishVisible} and {@link #voidVisible}.
    */
   public Watermark visible() {
     return visible;
@@ -84,6 +82,17 @@ public final class Watermarks {
     this.isPrimary = isPrimary;
     if (isPrimary) {
       primaryVisible.advance(visible.get());
+    }
+  }
+
+  /** Takes no lock of this class, because consensus threads call it. */
+  private void updateEventGate() {
+    long position = Math.min(durable.get(), primaryVisible.get());
+    if (position > emittable.get()) {
+      for (VisibilityObserver observer : observers) {
+        observer.prepareEmittable(position);
+      }
+      emittable.advance(position);
     }
   }
 }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class RowCacheTest {
   private static final int KEY_COUNT = 5;
 
-  @Property(tries = 500, seed = "20270108")
+  @Property(tries = 2000, seed = "20270108")
   void everyAnswerIsOneStateBetweenTheRequestTokenAndTheResultToken(
       @ForAll long seed, @ForAll CachePolicy policy, @ForAll boolean isCacheSmall) {
     Random random = new Random(seed);
@@ -34,13 +34,13 @@ class RowCacheTest {
     Watermarks watermarks = shard.watermarks();
     long appliedPosition = 0; // What MySQL shows: between visible and fed.
     long snapshotPosition = -1;
-    for (int step = 0; step < 300; step++) {
-      switch (random.nextInt(8)) {
+    for (int step = 0; step < 400; step++) {
+      switch (random.nextInt(10)) {
         case 0 -> {
           if (random.nextInt(20) == 0) {
-            shard.feedTruncate();
+            shard.logTruncate();
           } else {
-            shard.feedChange(random.nextInt(4) == 0 ? null : "v" + step, drawIds(random));
+            shard.logChange(random.nextInt(4) == 0 ? null : "v" + step, drawIds(random));
           }
         }
         case 1 -> appliedPosition = random.nextLong(appliedPosition, watermarks.fed().get() + 1);
@@ -62,6 +62,8 @@ class RowCacheTest {
             appliedPosition = random.nextLong(appliedPosition + 1);
           }
         }
+        case 6 -> watermarks.fed().advance(drawRecentPosition(watermarks, random));
+        case 7 -> watermarks.primaryVisible().advance(drawRecentPosition(watermarks, random) + 1);
         default -> startRandomRead(shard, random);
       }
     }
@@ -75,11 +77,13 @@ class RowCacheTest {
   private void startRandomRead(TestShard shard, Random random) {
     long visible = shard.watermarks().visible().get();
     List<Key> keys = createKeys(drawIds(random));
-    assertThat(shard.reader.tryRead(visible + 1, TABLE, keys)).isNull();
+    long readable = Math.max(visible, shard.watermarks().emittable().get());
+    assertThat(shard.reader.tryRead(readable + 1, TABLE, keys)).isNull();
     if (visible == Watermark.VOID) {
+      assertThat(shard.reader.tryRead(0, TABLE, keys)).isNull();
       return;
     }
-    long position = Math.max(0, visible - random.nextInt(2));
+    long position = Math.max(0, (random.nextBoolean() ? visible : readable) - random.nextInt(2));
     QueryScheduler.Callback callback =
         (rows, error) ->
             answerChecks.add(
@@ -94,9 +98,14 @@ class RowCacheTest {
     RowSet cached = shard.reader.tryRead(position, TABLE, keys);
     if (cached != null) {
       callback.onLoaded(cached, null);
-    } else {
+      assertThat(cached.rows()).isEqualTo(shard.getRows(readable, keys));
+    } else if (position <= visible) {
       shard.reader.scheduler.submitQuery(PRINCIPAL, TABLE, keys, position, callback);
     }
+  }
+
+  private static long drawRecentPosition(Watermarks watermarks, Random random) {
+    return watermarks.durable().get() - random.nextInt(4);
   }
 
   private static long[] drawIds(Random random) {
@@ -128,6 +137,67 @@ class RowCacheTest {
     shard.watermarks().publishVisible(position);
     assertThat(shard.reader.tryRead(0, TABLE, createKeys(1, 2)).rows())
         .containsExactly(null, Row.of(SCHEMA, 2, "new"));
+  }
+
+  @Test
+  void cachesATransactionBeforeItsEventsAreReleased() {
+    TestShard shard = new TestShard();
+    long position = shard.logChange("new", 1);
+    assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
+    List<RowSet> results = new ArrayList<>();
+    shard
+        .watermarks()
+        .emittable()
+        .addListener(() -> results.add(shard.reader.tryRead(position, TABLE, createKeys(1))));
+
+    shard.watermarks().primaryVisible().advance(position);
+
+    assertThat(results.get(0).rows()).containsExactly(Row.of(SCHEMA, 1, "new"));
+    assertThat(shard.watermarks().visible().get()).isZero();
+  }
+
+  @Test
+  void queryBehindTheCacheAdmitsOnlyUnchangedKeys() {
+    TestShard shard = new TestShard();
+    shard.watermarks().primaryVisible().advance(shard.logChange("new", 2));
+
+    shard.reader.scheduler.submitQuery(PRINCIPAL, TABLE, createKeys(1, 2), 0, (rows, error) -> {});
+    shard.completeLoad(shard.loads.remove(), 0);
+
+    assertThat(shard.reader.tryRead(1, TABLE, createKeys(1, 2)).rows())
+        .containsExactly(null, Row.of(SCHEMA, 2, "new"));
+  }
+
+  @Test
+  void queryFarBehindTheCacheAdmitsNothing() {
+    TestShard shard = new TestShard();
+    shard.watermarks().primaryVisible().advance(Long.MAX_VALUE);
+    shard.logChange("new", 2);
+    IntStream.range(0, 3_000).forEach(index -> shard.logChange("other", 3));
+
+    shard.reader.scheduler.submitQuery(PRINCIPAL, TABLE, createKeys(1, 2), 0, (rows, error) -> {});
+    shard.completeLoad(shard.loads.remove(), 0);
+
+    assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
+    assertThat(shard.reader.tryRead(0, TABLE, createKeys(2)).rows())
+        .containsExactly(Row.of(SCHEMA, 2, "new"));
+  }
+
+  @Test
+  void schemaEpochChangesWhenMysqlExecutesADdlThatTheCacheHasPassed() {
+    TestShard shard = new TestShard();
+    long ddlPosition = shard.logTruncate();
+    shard.watermarks().primaryVisible().advance(ddlPosition);
+    shard.reader.scheduler.submitQuery(PRINCIPAL, TABLE, createKeys(1), 0, (rows, error) -> {});
+    TestShard.Load loadBeforeDdl = shard.loads.remove();
+    shard.completeLoad(loadBeforeDdl, 0);
+    assertThat(shard.reader.tryRead(ddlPosition, TABLE, List.of())).as("the old schema").isNull();
+
+    shard.watermarks().fed().advance(ddlPosition);
+    shard.watermarks().publishVisible(ddlPosition);
+    shard.reader.scheduler.submitQuery(PRINCIPAL, TABLE, createKeys(1), 1, (rows, error) -> {});
+
+    assertThat(shard.loads.remove().schemaEpoch()).isNotEqualTo(loadBeforeDdl.schemaEpoch());
   }
 
   @Test

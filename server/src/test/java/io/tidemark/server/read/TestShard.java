@@ -45,7 +45,7 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
           List.of(0));
 
   /** A query that has not returned. */
-  public record Load(List<Key> keys, CompletableFuture<RowSet> result) {}
+  public record Load(List<Key> keys, long schemaEpoch, CompletableFuture<RowSet> result) {}
 
   public final BlockingQueue<Load> loads = new LinkedBlockingQueue<>();
   public final ServingState servingState = new ServingState();
@@ -86,8 +86,15 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
     return Arrays.stream(ids).mapToObj(id -> Key.of(id)).toList();
   }
 
-  /** Feeds a transaction that sets the rows to {@code value}, or deletes them if it is null. */
+  /** Feeds the transaction of {@link #logChange} to MySQL. */
   public synchronized long feedChange(String value, long... ids) {
+    long position = logChange(value, ids);
+    watermarks.fed().advance(position);
+    return position;
+  }
+
+  /** Logs a transaction that sets the rows to {@code value}, or deletes them if it is null. */
+  public synchronized long logChange(String value, long... ids) {
     Map<Key, Row> state = new HashMap<>(states.get(states.size() - 1));
     List<RowImage> images = new ArrayList<>();
     for (long id : ids) {
@@ -100,7 +107,7 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
     transactions.put(
         position,
         new DecodedTransaction(position, policy == CachePolicy.NONE ? List.of() : images));
-    watermarks.fed().advance(position);
+    watermarks.durable().advance(position);
     return position;
   }
 
@@ -111,10 +118,10 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
     return position;
   }
 
-  /** Feeds a transaction that removes every row without row images. */
-  public synchronized long feedTruncate() {
+  /** Logs a transaction that removes every row without row images. */
+  public synchronized long logTruncate() {
     states.add(Map.of());
-    watermarks.fed().advance(states.size() - 1);
+    watermarks.durable().advance(states.size() - 1);
     return states.size() - 1;
   }
 
@@ -131,7 +138,7 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   @Override
   public CompletableFuture<RowSet> loadRows(
       TableName table, List<Key> keys, long minPosition, long schemaEpoch) {
-    Load load = new Load(keys, new CompletableFuture<>());
+    Load load = new Load(keys, schemaEpoch, new CompletableFuture<>());
     loads.add(load);
     return load.result();
   }

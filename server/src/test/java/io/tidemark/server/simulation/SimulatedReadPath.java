@@ -98,6 +98,9 @@ final class SimulatedReadPath implements ShardCopy {
         dispatcher.submitRequest(request);
       } else {
         history.checkRead(node.machine.id, position, keys, cached);
+        if (position > node.watermarks.visible().get()) {
+          history.incrementCount("reads ahead of MySQL");
+        }
       }
     } catch (TidemarkException e) {
       checkError(e);

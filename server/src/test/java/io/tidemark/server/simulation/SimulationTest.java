@@ -55,6 +55,7 @@ class SimulationTest {
               "kills within a role step",
               "lost disks",
               "queries",
+              "reads ahead of MySQL",
               "refusals",
               "rewinds",
               "snapshots",
