@@ -10,7 +10,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.NettyTransport;
@@ -23,9 +22,6 @@ import java.util.concurrent.TimeUnit;
 /** The listener of the binary protocol, on a node or a gateway. Thread-safe. */
 public final class BinaryServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
-
-  /** One connection's turn on its thread handles about 400 reads at most. */
-  private static final int MAX_BYTES_PER_TURN = 16 << 10;
 
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, ConnectionGroup> groups = new HashMap<>();
@@ -71,6 +67,7 @@ public final class BinaryServer implements AutoCloseable {
     serverChannel.close().awaitUninterruptibly();
     groups.values().forEach(group -> group.executeTask(group::close));
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    groups.values().forEach(ConnectionGroup::discardBuffers);
   }
 
   private ServerBootstrap createBootstrap(ListenerContext context) {
@@ -82,9 +79,6 @@ public final class BinaryServer implements AutoCloseable {
         .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(ChannelOption.SO_KEEPALIVE, true)
-        .childOption(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new FixedRecvByteBufAllocator(MAX_BYTES_PER_TURN).maxMessagesPerRead(1))
         .childHandler(
             new ChannelInitializer<SocketChannel>() {
               @Override
@@ -93,6 +87,7 @@ public final class BinaryServer implements AutoCloseable {
                   channel.pipeline().addLast(context.tlsHandlerFactory().apply(channel.alloc()));
                 }
                 ConnectionGroup group = requireNonNull(groups.get(channel.eventLoop()));
+                channel.config().setRecvByteBufAllocator(new ReceiveAllocator(group.receiveBuffer));
                 channel.pipeline().addLast(new ClientConnection(group, channel));
               }
             });

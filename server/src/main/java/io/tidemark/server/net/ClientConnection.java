@@ -63,7 +63,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     resources = group.resources;
     input = new InputBuffer(channel.alloc(), resources.buffers);
-    output = new OutputQueue(channel, resources);
+    output = new OutputQueue(channel, resources, group.sendBuffer);
     writer = new FrameWriter(output);
   }
 

@@ -26,6 +26,8 @@ final class ConnectionGroup {
 
   final ListenerContext context;
   final ListenerResources resources;
+  final ReusableBuffer receiveBuffer = new ReusableBuffer();
+  final ReusableBuffer sendBuffer = new ReusableBuffer();
   private final EventExecutor executor;
   private final FlushPacer pacer;
   private final IntObjectMap<ServedShard> shards = new IntObjectHashMap<>();
@@ -123,6 +125,12 @@ final class ConnectionGroup {
     shards.values().forEach(shard -> shard.events().removeListener(eventListener));
     dispatchers.values().forEach(ReadDispatcher::close);
     flushConnections();
+  }
+
+  /** Frees the thread's buffers. Call it after the event loop has stopped. */
+  void discardBuffers() {
+    receiveBuffer.discardBuffer();
+    sendBuffer.discardBuffer();
   }
 
   private <T> T findForShard(IntObjectMap<T> valuesByShard, int shard) {

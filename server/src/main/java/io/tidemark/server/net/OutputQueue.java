@@ -24,6 +24,7 @@ final class OutputQueue {
 
   private final Channel channel;
   private final ListenerResources resources;
+  private final ReusableBuffer sendBuffer;
   private final Queue<Segment> backlog = new ArrayDeque<>();
   private @Nullable ByteBuf openBuffer;
   private int nextBufferBytes = MIN_BUFFER_BYTES;
@@ -35,15 +36,16 @@ final class OutputQueue {
   /** Unsent bytes; {@code sharedArray} is the array that {@code buffer} wraps, if any. */
   private record Segment(ByteBuf buffer, byte @Nullable [] sharedArray) {}
 
-  OutputQueue(Channel channel, ListenerResources resources) {
+  OutputQueue(Channel channel, ListenerResources resources, ReusableBuffer sendBuffer) {
     this.channel = channel;
     this.resources = resources;
+    this.sendBuffer = sendBuffer;
   }
 
   /** Returns the buffer to append to. It is valid until the next call of another method. */
   ByteBuf getBuffer() {
     if (openBuffer == null) {
-      openBuffer = channel.alloc().directBuffer(nextBufferBytes);
+      openBuffer = sendBuffer.acquireBuffer(channel.alloc(), nextBufferBytes);
     }
     return openBuffer;
   }
