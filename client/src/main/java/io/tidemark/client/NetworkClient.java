@@ -24,7 +24,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,7 @@ final class NetworkClient extends TidemarkClient {
   private final List<Router> shardRouters = new ArrayList<>();
   private final @Nullable Router gatewayRouter;
   // Per shard, so that a stalled shard cannot exhaust a gateway connection's limit.
-  private final List<Semaphore> requestPermits = new ArrayList<>();
+  private final List<PendingRequests> pendingRequests = new ArrayList<>();
   private final @Nullable EventLoops ownedEventLoops;
   private final EventLoop eventLoop;
   private final TickClock clock;
@@ -60,7 +59,7 @@ final class NetworkClient extends TidemarkClient {
     clock = new TickClock(MILLISECONDS.toNanos(2 * MAX_TICK_MS), System.nanoTime());
     Connector connector = new Connector(eventLoops, eventLoop, config, options.clientName());
     for (ClientConfig.Shard shard : config.shards()) {
-      requestPermits.add(new Semaphore(options.maxPendingRequests()));
+      pendingRequests.add(new PendingRequests(options.maxPendingRequests()));
       shardRouters.add(new Router(listEndpoints(shard), connector, clock, options));
     }
     routers.addAll(shardRouters);
@@ -84,7 +83,9 @@ final class NetworkClient extends TidemarkClient {
     Map<Integer, StartPosition> starts = request.resolveStartPositions(shardCount);
     Subscription subscription = new Subscription(starts);
     starts.forEach(
-        (shard, start) -> getRouter(shard).openStream(shard, start, request, subscription));
+        (shard, start) ->
+            getRouter(shard)
+                .openStream(shard, start, request, subscription, pendingRequests.get(shard)));
     return subscription;
   }
 
@@ -131,7 +132,7 @@ final class NetworkClient extends TidemarkClient {
       checkTextLength("the group request", request.toString().length());
       return shardRouters
           .get(request.shard())
-          .submitRequest(new Request.Group(request), timeout, requestPermits.get(request.shard()));
+          .submitRequest(new Request.Group(request), timeout, pendingRequests.get(request.shard()));
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -161,7 +162,7 @@ final class NetworkClient extends TidemarkClient {
   }
 
   private <T> CompletableFuture<T> submitRequest(int shard, Request<T> request, Duration timeout) {
-    return getRouter(shard).submitRequest(request, timeout, requestPermits.get(shard));
+    return getRouter(shard).submitRequest(request, timeout, pendingRequests.get(shard));
   }
 
   private Router getRouter(int shard) {

@@ -33,10 +33,18 @@ final class NodeLink implements Connection.Listener {
   private @Nullable NodeRole role;
   private @Nullable TidemarkException lastError;
   private long silenceStartNs;
+  private long lastReceiveNs;
   private long reconnectTimeNs;
   private boolean isAwaitingResponse;
   private boolean isSilent;
   private int failureCount;
+  private boolean hasUnconfirmedDelay;
+  private boolean isAwaitingPong;
+  private long roundTripNs = Long.MAX_VALUE;
+
+  // Values of System.nanoTime, like the times of requests.
+  private long pingSendNs;
+  private long answeredPingSendNs = System.nanoTime();
 
   NodeLink(
       Function<Connection.Listener, Connection> connectionFactory,
@@ -57,6 +65,28 @@ final class NodeLink implements Connection.Listener {
     return lastError;
   }
 
+  /** Returns the shortest time in which the node has answered a ping, or Long.MAX_VALUE. */
+  long getRoundTripNs() {
+    return roundTripNs;
+  }
+
+  /**
+   * Returns whether the node caused a response to be missing for {@code delayNs} since {@code
+   * startNs}. The response may instead be queued in the client's own link or socket. The node
+   * caused it if it has been silent, or has answered a ping that was sent at least half of the
+   * delay later. Without such evidence, this method sends that ping.
+   */
+  boolean confirmDelay(long startNs, long delayNs) {
+    if (connection == null
+        || answeredPingSendNs - startNs >= delayNs / 2
+        || clock.hasElapsed(lastReceiveNs, delayNs)) {
+      return true;
+    }
+    hasUnconfirmedDelay = true;
+    sendPing(connection);
+    return false;
+  }
+
   /** Connects, pings and applies timeouts; {@code isActive} shortens the ping interval. */
   void onTick(boolean isActive) {
     long nowNs = clock.getTimeNs();
@@ -68,7 +98,7 @@ final class NodeLink implements Connection.Listener {
       }
     } else if (!isAwaitingResponse && role != null) {
       if (silenceNs >= (isActive ? ACTIVE_PING_INTERVAL_NS : STANDBY_PING_INTERVAL_NS)) {
-        connection.sendMessage(new Message.Ping());
+        sendPing(connection);
         startAwaitingResponse();
       }
     } else if (silenceNs >= SECONDS.toNanos(CLOSE_TIMEOUT_S)) {
@@ -89,17 +119,28 @@ final class NodeLink implements Connection.Listener {
 
   @Override
   public void onRole(NodeRole newRole) {
+    if (isAwaitingPong) {
+      isAwaitingPong = false;
+      answeredPingSendNs = pingSendNs;
+      roundTripNs = Math.min(roundTripNs, System.nanoTime() - pingSendNs);
+    } else if (role == null) {
+      sendPing(getConnection()); // Measures the round trip before any events are queued.
+    }
     if (newRole != role) {
       role = newRole;
       lastError = null;
       failureCount = 0;
       reportState();
+    } else if (hasUnconfirmedDelay) {
+      hasUnconfirmedDelay = false;
+      reportState(); // Overdue requests are checked again without waiting for a tick.
     }
   }
 
   @Override
   public void onBytesReceived() {
-    silenceStartNs = clock.getTimeNs();
+    lastReceiveNs = clock.getTimeNs();
+    silenceStartNs = lastReceiveNs;
     isAwaitingResponse = false;
     if (isSilent) {
       isSilent = false;
@@ -114,11 +155,20 @@ final class NodeLink implements Connection.Listener {
     }
     connection = null;
     role = null;
+    isAwaitingPong = false;
     isSilent = false;
     lastError = cause;
     long delayNs = Backoff.computeDelayNs(failureCount++, 1000);
     reconnectTimeNs = Math.max(reconnectTimeNs, clock.getTimeNs() + delayNs);
     reportState();
+  }
+
+  private void sendPing(Connection target) {
+    if (!isAwaitingPong) {
+      isAwaitingPong = true;
+      pingSendNs = System.nanoTime();
+      target.sendMessage(new Message.Ping());
+    }
   }
 
   private void startAwaitingResponse() {

@@ -44,6 +44,24 @@ final class NodeSet {
     return links.get(node).getConnection();
   }
 
+  /** Returns the shortest round trip to any node, or 0 before the first ping. */
+  long getRoundTripNs() {
+    long roundTripNs = Long.MAX_VALUE;
+    for (NodeLink link : links) {
+      roundTripNs = Math.min(roundTripNs, link.getRoundTripNs());
+    }
+    return roundTripNs == Long.MAX_VALUE ? 0 : roundTripNs;
+  }
+
+  /** Returns whether {@link NodeLink#confirmDelay} holds for every node of {@code nodeMask}. */
+  boolean confirmDelay(int nodeMask, long startNs, long delayNs) {
+    boolean isConfirmed = true;
+    for (int mask = nodeMask; mask != 0; mask &= mask - 1) {
+      isConfirmed &= links.get(Integer.numberOfTrailingZeros(mask)).confirmDelay(startNs, delayNs);
+    }
+    return isConfirmed;
+  }
+
   /** Records a position that some node has served, which a lagging node must reach. */
   void recordToken(Token token) {
     lagDetector.recordToken(token);

@@ -10,7 +10,6 @@ import io.tidemark.protocol.Token;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +44,11 @@ final class RequestDispatcher {
     this.hedgeDelayNs = hedgeDelayNs;
   }
 
-  /** Starts a request that holds one of {@code permits} until it finishes. */
+  /** Starts a request that counts in {@code pending} until it finishes. */
   <T> void startCall(
-      Request<T> request, long timeoutNs, CompletableFuture<T> future, Semaphore permits) {
+      Request<T> request, long timeoutNs, CompletableFuture<T> future, PendingRequests pending) {
     long nowNs = System.nanoTime();
-    Call<T> call = new Call<>(request, future, permits, nowNs, timeoutNs);
+    Call<T> call = new Call<>(request, future, pending, nowNs, timeoutNs);
     calls.add(call);
     hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + 1);
     call.startAttempt(nowNs);
@@ -83,7 +82,7 @@ final class RequestDispatcher {
   private final class Call<T> implements Connection.Exchange {
     private final Request<T> request;
     private final RetryState retryState = new RetryState();
-    private final Semaphore permits;
+    private final PendingRequests pending;
     private final long deadlineNs;
     private @Nullable CompletableFuture<T> pendingFuture;
     private @Nullable TidemarkException lastError;
@@ -95,10 +94,10 @@ final class RequestDispatcher {
     Call(
         Request<T> request,
         CompletableFuture<T> future,
-        Semaphore permits,
+        PendingRequests pending,
         long nowNs,
         long timeoutNs) {
-      this.permits = permits;
+      this.pending = pending;
       this.request = request;
       pendingFuture = future;
       deadlineNs = nowNs + timeoutNs;
@@ -122,7 +121,7 @@ final class RequestDispatcher {
 
     void startAttempt(long nowNs) {
       boolean isHedge = inFlightMask != 0 && hasHealthyAttempt();
-      if (isHedge && hedgeBudget < HEDGE_COST) {
+      if (isHedge && (hedgeBudget < HEDGE_COST || !isDelayedByNode(hedgeDelayNs))) {
         return;
       }
       int node = selectNode();
@@ -163,7 +162,7 @@ final class RequestDispatcher {
         }
       }
       pendingFuture = null;
-      permits.release();
+      pending.finishRequest();
       future.complete(result);
     }
 
@@ -184,7 +183,7 @@ final class RequestDispatcher {
       CompletableFuture<T> future = pendingFuture;
       if (future != null) {
         pendingFuture = null;
-        permits.release();
+        pending.finishRequest();
         future.completeExceptionally(error);
       }
     }
@@ -204,11 +203,16 @@ final class RequestDispatcher {
       return (inFlightMask & nodes.getSelector().getHealthyMask()) != 0;
     }
 
+    /** Returns whether the nodes caused the {@code delayNs} that ended at {@code nextActionNs}. */
+    private boolean isDelayedByNode(long delayNs) {
+      return nodes.confirmDelay(inFlightMask, nextActionNs - delayNs, delayNs);
+    }
+
     private boolean checkLag(long nowNs) {
       if (inFlightMask == 0 || servingNode == NodeSelector.NO_NODE) {
         return false;
       }
-      if (nowNs - nextActionNs < 0) {
+      if (nowNs - nextActionNs < 0 || !isDelayedByNode(LAG_THRESHOLD_NS)) {
         return true;
       }
       nodes.markLagging(inFlightMask, servingNode);

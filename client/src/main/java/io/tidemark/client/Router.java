@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -44,25 +43,31 @@ final class Router {
     dispatcher = new RequestDispatcher(nodes, hedgeDelayNs);
   }
 
-  <T> CompletableFuture<T> submitRequest(Request<T> request, Duration timeout, Semaphore permits) {
+  <T> CompletableFuture<T> submitRequest(
+      Request<T> request, Duration timeout, PendingRequests pending) {
     long timeoutNs = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
     CompletableFuture<T> future = new CompletableFuture<>();
-    if (!permits.tryAcquire()) {
+    if (!pending.tryStartRequest()) {
       future.completeExceptionally(
           TidemarkException.of(
               ErrorCode.OVERLOADED, "the client has reached maxPendingRequests for the shard"));
     } else if (eventLoop.inEventLoop()) {
-      startCall(request, timeoutNs, future, permits);
-    } else if (!tryExecute(() -> startCall(request, timeoutNs, future, permits))) {
+      startCall(request, timeoutNs, future, pending);
+    } else if (!tryExecute(() -> startCall(request, timeoutNs, future, pending))) {
       future.completeExceptionally(TidemarkClient.createClosedError());
     }
     return future;
   }
 
   void openStream(
-      int shard, StartPosition start, SubscriptionRequest request, Subscription subscription) {
+      int shard,
+      StartPosition start,
+      SubscriptionRequest request,
+      Subscription subscription,
+      PendingRequests pending) {
     var stream =
-        new ShardStream(shard, start, request, subscription, nodes, clock, this::tryExecute);
+        new ShardStream(
+            shard, start, request, subscription, pending, nodes, clock, this::tryExecute);
     if (!tryExecute(() -> addStream(stream))) {
       stream.fail(TidemarkClient.createClosedError());
     }
@@ -86,7 +91,7 @@ final class Router {
     }
     int activeMask = dispatcher.processCalls();
     for (ShardStream stream : streams) {
-      stream.updateNode();
+      stream.onTick();
       activeMask |= stream.getNodeMask();
     }
     int primaryNode = nodes.getSelector().getPrimaryNode();
@@ -124,13 +129,13 @@ final class Router {
   }
 
   private <T> void startCall(
-      Request<T> request, long timeoutNs, CompletableFuture<T> future, Semaphore permits) {
+      Request<T> request, long timeoutNs, CompletableFuture<T> future, PendingRequests pending) {
     if (closed) {
       future.completeExceptionally(TidemarkClient.createClosedError());
       return;
     }
     connectOnce();
-    dispatcher.startCall(request, timeoutNs, future, permits);
+    dispatcher.startCall(request, timeoutNs, future, pending);
   }
 
   private void addStream(ShardStream stream) {
@@ -140,7 +145,7 @@ final class Router {
     }
     connectOnce();
     streams.add(stream);
-    stream.updateNode();
+    stream.onTick();
   }
 
   private void removeStream(ShardStream stream) {

@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part of a subscription. It follows the selected node, resumes after the last received
- * batch and returns credit as batches are consumed. Confined to the client's event loop, except
- * {@link #recordConsumed}.
+ * batch and grants the credit that its {@link CreditWindow} allows. Confined to the client's event
+ * loop, except {@link #recordConsumed}.
  */
 final class ShardStream implements Connection.Exchange {
   private static final long HEARTBEAT_TIMEOUT_S = 10;
+  private static final int GRANTS_PER_WINDOW = 4;
 
   /** How long the stream avoids the nodes that refused it once another one serves it. */
   private static final long FAILURE_RETENTION_NS = SECONDS.toNanos(5);
@@ -34,6 +35,7 @@ final class ShardStream implements Connection.Exchange {
   private final NodeSet nodes;
   private final TickClock clock;
   private final Executor eventLoop;
+  private final CreditWindow window;
   private final long creditStepBytes;
   private final AtomicLong consumedBytes = new AtomicLong();
   private final MoveLimiter moveLimiter = new MoveLimiter();
@@ -48,11 +50,15 @@ final class ShardStream implements Connection.Exchange {
   private long lastActivityNs;
   private long nextActionNs;
 
+  /** Whether {@link #onFrame} is running, which ends by granting credit. */
+  private volatile boolean isDelivering;
+
   ShardStream(
       int shard,
       StartPosition start,
       SubscriptionRequest request,
       Subscription subscription,
+      PendingRequests pendingRequests,
       NodeSet nodes,
       TickClock clock,
       Executor eventLoop) {
@@ -63,7 +69,8 @@ final class ShardStream implements Connection.Exchange {
     this.clock = clock;
     this.eventLoop = eventLoop;
     resumePosition = start;
-    creditStepBytes = Math.max(1, request.getBufferBytes() / 4);
+    window = new CreditWindow(request.getBufferBytes(), pendingRequests, System.nanoTime());
+    creditStepBytes = Math.max(1, window.getSizeBytes() / GRANTS_PER_WINDOW);
   }
 
   /** Returns the bit of the node that this stream uses, or 0. */
@@ -71,8 +78,14 @@ final class ShardStream implements Connection.Exchange {
     return connection == null ? 0 : 1 << connection.getNode();
   }
 
+  void onTick() {
+    window.decaySize(System.nanoTime(), nodes.getRoundTripNs());
+    updateNode();
+    grantCredit();
+  }
+
   /** Subscribes at the selected node unless the stream is already there or must wait. */
-  void updateNode() {
+  private void updateNode() {
     long nowNs = clock.getTimeNs();
     if (connection != null) {
       checkTimeouts(connection, nowNs);
@@ -85,7 +98,7 @@ final class ShardStream implements Connection.Exchange {
         nextActionNs = nowNs + retryState.endRound();
       }
     } else if (getNodeMask() != 1 << node
-        && getFreeBytes() > 0
+        && computeFreeBytes() > 0
         && (connection == null || moveLimiter.tryMove(nowNs))) {
       cancelSubscription();
       openSubscription(nodes.getConnection(node));
@@ -117,7 +130,10 @@ final class ShardStream implements Connection.Exchange {
       nextActionNs = lastActivityNs + FAILURE_RETENTION_NS;
       nodes.markLagging(retryState.getFailedMask() & ~expiredMask, source.getNode());
     }
+    isDelivering = true;
     subscription.addBatch(batch, () -> recordConsumed(frameBytes));
+    isDelivering = false;
+    grantCredit(); // Shares a socket write with the reads that a listener has just started.
   }
 
   @Override
@@ -178,7 +194,7 @@ final class ShardStream implements Connection.Exchange {
     subscriptionId = target.registerExchange(this);
     isConfirmed = false;
     lastActivityNs = clock.getTimeNs();
-    serverCreditBytes = getFreeBytes();
+    serverCreditBytes = computeFreeBytes();
     target.sendMessage(
         new Message.Subscribe(
             subscriptionId,
@@ -189,21 +205,23 @@ final class ShardStream implements Connection.Exchange {
             (int) serverCreditBytes));
   }
 
-  private long getFreeBytes() {
-    return request.getBufferBytes() - (receivedBytes - consumedBytes.get());
+  private long computeFreeBytes() {
+    return window.updateLimitBytes(consumedBytes.get()) - receivedBytes;
   }
 
   /** Called by the consuming thread. Returns credit once per {@code creditStepBytes}. */
   private void recordConsumed(int frameBytes) {
     long totalBytes = consumedBytes.addAndGet(frameBytes);
-    if (totalBytes / creditStepBytes != (totalBytes - frameBytes) / creditStepBytes) {
+    if (!isDelivering
+        && totalBytes / creditStepBytes != (totalBytes - frameBytes) / creditStepBytes) {
       eventLoop.execute(this::grantCredit);
     }
   }
 
   private void grantCredit() {
-    long creditBytes = Math.min(getFreeBytes() - serverCreditBytes, Integer.MAX_VALUE);
-    if (connection != null && creditBytes > 0) {
+    long creditBytes = Math.min(computeFreeBytes() - serverCreditBytes, Integer.MAX_VALUE);
+    if (connection != null
+        && creditBytes >= Math.max(1, window.getSizeBytes() / GRANTS_PER_WINDOW)) {
       serverCreditBytes += creditBytes;
       lastActivityNs = clock.getTimeNs();
       connection.sendMessage(new Message.Credit(subscriptionId, (int) creditBytes));

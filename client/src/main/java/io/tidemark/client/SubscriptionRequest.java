@@ -56,7 +56,7 @@ public final class SubscriptionRequest {
     return keysOnly;
   }
 
-  /** Returns the limit on received, unconsumed bytes per shard. One batch may exceed it. */
+  /** Returns the upper limit on received, unconsumed bytes per shard. One batch may exceed it. */
   public int getBufferBytes() {
     return bufferBytes;
   }

@@ -8,6 +8,7 @@ package io.tidemark.client;
 final class TickClock {
   private final long maxStepNs;
   private long lastTickNs;
+  private long previousTimeNs;
   private long timeNs;
 
   TickClock(long maxStepNs, long systemTimeNs) {
@@ -16,8 +17,14 @@ final class TickClock {
   }
 
   void advanceTime(long systemTimeNs) {
+    previousTimeNs = timeNs;
     timeNs += Math.min(systemTimeNs - lastTickNs, maxStepNs);
     lastTickNs = systemTimeNs;
+  }
+
+  /** Returns whether {@code durationNs}, and one whole tick, have passed since {@code startNs}. */
+  boolean hasElapsed(long startNs, long durationNs) {
+    return startNs < previousTimeNs && timeNs - startNs >= durationNs;
   }
 
   long getTimeNs() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.StartPosition;
 import java.io.IOException;
 import java.time.Duration;
@@ -81,6 +82,15 @@ class GroupConsumerTest {
       client.sendGroupRequest(reset, Duration.ZERO).get();
       waitUntil("the second delivery", () -> handled.size() == 2);
       assertThat(handled).containsExactly(event, event);
+    }
+  }
+
+  @Test
+  void memberIdIsListedAsTheOwner() throws Exception {
+    try (GroupConsumer consumer = joinGroup(OPTIONS, handled::add)) {
+      assertThat(client.sendGroupRequest(GroupRequest.list(0), Duration.ZERO).get())
+          .extracting(GroupStatus::owner)
+          .containsExactly(consumer.getMemberId());
     }
   }
 

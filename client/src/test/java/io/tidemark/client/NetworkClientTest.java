@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -176,9 +177,31 @@ class NetworkClientTest {
   void creditBoundsAnUnpolledSubscription() throws Exception {
     setLogPosition(2000);
     Subscription subscription = subscribeFromEarliest(1000);
-    waitUntil("an idle connection", () -> nodes.stream().anyMatch(n -> n.pingCount.get() > 0));
+    waitUntil("an idle connection", () -> nodes.stream().anyMatch(n -> n.pingCount.get() > 1));
     assertThat(nodes.stream().mapToInt(node -> node.sentEventCount.get()).sum()).isBetween(1, 20);
     assertPositions(subscription, 1, 2000);
+  }
+
+  @Test
+  void unansweredReadsStopTheStreamUntilTheyFinish() throws Exception {
+    setLogPosition(2000);
+    nodes.forEach(node -> node.readError = ErrorCode.OVERLOADED);
+    Subscription subscription = subscribeFromEarliest(1000);
+    List<CompletableFuture<ReadResult>> results = new ArrayList<>();
+    Callable<Integer> readBackEvents =
+        () -> {
+          List<ChangeEvent> events = subscription.poll(Duration.ofMillis(200));
+          events.forEach(event -> results.add(client.readAsync(event)));
+          return events.size();
+        };
+    int ignoredCount = CreditWindow.IGNORED_REQUEST_COUNT;
+    waitUntil(
+        "the stream stops", () -> readBackEvents.call() == 0 && results.size() > ignoredCount);
+    assertThat(results.size()).isLessThan(2 * ignoredCount);
+
+    nodes.forEach(node -> node.readError = null);
+    waitUntil("the stream ends", () -> readBackEvents.call() == 0 && results.size() == 2000);
+    results.forEach(CompletableFuture::join);
   }
 
   @Test

@@ -109,13 +109,12 @@ public final class Gateway implements AutoCloseable {
     // The cache is correct only if the subscription omits no table, which the admin key ensures.
     ClientConfig nodes =
         config.withGateways(List.of()).withApiKey(requireNonNull(config.adminKey()));
-    TidemarkClient client = connectClient(nodes, UpstreamFrames::allocateRelayedFrame);
     servingState.update(NodeRole.REPLICA, true);
     ListenerContext context =
         new ListenerContext(
             "gateway " + address,
             servingState,
-            startShards(nodes, client),
+            startShards(nodes),
             apiKeys::authenticate,
             tls == null ? null : tls::newListenerHandler);
     var socketAddress = new InetSocketAddress(address.host(), address.port());
@@ -125,7 +124,14 @@ public final class Gateway implements AutoCloseable {
       scheduler.scheduleWithFixedDelay(
           () -> reloadCertificate(tls), 0, CERTIFICATE_CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
-    LOG.info("Serving {} shards on {}", client.getShardCount(), address);
+    LOG.info("Serving {} shards on {}", nodes.shards().size(), address);
+  }
+
+  private List<TidemarkClient> connectClients(
+      ClientConfig nodes, IntFunction<byte[]> frameAllocator) {
+    return Stream.generate(() -> connectClient(nodes, frameAllocator))
+        .limit(Math.min(nodes.shards().size(), ListenerSettings.DEFAULTS.threadCount()))
+        .toList();
   }
 
   private TidemarkClient connectClient(ClientConfig nodes, IntFunction<byte[]> frameAllocator) {
@@ -138,25 +144,27 @@ public final class Gateway implements AutoCloseable {
     return client;
   }
 
-  private List<ServedShard> startShards(ClientConfig nodes, TidemarkClient client) {
+  private List<ServedShard> startShards(ClientConfig nodes) {
+    int shardCount = nodes.shards().size();
     long heapBytes = Runtime.getRuntime().maxMemory();
-    long recentBytes = Math.min(MAX_RECENT_BYTES, heapBytes / 8 / client.getShardCount());
-    // Live events get threads and connections of their own, so that replays cannot delay them.
+    long recentBytes = Math.min(MAX_RECENT_BYTES, heapBytes / 8 / shardCount);
+    // Live events, replays and reads have separate threads and connections. A consumer that is
+    // behind needs both of the latter, and its cache misses must not queue behind its events.
     List<TidemarkClient> liveClients =
-        Stream.generate(
-                () ->
-                    connectClient(
-                        nodes, length -> UpstreamFrames.allocateLiveFrame(length, recentBytes)))
-            .limit(Math.min(client.getShardCount(), ListenerSettings.DEFAULTS.threadCount()))
-            .toList();
+        connectClients(nodes, length -> UpstreamFrames.allocateLiveFrame(length, recentBytes));
+    List<TidemarkClient> relayClients = connectClients(nodes, UpstreamFrames::allocateRelayedFrame);
+    List<TidemarkClient> readClients = connectClients(nodes, UpstreamFrames::allocateRelayedFrame);
     // Decoded events take about three times their encoded size.
     FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * RelayReader.UPSTREAM_BUFFER_BYTES));
-    Upstream upstream = new Upstream(client, relayLimit, new FairLimit(MAX_FORWARDED_WAITS));
-    ReadSettings settings =
-        ReadSettings.DEFAULTS.withCacheBytes(heapBytes / 8 / client.getShardCount());
+    FairLimit waitLimit = new FairLimit(MAX_FORWARDED_WAITS);
+    ReadSettings settings = ReadSettings.DEFAULTS.withCacheBytes(heapBytes / 8 / shardCount);
     StreamMetrics streamMetrics = StreamMetrics.register(registry);
     List<ServedShard> shards = new ArrayList<>();
-    for (int number = 0; number < client.getShardCount(); number++) {
+    for (int number = 0; number < shardCount; number++) {
+      int clientIndex = number % liveClients.size();
+      var upstream =
+          new Upstream(
+              readClients.get(clientIndex), relayClients.get(clientIndex), relayLimit, waitLimit);
       var shard =
           new GatewayShard(
               number,
@@ -166,7 +174,7 @@ public final class Gateway implements AutoCloseable {
               scheduler,
               streamMetrics,
               registry);
-      shard.subscribeUpstream(liveClients.get(number % liveClients.size()));
+      shard.subscribeUpstream(liveClients.get(clientIndex));
       shards.add(shard.toServedShard());
     }
     return shards;

@@ -151,7 +151,7 @@ final class RelayReader implements EventReader {
               + "' has too many replays and snapshots on this gateway");
     }
     try {
-      Subscription subscription = shard.upstream.client().subscribe(builder.build());
+      Subscription subscription = shard.upstream.relayClient().subscribe(builder.build());
       subscription.setReadableListener(onReadable);
       return subscription;
     } catch (RuntimeException e) {

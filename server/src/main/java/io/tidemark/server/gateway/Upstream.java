@@ -17,13 +17,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * A gateway's client of the nodes, and the limits on what consumers may send through it.
+ * A gateway's clients of the nodes, and the limits on what consumers may send through it.
  * Thread-safe.
  *
- * @param relayLimit counts the upstream subscriptions that serve one subscriber each
+ * @param client sends reads and waits
+ * @param relayClient holds the upstream subscriptions that serve one subscriber each
+ * @param relayLimit counts those subscriptions
  * @param waitLimit counts the forwarded waits
  */
-record Upstream(TidemarkClient client, FairLimit relayLimit, FairLimit waitLimit)
+record Upstream(
+    TidemarkClient client, TidemarkClient relayClient, FairLimit relayLimit, FairLimit waitLimit)
     implements ServedShard.WaitHandler, ServedShard.GroupHandler {
   @Override
   public CompletableFuture<Message.WaitResult> awaitToken(

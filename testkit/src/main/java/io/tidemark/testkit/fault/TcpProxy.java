@@ -9,19 +9,22 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Forwards loopback connections to one address, and can block either direction. Blocked bytes are
  * delivered when the direction is unblocked, as TCP's retransmissions are after a partition. While
  * the target refuses connections, so does the proxy. Thread-safe.
  */
-final class TcpProxy implements AutoCloseable {
+public final class TcpProxy implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 16;
 
   private static final long PROBE_INTERVAL_MS = 20;
 
   private final int port;
   private final InetSocketAddress target;
+  private final BandwidthLimit responseLimit;
+  private final AtomicLong responseBytes = new AtomicLong();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private ServerSocket listener;
   private volatile boolean isClosed;
@@ -29,9 +32,21 @@ final class TcpProxy implements AutoCloseable {
   private boolean isResponseBlocked;
 
   TcpProxy(int port, InetSocketAddress target) throws IOException {
+    this(port, target, new BandwidthLimit(Long.MAX_VALUE));
+  }
+
+  /** Starts a proxy whose responses pass through {@code responseLimit}. */
+  public TcpProxy(int port, InetSocketAddress target, BandwidthLimit responseLimit)
+      throws IOException {
+    this.responseLimit = responseLimit;
     this.port = port;
     this.target = target;
     listener = startListener();
+  }
+
+  /** Returns the bytes that the proxy has read from the target. */
+  public long getResponseBytes() {
+    return responseBytes.get();
   }
 
   synchronized void setBlocked(boolean blocksRequests, boolean blocksResponses) {
@@ -119,6 +134,10 @@ final class TcpProxy implements AutoCloseable {
     try {
       destination.setTcpNoDelay(true);
       for (int length = 0; length >= 0; length = source.getInputStream().read(buffer)) {
+        if (!isRequest) {
+          responseBytes.addAndGet(length);
+          responseLimit.awaitTransfer(length);
+        }
         awaitUnblocked(isRequest);
         destination.getOutputStream().write(buffer, 0, length);
         totalBytes += length;

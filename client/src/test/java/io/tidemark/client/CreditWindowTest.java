@@ -1,0 +1,74 @@
+package io.tidemark.client;
+
+import static io.tidemark.client.CreditWindow.IGNORED_REQUEST_COUNT;
+import static io.tidemark.client.CreditWindow.MIN_BYTES;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class CreditWindowTest {
+  private static final int MAX_BYTES = 2 << 20;
+  private static final int EVENT_BYTES = 512;
+
+  @Property(seed = "1", tries = 100)
+  void pendingReadBacksStayWithinOneWindow(@ForAll Random random) {
+    PendingRequests requests = new PendingRequests(MIN_BYTES / EVENT_BYTES + IGNORED_REQUEST_COUNT);
+    CreditWindow window = new CreditWindow(MIN_BYTES, requests, 0);
+    long polledBytes = 0;
+    for (int step = 0; step < 200; step++) {
+      long freeEventCount = (window.updateLimitBytes(polledBytes) - polledBytes) / EVENT_BYTES;
+      long pendingCount = requests.getStartedCount() - requests.getFinishedCount();
+      assertThat(freeEventCount + pendingCount).as("events or reads in progress").isPositive();
+      for (long count = random.nextLong(freeEventCount + 1); count > 0; count--) {
+        polledBytes += EVENT_BYTES;
+        assertThat(requests.tryStartRequest()).isTrue();
+      }
+      for (long count = Math.min(pendingCount, random.nextInt(50)); count > 0; count--) {
+        requests.finishRequest();
+      }
+    }
+  }
+
+  @Example
+  void constantBacklogOfOtherRequestsDoesNotStopTheStream() {
+    PendingRequests requests = new PendingRequests(1000);
+    CreditWindow window = new CreditWindow(MIN_BYTES, requests, 0);
+    for (int count = 0; count < 1000; count++) {
+      requests.tryStartRequest();
+    }
+    assertThat(window.updateLimitBytes(MIN_BYTES)).isEqualTo(MIN_BYTES);
+    for (int count = 0; count < 1000; count++) {
+      requests.finishRequest();
+      requests.tryStartRequest();
+    }
+    assertThat(window.updateLimitBytes(MIN_BYTES)).isEqualTo(2L * MIN_BYTES);
+  }
+
+  @Example
+  void sizeFollowsTheConsumersThroughput() {
+    assertThat(simulateSizeBytes(100_000, 10)).isBetween((long) MIN_BYTES, MIN_BYTES + 1000L);
+    assertThat(simulateSizeBytes(10_000_000, 10)).isBetween(900_000L, 1_100_000L);
+  }
+
+  @Example
+  void sizeReachesTheMaximumOnALinkWithALongRoundTrip() {
+    assertThat(simulateSizeBytes(100_000_000, 300)).isEqualTo(MAX_BYTES);
+  }
+
+  /** Consumes at most one window per round trip, and returns the final size. */
+  private static long simulateSizeBytes(long bytesPerSecond, long roundTripMs) {
+    CreditWindow window = new CreditWindow(MAX_BYTES, new PendingRequests(1), 0);
+    long roundTripNs = MILLISECONDS.toNanos(roundTripMs);
+    long polledBytes = 0;
+    for (int round = 1; round <= 100; round++) {
+      polledBytes += Math.min(window.getSizeBytes(), bytesPerSecond * roundTripMs / 1000);
+      window.decaySize(round * roundTripNs, roundTripNs);
+      window.updateLimitBytes(polledBytes);
+    }
+    return window.getSizeBytes();
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.testkit.fault;
+
+import java.util.concurrent.TimeUnit;
+
+/** A link's capacity, which connections share in the order of their transfers. Thread-safe. */
+public final class BandwidthLimit {
+  private final long bytesPerSecond;
+  private long idleTimeNs = System.nanoTime();
+
+  /** Creates an idle link. */
+  public BandwidthLimit(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Blocks until the link has carried {@code byteCount} more bytes. */
+  void awaitTransfer(int byteCount) throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(reserveTransfer(byteCount));
+  }
+
+  private synchronized long reserveTransfer(int byteCount) {
+    long nowNs = System.nanoTime();
+    long delayNs =
+        Math.max(0, idleTimeNs - nowNs) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+    idleTimeNs = nowNs + delayNs;
+    return delayNs;
+  }
+}
