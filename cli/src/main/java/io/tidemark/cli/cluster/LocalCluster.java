@@ -16,6 +16,7 @@ import io.tidemark.server.config.ShardSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -45,10 +46,12 @@ public final class LocalCluster implements AutoCloseable {
   private static final String NODE_OPTIONS_VARIABLE = "TIDEMARK_NODE_JAVA_OPTS";
 
   private final ClusterDirectory directory;
+  private final Path markerDirectory;
   private final boolean isTemporary;
   private final AdminClient adminClient;
   private volatile List<String> nodeJavaOptions = List.of();
   private volatile @Nullable PortReservation portReservation;
+  private volatile @Nullable CleanupProcess cleanupProcess;
   private boolean isDeleted;
 
   private LocalCluster(ClusterDirectory directory, boolean isTemporary) throws IOException {
@@ -59,7 +62,9 @@ public final class LocalCluster implements AutoCloseable {
     }
     this.directory = directory;
     this.isTemporary = isTemporary;
-    this.adminClient = new AdminClient(directory.loadConfig().createClientConfig());
+    ClusterConfig config = directory.loadConfig();
+    this.markerDirectory = config.markerDirectory();
+    this.adminClient = new AdminClient(config.createClientConfig());
   }
 
   /** Writes the configuration and credentials of a new local cluster. Starts nothing. */
@@ -91,6 +96,8 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster openTemporary(Path directory) throws IOException {
     LocalCluster cluster = new LocalCluster(new ClusterDirectory(directory), true);
+    cluster.cleanupProcess =
+        new CleanupProcess(List.of(cluster.markerDirectory, cluster.directory.path()));
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "local-cluster-cleanup"));
     return cluster;
   }
@@ -182,9 +189,13 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Stops every node and keeps the data. */
+  /**
+   * Stops every node and keeps the data. It deletes the recovery markers, as a reboot does, so that
+   * nothing remains outside the cluster's directory. The next start therefore needs all nodes.
+   */
   public void stop() throws IOException, InterruptedException {
     stopProcesses(getNodeIds(), "TERM");
+    deleteMarkers();
   }
 
   /** Stops one node, which first hands its primary role to a peer. */
@@ -216,8 +227,11 @@ public final class LocalCluster implements AutoCloseable {
     isDeleted = true;
     try {
       stopProcesses(getNodeIds(), "KILL");
-      DurableFiles.deleteRecursively(directory.loadConfig().markerDirectory());
+      deleteMarkers();
       DurableFiles.deleteRecursively(directory.path());
+      if (cleanupProcess != null) {
+        cleanupProcess.cancelCleanup();
+      }
       if (portReservation != null) {
         portReservation.close();
       }
@@ -227,6 +241,17 @@ public final class LocalCluster implements AutoCloseable {
       // The shutdown hook repeats the cleanup.
       isDeleted = false;
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void deleteMarkers() throws IOException {
+    for (String nodeId : getNodeIds()) {
+      DurableFiles.deleteRecursively(markerDirectory.resolve(nodeId));
+    }
+    try {
+      Files.deleteIfExists(markerDirectory);
+    } catch (FileSystemException e) {
+      LOG.debug("Keeping marker_directory {}, which has other uses", markerDirectory, e);
     }
   }
 

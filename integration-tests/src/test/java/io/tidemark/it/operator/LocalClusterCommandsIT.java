@@ -3,11 +3,14 @@ package io.tidemark.it.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.ProcessIdentity;
+import io.tidemark.cli.support.Polling;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.HostPort;
@@ -16,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -117,6 +121,7 @@ class LocalClusterCommandsIT {
 
     runClusterCommand("stop").assertSuccess();
     assertThat(processes).noneMatch(ProcessIdentity::isRunning);
+    assertThat(new ClusterDirectory(directory).loadConfig().markerDirectory()).doesNotExist();
     assertThat(runClientCommand("status").exitStatus()).isEqualTo(1);
 
     DurableFiles.deleteRecursively(Path.of(paused.path("data_directory").asText()));
@@ -125,6 +130,25 @@ class LocalClusterCommandsIT {
     assertThat(
             runClientCommand("sql", "--node-id=s0-c", "TABLE shop.kept").assertSuccess().stdout())
         .isEqualTo("id\n42\n");
+  }
+
+  @Test
+  void deletesTemporaryClusterOfKilledCommand(@TempDir Path parentDirectory) throws Exception {
+    ProcessBuilder builder = Launcher.createProcessBuilder("demo");
+    builder.environment().put("TIDEMARK_JAVA_OPTS", "-Djava.io.tmpdir=" + parentDirectory);
+    Process demo = ChildProcesses.start(builder);
+    ClusterDirectory cluster;
+    Path markerDirectory;
+    try {
+      waitUntil(() -> findCluster(parentDirectory).isPresent());
+      cluster = findCluster(parentDirectory).orElseThrow();
+      markerDirectory = cluster.loadConfig().markerDirectory();
+      waitUntil(() -> Files.exists(markerDirectory.resolve("s0-a")));
+    } finally {
+      demo.destroyForcibly();
+    }
+
+    waitUntil(() -> Files.notExists(markerDirectory) && Files.notExists(cluster.path()));
   }
 
   @Test
@@ -139,6 +163,16 @@ class LocalClusterCommandsIT {
     assertThat(result.stderr()).contains("port " + usedPort + " of node s0-a is in use");
     assertThat(otherDirectory).doesNotExist();
     assertThat(runClusterCommand("start", "--shards=2").exitStatus()).isEqualTo(2);
+  }
+
+  private static Optional<ClusterDirectory> findCluster(Path parentDirectory) throws IOException {
+    try (Stream<Path> paths = Files.list(parentDirectory)) {
+      return paths.map(ClusterDirectory::new).filter(ClusterDirectory::isInitialized).findAny();
+    }
+  }
+
+  private static void waitUntil(Polling.Condition condition) throws Exception {
+    assertThat(Polling.waitUntil(TestCluster.TIMEOUT, condition)).isTrue();
   }
 
   private static JsonNode fetchNodes() throws Exception {
