@@ -26,8 +26,9 @@
     <formatter.version>1.28.0</formatter.version>
     <kafka.version>4.4.0</kafka.version>
     <slf4j.version>2.0.20</slf4j.version>
-    <excludedGroups>${excluded.long.tag},${excluded.tools.tag}</excludedGroups>
+    <excludedGroups>${excluded.long.tag},${excluded.procedures.tag},${excluded.tools.tag}</excludedGroups>
     <excluded.long.tag>long</excluded.long.tag>
+    <excluded.procedures.tag>procedures</excluded.procedures.tag>
     <excluded.tools.tag>external-tools</excluded.tools.tag>
     <!-- One integration test class at a time per 8 cores, and at least one. -->
     <it.forkCount>0.125C</it.forkCount>
@@ -270,10 +271,18 @@
       </properties>
     </profile>
     <profile>
-      <!-- Also runs the tests tagged "long". -->
+      <!-- Also runs the tests tagged "long" or "procedures". -->
       <id>long</id>
       <properties>
         <excluded.long.tag>no-tag</excluded.long.tag>
+        <excluded.procedures.tag>no-tag</excluded.procedures.tag>
+      </properties>
+    </profile>
+    <profile>
+      <!-- Also runs the tests of operator procedures, such as replace-node. CI always uses it. -->
+      <id>procedures</id>
+      <properties>
+        <excluded.procedures.tag>no-tag</excluded.procedures.tag>
       </properties>
     </profile>
     <profile>

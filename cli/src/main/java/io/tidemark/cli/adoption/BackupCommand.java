@@ -35,7 +35,7 @@ public final class BackupCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, SQLException {
     NodeConfig node = NodeConfig.load(configFile, nodeId);
-    NodeStatus status = new AdminClient(node.createClientConfig()).fetchStatus(nodeId);
+    NodeStatus status = new AdminClient(node.cluster().createClientConfig()).fetchStatus(nodeId);
     if (!status.role().isServing()) {
       throw new CommandException("node " + nodeId + " does not serve: " + status.detail());
     }

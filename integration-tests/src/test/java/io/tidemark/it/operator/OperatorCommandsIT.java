@@ -121,7 +121,7 @@ class OperatorCommandsIT {
   }
 
   @Test
-  @Tag("long")
+  @Tag("procedures")
   void replacesLostPrimary() throws Exception {
     try (ReadBackLoad load = new ReadBackLoad(cluster, "replaced")) {
       String lostId = cluster.waitForPrimary(0).id();
@@ -141,7 +141,7 @@ class OperatorCommandsIT {
   }
 
   @Test
-  @Tag("long")
+  @Tag("procedures")
   void forcesRecoveryOnlyWhenNeededAndConfirmed() throws Exception {
     assertThat(cluster.runCommand("force-recover", "--shard=0", "--accept-data-loss").stderr())
         .contains("has a primary");

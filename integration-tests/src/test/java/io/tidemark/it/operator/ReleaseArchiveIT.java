@@ -3,6 +3,7 @@ package io.tidemark.it.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.cluster.ProcessIdentity;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.it.support.CommandResult;
@@ -10,11 +11,12 @@ import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.control.MysqlInstallation;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
-import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -26,10 +28,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the release archive outside the checkout. */
+/** Runs the release archive outside the checkout, with the nodes started as its unit specifies. */
 class ReleaseArchiveIT {
   @TempDir private static Path installationDirectory;
   private static Path homeDirectory;
+  private static SystemdUnit unit;
 
   private final Map<String, Process> processByNodeId = new HashMap<>();
   @TempDir private Path directory;
@@ -43,6 +46,7 @@ class ReleaseArchiveIT {
                 "tar", "-xzf", archive.toString(), "-C", installationDirectory.toString()))
         .assertSuccess();
     homeDirectory = installationDirectory.resolve(name);
+    unit = SystemdUnit.load(homeDirectory.resolve("deploy/systemd/tidemark@.service"));
     Files.createSymbolicLink(
         installationDirectory.resolve("tidemark"), homeDirectory.resolve("bin/tidemark"));
   }
@@ -69,13 +73,11 @@ class ReleaseArchiveIT {
   }
 
   @Test
-  @Tag("long")
+  @Tag("procedures")
   void rebuildsReplacedNodeFromItsNewBundle() throws Exception {
     startCluster();
     runCommand("sql", "CREATE DATABASE shop").assertSuccess();
-    Process lostNode = processByNodeId.remove("s0-a");
-    lostNode.destroy();
-    lostNode.waitFor();
+    stopNode("s0-a");
     DurableFiles.deleteRecursively(loadConfig().getNode("s0-a").dataDirectory());
 
     runCommand("replace-node", "--node-id=s0-a", "--host=127.0.0.2").assertSuccess();
@@ -94,15 +96,37 @@ class ReleaseArchiveIT {
   }
 
   @Test
+  @Tag("procedures")
+  void switchesOverOnStopAndKeepsTheMarkerAcrossARestart() throws Exception {
+    startCluster();
+    AdminClient client = createAdminClient();
+    String primaryId = client.getPrimary(0).id();
+
+    stopNode(primaryId);
+
+    String successorId = client.getPrimary(0).id();
+    assertThat(getLogFile(primaryId)).content().containsIgnoringCase("switchover");
+
+    // With a peer down, only a node that still has its marker can complete the quorum.
+    stopNode(successorId);
+    assertThat(Polling.waitUntil(TestCluster.TIMEOUT, () -> client.findPrimary(0).isEmpty()))
+        .isTrue();
+    startNode(primaryId);
+    assertThat(Polling.waitUntil(TestCluster.TIMEOUT, () -> client.findPrimary(0).isPresent()))
+        .isTrue();
+    runCommand("sql", "CREATE DATABASE shop").assertSuccess();
+  }
+
+  @Test
   void containsDeploymentFilesAndConnector() {
-    assertThat(homeDirectory.resolve("deploy/systemd/tidemark@.service")).isRegularFile();
+
     assertThat(homeDirectory.resolve("deploy/prometheus/alerts.yaml")).isRegularFile();
     assertThat(homeDirectory.resolve("kafka-connect/tidemark-kafka-connect"))
         .isDirectoryContaining("glob:**/tidemark-kafka-connect*.jar");
   }
 
   @Test
-  @Tag("long")
+  @Tag("procedures")
   void runsDemo() throws Exception {
     assertThat(runCommand("demo").assertSuccess().stdout()).contains("Tidemark");
   }
@@ -127,14 +151,51 @@ class ReleaseArchiveIT {
 
   private void startNode(String nodeId) throws Exception {
     ProcessBuilder builder =
-        createProcessBuilder(
-            "node", "--config=cluster/bundles/" + nodeId + "/cluster.yaml", "--node-id", nodeId);
-    builder.redirectError(new File("target/release-" + nodeId + ".log"));
+        unit.createProcessBuilder(
+            Map.of(
+                "/opt/tidemark",
+                homeDirectory.toString(),
+                "/etc/tidemark",
+                directory.resolve("cluster/bundles/" + nodeId).toString(),
+                "%i",
+                nodeId));
+    // An operator sets these in the unit's EnvironmentFile.
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder
+        .environment()
+        .put(
+            MysqlInstallation.HOME_VARIABLE,
+            MysqlInstallation.locate().getHomeDirectory().toString());
+    builder.redirectError(getLogFile(nodeId).toFile());
     processByNodeId.put(nodeId, ChildProcesses.start(builder));
   }
 
+  /** Sends SIGTERM to the main process, which must leave no process for the final SIGKILL. */
+  private void stopNode(String nodeId) throws Exception {
+    assertThat(unit.getValue("KillMode")).isEqualTo("mixed");
+    ProcessIdentity mysql =
+        ProcessIdentity.find(createAdminClient().fetchStatus(nodeId).mysqlPid()).orElseThrow();
+    Process node = processByNodeId.remove(nodeId);
+    node.destroy();
+    assertThat(node.waitFor(Long.parseLong(unit.getValue("TimeoutStopSec")), TimeUnit.SECONDS))
+        .isTrue();
+    assertThat(node.exitValue()).hasToString(unit.getValue("SuccessExitStatus"));
+    assertThat(mysql.isRunning()).isFalse();
+    assertThat(loadConfig().getNode(nodeId).dataDirectory().resolve("mysql.log"))
+        .content()
+        .contains("Shutdown complete");
+  }
+
+  private static Path getLogFile(String nodeId) {
+    return Path.of("target/release-" + nodeId + ".log");
+  }
+
+  private AdminClient createAdminClient() throws IOException {
+    return new AdminClient(loadConfig().createClientConfig());
+  }
+
   private void waitUntilHealthy() throws Exception {
-    AdminClient client = new AdminClient(loadConfig().createClientConfig());
+    AdminClient client = createAdminClient();
     assertThat(
             Polling.waitUntil(
                 TestCluster.TIMEOUT, () -> StatusReport.isHealthy(client.fetchStatuses())))

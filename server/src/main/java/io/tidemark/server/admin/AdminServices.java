@@ -1,6 +1,7 @@
 package io.tidemark.server.admin;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.NodeConfig;
@@ -20,7 +21,7 @@ public final class AdminServices implements AutoCloseable {
   private final MeterRegistry registry;
 
   /** Creates the parts that the consensus layer needs. Starts no thread. */
-  public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
+  public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) {
     this.apiKeys = new ApiKeys(config.credentials());
     this.keyStore = new ServiceKeyStore(apiKeys);
     this.reloader = new ConfigReloader(config, tls, registry);
@@ -40,6 +41,11 @@ public final class AdminServices implements AutoCloseable {
   /** Returns the address at which this node now dials the Raft listener of {@code peerId}. */
   public HostPort getRaftAddress(String peerId) {
     return reloader.getRaftAddress(peerId);
+  }
+
+  /** Returns the nodes' addresses and authorities, as the same instance until they change. */
+  public ClientConfig getClientConfig() {
+    return reloader.getClientConfig();
   }
 
   /** Adds the HTTP routes and starts to watch the configuration files. */

@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies changed certificates, and changed addresses and generations of peers, without a restart.
+ * Applies changed certificates, and changed addresses and generations of nodes, without a restart.
  * An invalid file is reported, and the previous content stays in effect. Thread-safe.
  */
 final class ConfigReloader implements AutoCloseable {
@@ -45,8 +45,8 @@ final class ConfigReloader implements AutoCloseable {
   private boolean isMysqlReloadPending;
 
   /** Restricts {@code tls} to the peers of {@code config}. Starts no thread. */
-  ConfigReloader(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
-    this.clientConfig = config.createClientConfig();
+  ConfigReloader(NodeConfig config, NodeTls tls, MeterRegistry registry) {
+    this.clientConfig = createClientConfig(config, tls);
 
     this.config = config;
     this.tls = tls;
@@ -84,7 +84,7 @@ final class ConfigReloader implements AutoCloseable {
       if (tls.reloadIfChanged()) {
         LOG.info("Loaded changed certificates; this node's expires at {}", tls.getExpiryTime());
         isMysqlReloadPending = true;
-        clientConfig = config.createClientConfig();
+        updateClientConfig();
       }
     } catch (IOException e) {
       problems.add(e.toString());
@@ -124,8 +124,19 @@ final class ConfigReloader implements AutoCloseable {
     }
     tls.setPeers(newConfig.getPeers());
     config = newConfig;
-    clientConfig = newConfig.createClientConfig();
+    updateClientConfig();
     appliedConfigBytes = configBytes;
+  }
+
+  private static ClientConfig createClientConfig(NodeConfig config, NodeTls tls) {
+    return config.cluster().createClientConfig(config.credentials(), tls.getAuthorityPem());
+  }
+
+  private void updateClientConfig() {
+    ClientConfig newClientConfig = createClientConfig(config, tls);
+    if (!newClientConfig.equals(clientConfig)) {
+      clientConfig = newClientConfig;
+    }
   }
 
   private void reportProblems(String problems) {

@@ -54,13 +54,19 @@ public record ClusterConfig(
 
   /** Returns the content of {@code client.json}, from the stored credentials. */
   public ClientConfig createClientConfig() throws IOException {
-    Credentials credentials = Credentials.load(credentialsDirectory);
+    return createClientConfig(
+        Credentials.load(credentialsDirectory),
+        Files.readString(credentialsDirectory.resolve(Credentials.AUTHORITY_FILE_NAME)));
+  }
+
+  /** Returns the content of {@code client.json} for the given secrets and authorities. */
+  public ClientConfig createClientConfig(Credentials credentials, String authorityPem) {
     return new ClientConfig(
         credentials.apiKey(),
         credentials.adminKey(),
         new ClientConfig.MysqlAccount(
             credentials.applicationUser(), credentials.applicationPassword()),
-        Files.readString(credentialsDirectory.resolve(Credentials.AUTHORITY_FILE_NAME)),
+        authorityPem,
         shards.stream()
             .map(
                 shard ->

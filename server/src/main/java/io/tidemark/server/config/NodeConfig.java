@@ -1,7 +1,5 @@
 package io.tidemark.server.config;
 
-import io.tidemark.client.ClientConfig;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,11 +29,6 @@ public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Creden
   /** Returns the other two nodes of the shard. */
   public List<NodeSpec> getPeers() {
     return getShardSpec().nodes().stream().filter(node -> !node.id().equals(self.id())).toList();
-  }
-
-  /** Returns the configuration with which this node reaches other nodes as a client. */
-  public ClientConfig createClientConfig() throws IOException {
-    return cluster.createClientConfig();
   }
 
   public boolean isSeed() {

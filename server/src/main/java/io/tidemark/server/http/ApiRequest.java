@@ -77,7 +77,7 @@ public final class ApiRequest {
     return Objects.requireNonNull(principal, "a public route has no principal");
   }
 
-  /** Returns the I/O thread of the request's connection. */
+  /** Returns the connection's I/O thread, which charges each task to the request's API key. */
   public Executor getExecutor() {
     return executor;
   }

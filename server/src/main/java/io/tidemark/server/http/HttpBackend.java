@@ -7,11 +7,13 @@ import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.stream.EventSource;
 import io.tidemark.server.watermark.ServingState;
+import java.util.function.Supplier;
 
 /**
  * The components of a node behind its HTTP API. Immutable and thread-safe.
  *
- * @param clientConfig the addresses to which requests for other shards are forwarded
+ * @param clientConfigs the current addresses and authorities of the other nodes; it returns the
+ *     same instance until they change
  */
 public record HttpBackend(
     ApiKeys apiKeys,
@@ -19,5 +21,5 @@ public record HttpBackend(
     EventSource events,
     ReadService reads,
     NodeControl control,
-    ClientConfig clientConfig,
+    Supplier<ClientConfig> clientConfigs,
     PrometheusMeterRegistry registry) {}

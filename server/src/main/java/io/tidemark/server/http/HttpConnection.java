@@ -23,7 +23,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
 
   private final HttpExchange.Services services;
   private final Channel channel;
-  private final StreamScheduler scheduler;
+  private final Schedulers schedulers;
   // Bounded by one socket read: reading stops while it is not empty.
   private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>();
   private @Nullable HttpExchange exchange;
@@ -31,10 +31,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
   private volatile boolean isIdle = true;
   private volatile long idleStartTimeNs = System.nanoTime();
 
-  HttpConnection(HttpExchange.Services services, Channel channel, StreamScheduler scheduler) {
+  HttpConnection(HttpExchange.Services services, Channel channel, Schedulers schedulers) {
     this.services = services;
     this.channel = channel;
-    this.scheduler = scheduler;
+    this.schedulers = schedulers;
   }
 
   /** Returns how long the connection has waited for its client, or -1. Thread-safe. */
@@ -104,9 +104,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
 
   @Override
   public void handleResponseSent() {
-    if (!pipelinedMessages.isEmpty()) {
-      channel.eventLoop().execute(this::processMessages);
-    }
+    processMessages();
   }
 
   private void processMessages() {
@@ -114,7 +112,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
       HttpObject message = pipelinedMessages.remove();
       try {
         if (message instanceof HttpRequest head) {
-          exchange = new HttpExchange(services, channel, scheduler, this, head);
+          exchange = new HttpExchange(services, channel, schedulers, this, head);
         }
         if (exchange != null) {
           exchange.handleMessage(message);

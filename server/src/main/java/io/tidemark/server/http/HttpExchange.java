@@ -26,6 +26,7 @@ import io.tidemark.server.http.HttpRouter.Route;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Failures;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Confined to the channel's I/O thread. */
@@ -52,7 +53,7 @@ final class HttpExchange {
 
   private final Services services;
   private final Channel channel;
-  private final StreamScheduler scheduler;
+  private final Schedulers schedulers;
   private final Listener listener;
   private final HttpRequest head;
   private final QueryStringDecoder uri;
@@ -63,18 +64,19 @@ final class HttpExchange {
   private @Nullable StreamSender streamSender;
   private boolean isKeepAlive;
   private boolean isRequestComplete;
+  private boolean isQueued;
   private boolean isAnswered;
   private boolean isResponseSent;
 
   HttpExchange(
       Services services,
       Channel channel,
-      StreamScheduler scheduler,
+      Schedulers schedulers,
       Listener listener,
       HttpRequest head) {
     this.services = services;
     this.channel = channel;
-    this.scheduler = scheduler;
+    this.schedulers = schedulers;
     this.listener = listener;
     this.head = head;
     this.uri =
@@ -109,7 +111,7 @@ final class HttpExchange {
         appendBody(content.content());
       }
       if (isRequestComplete && route != null && !isAnswered) {
-        dispatchRequest(route);
+        queueRequest(route);
       }
     } catch (RuntimeException e) {
       sendError(e);
@@ -122,7 +124,8 @@ final class HttpExchange {
     if (streamSender != null) {
       streamSender.close();
     }
-    if (permit != null) {
+    // A queued request keeps its permit, which bounds the queue even if the clients disconnect.
+    if (permit != null && !isQueued) {
       permit.release();
       permit = null;
     }
@@ -191,7 +194,30 @@ final class HttpExchange {
     }
   }
 
+  private void queueRequest(Route target) {
+    listener.handleDispatched();
+    isQueued = true;
+    schedulers.tasks().submitTask(principal, () -> runQueuedRequest(target));
+  }
+
+  private void runQueuedRequest(Route target) {
+    isQueued = false;
+    try {
+      if (channel.isActive()) {
+        dispatchRequest(target);
+      } else {
+        close();
+      }
+    } catch (RuntimeException e) {
+      sendError(e);
+    } catch (OutOfMemoryError e) {
+      channel.close();
+      throw e;
+    }
+  }
+
   private void dispatchRequest(Route target) {
+    Executor executor = task -> schedulers.tasks().submitContinuation(principal, task);
     var request =
         new ApiRequest(
             uri.path(),
@@ -199,13 +225,9 @@ final class HttpExchange {
             head.headers(),
             principal,
             ByteBufUtil.getBytes(body),
-            channel.eventLoop());
+            executor);
     body = Unpooled.EMPTY_BUFFER;
-    listener.handleDispatched();
-    target
-        .handler()
-        .handleRequest(request)
-        .whenCompleteAsync(this::handleResult, channel.eventLoop());
+    target.handler().handleRequest(request).whenCompleteAsync(this::handleResult, executor);
   }
 
   private void handleResult(@Nullable ApiResponse response, @Nullable Throwable failure) {
@@ -247,7 +269,7 @@ final class HttpExchange {
     }
     streamSender =
         new StreamSender(
-            channel, scheduler, principal, () -> createStreamHead(response), this::sendError);
+            channel, schedulers, principal, () -> createStreamHead(response), this::sendError);
     streamSender.start(response.opener());
   }
 
@@ -303,10 +325,20 @@ final class HttpExchange {
 
   private void finishResponse(boolean isSuccess) {
     close();
-    isResponseSent = true;
     if (isSuccess && isKeepAlive) {
-      listener.handleResponseSent();
-    } else if (!isSuccess || isRequestComplete || head.decoderResult().isFailure()) {
+      // The connection's next request waits for a turn, so that refused requests are paced too.
+      schedulers
+          .tasks()
+          .submitTask(
+              principal,
+              () -> {
+                isResponseSent = true;
+                listener.handleResponseSent();
+              });
+      return;
+    }
+    isResponseSent = true;
+    if (!isSuccess || isRequestComplete || head.decoderResult().isFailure()) {
       channel.close();
     }
     // Otherwise the client is still sending, and a close would reset the unread response.

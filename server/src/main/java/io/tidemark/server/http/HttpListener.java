@@ -3,6 +3,7 @@ package io.tidemark.server.http;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -31,8 +32,11 @@ public final class HttpListener implements AutoCloseable {
   private final Semaphore sharedHeadBytes =
       new Semaphore((int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16));
   private final HttpExchange.Services services;
+  // Separate, because a busy I/O thread would leave new connections in the kernel's FIFO backlog.
+  private final EventLoopGroup acceptor =
+      NettyTransport.createEventLoopGroup(1, "tidemark-http-acceptor");
   private final EventLoopGroup eventLoops;
-  private final Map<EventExecutor, StreamScheduler> schedulers = new HashMap<>();
+  private final Map<EventExecutor, Schedulers> schedulers = new HashMap<>();
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
 
   /**
@@ -53,7 +57,12 @@ public final class HttpListener implements AutoCloseable {
             new RequestQuotas(settings),
             registry);
     this.eventLoops = NettyTransport.createEventLoopGroup(settings.ioThreads(), "tidemark-http");
-    eventLoops.forEach(loop -> schedulers.put(loop, new StreamScheduler(loop, events)));
+    eventLoops.forEach(
+        loop ->
+            schedulers.put(
+                loop,
+                new Schedulers(
+                    new FairScheduler(loop, System::nanoTime), new StreamScheduler(loop, events))));
     Gauge.builder("tidemark.http.connections", connections, Set::size)
         .description("Open HTTP connections")
         .register(registry);
@@ -67,9 +76,13 @@ public final class HttpListener implements AutoCloseable {
   public void start(HostPort address, @Nullable NodeTls tls) throws IOException {
     ChannelFuture bind =
         new ServerBootstrap()
-            .group(eventLoops)
+            .group(acceptor, eventLoops)
             .channel(NettyTransport.getServerChannelClass())
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            // One read of at most 64 KiB per connection and poll of the sockets.
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -88,6 +101,7 @@ public final class HttpListener implements AutoCloseable {
 
   @Override
   public void close() {
+    acceptor.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 

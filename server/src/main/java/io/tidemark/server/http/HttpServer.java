@@ -18,7 +18,7 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(NodeSpec self, NodeTls tls, HttpBackend backend, HttpSettings settings) {
     this.self = self;
     this.tls = tls;
-    this.shards = new ShardDirectory(self, backend.servingState(), backend.clientConfig());
+    this.shards = new ShardDirectory(self, backend.servingState(), backend.clientConfigs());
     this.listener =
         new HttpListener(backend.apiKeys(), backend.events(), settings, backend.registry());
     addRoutes(listener.getRouter(), backend, shards);

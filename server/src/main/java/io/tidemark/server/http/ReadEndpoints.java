@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 record ReadEndpoints(ReadService reads, ShardDirectory shards) {
   private static final int DEFAULT_TIMEOUT_MS = 5_000;
   private static final int LARGE_RESULT_BYTES = 128 << 10;
-  private static final int MAX_TIMEOUT_MS = 60_000;
+  static final int MAX_TIMEOUT_MS = 60_000;
 
   /** A forwarded request needs time for the network even if it may not wait for visibility. */
   private static final Duration MIN_FORWARDING_TIMEOUT = Duration.ofMillis(500);

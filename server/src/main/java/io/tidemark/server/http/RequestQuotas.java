@@ -2,6 +2,7 @@ package io.tidemark.server.http;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.read.FairLimit;
 import io.tidemark.server.security.Principal;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,6 +52,7 @@ final class RequestQuotas {
     }
 
     void release() {
+      requestLimit.release(principal, 1);
       synchronized (RequestQuotas.this) {
         usage.byteCount -= byteCount;
         totalBytes -= byteCount;
@@ -63,21 +65,23 @@ final class RequestQuotas {
 
   private final HttpSettings settings;
   private final Map<Principal, Usage> usageByPrincipal = new HashMap<>();
+  private final FairLimit requestLimit;
   private long totalBytes;
 
   RequestQuotas(HttpSettings settings) {
     this.settings = settings;
+    this.requestLimit = new FairLimit(settings.maxConnections());
   }
 
   /** Admits one request, or throws {@code OVERLOADED}. */
   synchronized Permit acquirePermit(Principal principal) {
-    Usage usage = usageByPrincipal.computeIfAbsent(principal, unused -> new Usage());
-    if (usage.requestCount >= settings.maxConnections() / 2) {
+    if (!requestLimit.tryAcquire(principal, 1)) {
       throw TidemarkException.of(
           ErrorCode.OVERLOADED,
-          "API key '%s' already has %d HTTP requests or streams in progress"
-              .formatted(principal, usage.requestCount));
+          "the requests and streams of API key '%s' use its share of http.max_connections=%d"
+              .formatted(principal, settings.maxConnections()));
     }
+    Usage usage = usageByPrincipal.computeIfAbsent(principal, unused -> new Usage());
     usage.requestCount++;
     return new Permit(principal, usage);
   }

@@ -12,44 +12,66 @@ import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.LargeEventLimiter;
 import io.tidemark.server.watermark.ServingState;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Locates the shard of an HTTP request, and holds the clients that reach other shards. Each API key
  * has its own client, so the target node applies the caller's permissions and limits. Thread-safe.
  */
 public final class ShardDirectory {
+  /** How long a client with an outdated configuration stays open for its requests in progress. */
+  private static final long CLOSE_DELAY_MS = ReadEndpoints.MAX_TIMEOUT_MS;
+
   private final NodeSpec self;
   private final ServingState servingState;
-  private final ClientConfig config;
+  private final Supplier<ClientConfig> configs;
   private final EventLoops eventLoops = new EventLoops(1, LargeEventLimiter.SHARED::allocateArray);
   private final Map<Principal, TidemarkClient> clientsByPrincipal = new HashMap<>();
+  private ClientConfig appliedConfig;
 
-  ShardDirectory(NodeSpec self, ServingState servingState, ClientConfig config) {
+  ShardDirectory(NodeSpec self, ServingState servingState, Supplier<ClientConfig> configs) {
     this.self = self;
     this.servingState = servingState;
-    this.config = config.withGateways(List.of());
+    this.configs = configs;
+    this.appliedConfig = configs.get();
   }
 
   public int getShardCount() {
-    return config.shards().size();
+    return getConfig().shards().size();
   }
 
   /** Returns the client that acts with the API key of {@code request}. Callers do not close it. */
   public synchronized TidemarkClient getClient(ApiRequest request) {
+    if (isOutdated(appliedConfig)) {
+      appliedConfig = getConfig();
+      discardClients();
+    }
     TidemarkClient client = clientsByPrincipal.get(request.getPrincipal());
     if (client == null) {
       closeRevokedClients();
       client =
           TidemarkClient.connect(
-              config.withApiKey(request.getApiKey()),
+              appliedConfig.withApiKey(request.getApiKey()),
               ClientOptions.DEFAULTS
                   .withClientName("http@" + self.id())
                   .withEventLoops(eventLoops));
       clientsByPrincipal.put(request.getPrincipal(), client);
     }
     return client;
+  }
+
+  ClientConfig getConfig() {
+    return configs.get();
+  }
+
+  /** Returns whether a reload has replaced {@code config}, a result of {@link #getConfig}. */
+  @SuppressWarnings("ReferenceEquality") // Streams call this on every poll.
+  boolean isOutdated(ClientConfig config) {
+    return config != getConfig();
   }
 
   boolean isLocal(int shard) {
@@ -78,6 +100,12 @@ public final class ShardDirectory {
   synchronized void close() {
     clientsByPrincipal.values().forEach(TidemarkClient::close);
     eventLoops.close();
+  }
+
+  private void discardClients() {
+    Executor delayed = CompletableFuture.delayedExecutor(CLOSE_DELAY_MS, TimeUnit.MILLISECONDS);
+    clientsByPrincipal.values().forEach(client -> delayed.execute(client::close));
+    clientsByPrincipal.clear();
   }
 
   private void closeRevokedClients() {

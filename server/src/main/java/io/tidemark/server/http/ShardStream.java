@@ -1,5 +1,6 @@
 package io.tidemark.server.http;
 
+import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
@@ -40,6 +41,7 @@ final class ShardStream implements AutoCloseable {
   private final StartPosition start;
   private @Nullable Subscription local;
   private io.tidemark.client.@Nullable Subscription remote;
+  private ClientConfig remoteConfig;
   private boolean isLocalSnapshot;
   private @Nullable EventBatch pendingBatch;
   private int pendingIndex;
@@ -53,6 +55,7 @@ final class ShardStream implements AutoCloseable {
     this.context = context;
     this.shard = shard;
     this.start = start;
+    this.remoteConfig = context.shards().getConfig();
     if (context.shards().isLocal(shard)) {
       subscribeLocally();
     } else {
@@ -135,6 +138,11 @@ final class ShardStream implements AutoCloseable {
 
   private @Nullable EventBatch pollRemote() {
     if (pendingBatch == null && remote != null) {
+      if (context.shards().isOutdated(remoteConfig)) {
+        remoteConfig = context.shards().getConfig();
+        close();
+        subscribeRemotely();
+      }
       pendingBatch = remote.pollBatch();
     }
     return pendingBatch;

@@ -70,7 +70,7 @@ final class StreamScheduler {
       return;
     }
     isRoundScheduled.set(false);
-    senders.forEach(StreamSender::sendAvailable);
+    senders.forEach(StreamSender::sendIfIdle);
     long endNs = System.nanoTime();
     nextRoundTimeNs = endNs + Math.min(MAX_PAUSE_NS, PAUSE_FACTOR * (endNs - startNs));
   }

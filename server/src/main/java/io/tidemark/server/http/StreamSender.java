@@ -27,7 +27,7 @@ final class StreamSender {
   }
 
   private final Channel channel;
-  private final StreamScheduler scheduler;
+  private final Schedulers schedulers;
   private final @Nullable Principal principal;
   private final Supplier<HttpResponse> headFactory;
   private final Consumer<TidemarkException> onRefused;
@@ -39,12 +39,12 @@ final class StreamSender {
   /** Creates a sender; {@code onRefused} answers an error that precedes the response headers. */
   StreamSender(
       Channel channel,
-      StreamScheduler scheduler,
+      Schedulers schedulers,
       @Nullable Principal principal,
       Supplier<HttpResponse> headFactory,
       Consumer<TidemarkException> onRefused) {
     this.channel = channel;
-    this.scheduler = scheduler;
+    this.schedulers = schedulers;
     this.principal = principal;
     this.headFactory = headFactory;
     this.onRefused = onRefused;
@@ -58,15 +58,16 @@ final class StreamSender {
       handleFailure(e);
       return;
     }
-    scheduler.addSender(this);
+    schedulers.streams().addSender(this);
     sendAvailable();
   }
 
   void scheduleSend() {
     if (isSendScheduled.compareAndSet(false, true) && channel.isActive()) {
-      channel
-          .eventLoop()
-          .execute(
+      schedulers
+          .tasks()
+          .submitTask(
+              principal,
               () -> {
                 isSendScheduled.set(false);
                 sendAvailable();
@@ -74,7 +75,14 @@ final class StreamSender {
     }
   }
 
-  void sendAvailable() {
+  /** Sends at once, unless the stream has a backlog and already waits for its API key's turn. */
+  void sendIfIdle() {
+    if (!isSendScheduled.get()) {
+      sendAvailable();
+    }
+  }
+
+  private void sendAvailable() {
     if (stream == null || state == State.CLOSED) {
       return;
     }
@@ -101,7 +109,7 @@ final class StreamSender {
   void close() {
     if (state != State.CLOSED) {
       state = State.CLOSED;
-      scheduler.removeSender(this);
+      schedulers.streams().removeSender(this);
       output.discardPending();
       if (stream != null) {
         stream.close();

@@ -154,7 +154,7 @@ public final class Node implements AutoCloseable {
 
     HttpBackend backend =
         new HttpBackend(
-            apiKeys, servingState, events, reads, control, config.createClientConfig(), registry);
+            apiKeys, servingState, events, reads, control, admin::getClientConfig, registry);
     HttpServer httpServer = addComponent(new HttpServer(self, tls, backend, settings.http()));
     GroupEndpoints.addRoutes(httpServer);
     admin.start(consensus, control, mysql, httpServer.getRouter());

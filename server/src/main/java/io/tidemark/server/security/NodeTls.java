@@ -89,6 +89,11 @@ public final class NodeTls {
     return PeerIdentity.getNodeName(nodeId);
   }
 
+  /** Returns the PEM text of the authorities in use. */
+  public String getAuthorityPem() {
+    return contexts.authorityPem;
+  }
+
   /** Returns when the certificate in use expires. */
   public Instant getExpiryTime() {
     return contexts.expiryTime;

@@ -26,10 +26,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -137,6 +140,30 @@ class HttpServerTest {
   }
 
   @Test
+  void servesAnotherKeyBeforeTheBacklogOfAGreedyKey() throws Exception {
+    startServer(new HttpSettings(1, 1000, 100, 200, Duration.ofMinutes(5)));
+    BlockingQueue<String> servedKeys = new LinkedBlockingQueue<>();
+    server
+        .getRouter()
+        .addRoute(
+            HttpMethod.GET,
+            "/expensive",
+            Access.API_KEY,
+            request -> {
+              servedKeys.add(request.getPrincipal().getName());
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+              return ApiResponse.ofJson("done").toFuture();
+            });
+    for (int count = 0; count < 300; count++) {
+      sendText(formatGet("/expensive", FIRST_KEY).repeat(2));
+    }
+
+    assertThat(exchangeText(formatGet("/expensive", SECOND_KEY + CLOSE))).contains("done");
+
+    assertThat(List.copyOf(servedKeys).indexOf("second")).isBetween(0, 150);
+  }
+
+  @Test
   void stopsProducingForAClientThatDoesNotReadAndClosesItOnRevocation() throws Exception {
     startServer(SETTINGS);
     assertThat(readStatus(sendText(formatGet("/stream", FIRST_KEY)))).isEqualTo(200);
@@ -176,7 +203,7 @@ class HttpServerTest {
         new HttpServer(
             self,
             null,
-            new HttpBackend(apiKeys, state, events, null, null, clientConfig, registry),
+            new HttpBackend(apiKeys, state, events, null, null, () -> clientConfig, registry),
             settings);
     HttpRouter router = server.getRouter();
     router.addRoute(

@@ -1,0 +1,4 @@
+package io.tidemark.server.http;
+
+/** The schedulers of one I/O thread. Immutable. */
+record Schedulers(FairScheduler tasks, StreamScheduler streams) {}
