@@ -46,6 +46,25 @@ It now waits for up to 16 small transactions at once and ignores stale wake-ups.
 to 1.0 (one run each, busy machine). The first transaction of a group becomes visible together with the last; a DDL statement or a large
 transaction never delays an earlier one.
 
+## Feeding in batches
+
+Once [the cache ran ahead of MySQL](cache-ahead-of-mysql.md), nothing needed each commit applied at once. The feed now pauses after each write,
+and the tracker reads `gtid_executed` once per pause, because MySQL wakes `WAIT_FOR_EXECUTED_GTID_SET` at every commit. That replaces the design's
+rule that no timer polls; a request that waits still gets the event-driven path.
+
+Cores per replica at 1,458 tx/s with two consumers, on 17 reserved cores of a busy machine. The two replicas of one shard ran different intervals at
+the same time and swapped them; three samples of 4 s each.
+
+| Interval | MySQL | Of that, the applier | Feed and tracker |
+| --- | --- | --- | --- |
+| None | 0.64, 0.67, 0.67 | 0.30 to 0.32 | 0.36, 0.39, 0.28 |
+| 10 ms | 0.27, 0.27, 0.27 | 0.14 | 0.07, 0.07, 0.05 |
+| 25 ms (chosen) | 0.22, 0.21, 0.23 | 0.11 to 0.12 | 0.04, 0.03, 0.03 |
+| 50 ms | 0.18, 0.19, 0.19 | 0.09 to 0.10 | 0.03, 0.02, 0.02 |
+
+The applier's own work is about 0.06 ms per transaction, so 0.09 cores is its floor. A miss after a quiet period waits for up to one batch to be
+applied, about 3 ms at 25 ms; 50 ms would double that to save 0.05 cores.
+
 ## Pacing log entries
 
 A log entry costs wake-ups and fsyncs on three nodes whatever its size. `experiments/replica-apply-cost/entry-pacing.patch` proposes at most one entry

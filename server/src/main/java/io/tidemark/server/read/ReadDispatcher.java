@@ -152,6 +152,7 @@ public final class ReadDispatcher implements AutoCloseable {
   }
 
   private void awaitVisible(GatedRequest request) {
+    reader.watermarks.expediteVisible();
     addWaiter(visibleGate, request);
   }
 

@@ -27,6 +27,7 @@ public final class ReplicaFeed extends ReplicationTask {
   private final MysqlEndpoint endpoint;
   private final CommittedLog log;
   private final Watermarks watermarks;
+  private final BatchPacer pacer;
   private final AtomicReference<@Nullable ReplicaSession> currentSession = new AtomicReference<>();
 
   private ReplicaFeed(
@@ -35,6 +36,7 @@ public final class ReplicaFeed extends ReplicationTask {
     this.endpoint = endpoint;
     this.log = log;
     this.watermarks = watermarks;
+    pacer = new BatchPacer(this, watermarks);
   }
 
   /**
@@ -53,7 +55,6 @@ public final class ReplicaFeed extends ReplicationTask {
     ReplicaFeed feed = new ReplicaFeed(endpoint, log, watermarks, failureListener);
     FeedServer server = feed.addResource(new FeedServer(feedEndpoint));
     feed.addResource(() -> feed.replaceSession(null));
-    feed.wakeThreadOn(watermarks.durable());
     server.start(feed::replaceSession, feed::reportFailure);
     feed.startThread();
     return feed;
@@ -96,11 +97,12 @@ public final class ReplicaFeed extends ReplicationTask {
       if (cursor.getPosition() < watermarks.durable().get()) {
         sendCommitted(translator, cursor);
         session.flush();
+        pacer.awaitBatch();
       } else if (System.nanoTime() - heartbeatTimeNs >= 0) {
         session.sendHeartbeat();
         heartbeatTimeNs = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
       } else {
-        parkThread(HEARTBEAT_INTERVAL);
+        pacer.awaitCommit(cursor.getPosition() + 1, HEARTBEAT_INTERVAL);
       }
     }
   }

@@ -15,6 +15,7 @@ import java.util.Properties;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,9 +100,14 @@ public abstract class ReplicationTask implements AutoCloseable {
     LockSupport.unpark(thread);
   }
 
-  /** Ends {@link #parkThread} whenever {@code watermark} changes. */
-  final void wakeThreadOn(Watermark watermark) {
-    Runnable listener = this::wakeThread;
+  /** Ends {@link #parkThread} whenever {@code watermark} changes while {@code condition} holds. */
+  final void wakeThreadOn(Watermark watermark, BooleanSupplier condition) {
+    Runnable listener =
+        () -> {
+          if (condition.getAsBoolean()) {
+            wakeThread();
+          }
+        };
     watermark.addListener(listener);
     addResource(() -> watermark.removeListener(listener));
   }

@@ -40,6 +40,7 @@ public final class VisibilityTracker extends ReplicationTask {
   private final CommittedLog log;
   private final Watermarks watermarks;
   private final ExecutedGtidReader gtidReader;
+  private final BatchPacer pacer;
   private final Object publicationLock = new Object();
 
   /** The first committed transactions that are not known to be visible, at most one batch. */
@@ -53,7 +54,7 @@ public final class VisibilityTracker extends ReplicationTask {
     this.watermarks = watermarks;
     gtidReader = new ExecutedGtidReader(openConnection(endpoint));
     addResource(this::voidVisible);
-    wakeThreadOn(watermarks.durable());
+    pacer = new BatchPacer(this, watermarks);
   }
 
   /**
@@ -104,7 +105,8 @@ public final class VisibilityTracker extends ReplicationTask {
     if (!fillPending(cursor)) {
       awaitCommit(cursor.getPosition() + 1);
     }
-    if (!fillPending(cursor)) {
+    // MySQL wakes a waiting query at every commit, so one read per batch is cheaper.
+    if (!fillPending(cursor) || pacer.awaitBatch()) {
       return gtidReader.readExecuted();
     }
     GtidSet expected = GtidSet.EMPTY;
@@ -131,7 +133,7 @@ public final class VisibilityTracker extends ReplicationTask {
     while (isRunning()
         && watermarks.durable().get() < position
         && System.nanoTime() - deadlineNs < 0) {
-      parkThread(CHECK_INTERVAL);
+      pacer.awaitCommit(position, CHECK_INTERVAL);
     }
   }
 
@@ -148,7 +150,7 @@ public final class VisibilityTracker extends ReplicationTask {
         throw new RebuildRequiredException(
             "MySQL has executed transactions that are not in the committed log: " + errant);
       }
-      parkThread(CHECK_INTERVAL);
+      pacer.awaitCommit(end.position() + 1, CHECK_INTERVAL);
     }
   }
 

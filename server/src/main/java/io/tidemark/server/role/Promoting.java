@@ -17,6 +17,7 @@ final class Promoting implements RoleState {
   }
 
   static Promoting start(RoleContext context, long term) throws DatabaseException {
+    context.watermarks().expediteVisible();
     // Ends every user transaction that could block the applier.
     context.database().setOffline(true);
     return new Promoting(context, term);

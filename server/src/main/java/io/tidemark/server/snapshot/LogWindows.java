@@ -50,6 +50,9 @@ final class LogWindows {
 
   /** Returns a position, at least {@code minPosition}, that every later query sees. */
   long awaitLowerBound(long minPosition) throws InterruptedException {
+    if (watermarks.visible().get() < minPosition) {
+      watermarks.expediteVisible();
+    }
     return awaitPosition(watermarks.visible(), minPosition);
   }
 

@@ -5,13 +5,17 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The watermarks of one node and the event gate derived from them. Thread-safe. */
 public final class Watermarks {
+  /** A steady stream of waits then finds MySQL current instead of a batch behind. */
+  private static final int EXPEDITED_TRANSACTION_COUNT = 128;
+
   private final Watermark durable = new Watermark(0);
   private final Watermark primaryVisible = new Watermark(0);
   private final Watermark emittable = new Watermark(0);
   private final Watermark fed = new Watermark(0);
   private final Watermark visible = new Watermark(Watermark.VOID);
+  private final Watermark expedited = new Watermark(0);
   private final List<VisibilityObserver> observers = new CopyOnWriteArrayList<>();
-  private boolean isPrimary;
+  private volatile boolean isPrimary;
 
   public Watermarks() {
     durable.addListener(this::updateEventGate);
@@ -47,6 +51,27 @@ public final class Watermarks {
    */
   public Watermark visible() {
     return visible;
+  }
+
+  /** The position up to which a replica applies and tracks transactions without batching. */
+  public Watermark expedited() {
+    return expedited;
+  }
+
+  /**
+   * Suspends batching for the committed transactions and the next few. Call it before waiting for
+   * {@code visible}; it affects only latency.
+   */
+  public void expediteVisible() {
+    long position = durable.get() + EXPEDITED_TRANSACTION_COUNT;
+    if (position > expedited.get()) {
+      expedited.advance(position);
+    }
+  }
+
+  /** Returns whether events or requests are likely to wait for {@code visible}. */
+  public boolean isVisibleExpedited() {
+    return isPrimary || visible.get() < expedited.get();
   }
 
   public void addObserver(VisibilityObserver observer) {
