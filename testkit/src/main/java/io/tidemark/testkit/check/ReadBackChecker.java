@@ -1,22 +1,19 @@
 package io.tidemark.testkit.check;
 
 import io.tidemark.testkit.history.RowId;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one consumer's read-backs of one shard while they happen. An answer is right if it equals,
  * byte for byte, the row of its event or of a later event for that key, up to the response's token.
- * An answer that is ahead of the stream is decided when the stream reaches its token.
+ * An answer that is ahead of the stream is compared by its hash with the events that follow.
  *
- * <p>It retains only the events of keys that have an undecided read. Not thread-safe.
+ * <p>It retains only the events of keys that have an unanswered read. Not thread-safe.
  *
- * @param <R> the row type, compared with {@code equals}
+ * @param <R> the row type, with {@code equals} and {@code hashCode}
  */
 public final class ReadBackChecker<R> {
   /** An event whose read-back is not decided yet. */
@@ -44,13 +41,10 @@ public final class ReadBackChecker<R> {
     }
   }
 
-  private record Answer<R>(Version<R> version, @Nullable R row, long resultPosition) {}
-
   private final int shard;
   private final Violations violations;
   private final Map<RowId, KeyHistory<R>> histories = new HashMap<>();
-  private final Queue<Answer<R>> deferredAnswers =
-      new PriorityQueue<>(Comparator.comparingLong(Answer::resultPosition));
+  private final DeferredAnswers deferredAnswers = new DeferredAnswers();
   private long completePosition;
   private long undecidedCount;
 
@@ -65,6 +59,7 @@ public final class ReadBackChecker<R> {
    * {@link #checkAnswer} or {@link #releaseVersion}.
    */
   public Version<R> addEvent(RowId rowId, long position, @Nullable R row) {
+    deferredAnswers.matchEvent(rowId, row, position);
     KeyHistory<R> history = histories.computeIfAbsent(rowId, KeyHistory::new);
     Version<R> version = new Version<>(history, position, row);
     if (history.latest == null) {
@@ -80,11 +75,7 @@ public final class ReadBackChecker<R> {
   /** Declares that every event up to and including {@code position} has been added. */
   public void advancePosition(long position) {
     completePosition = Math.max(completePosition, position);
-    while (!deferredAnswers.isEmpty()
-        && deferredAnswers.element().resultPosition() <= completePosition) {
-      Answer<R> answer = deferredAnswers.remove();
-      checkAnswer(answer.version(), answer.row(), answer.resultPosition());
-    }
+    deferredAnswers.expireAnswers(completePosition, this::addViolation);
   }
 
   /** Checks that {@code row}, null if absent, is a right answer to the read of {@code version}. */
@@ -98,14 +89,13 @@ public final class ReadBackChecker<R> {
       }
     }
     if (resultPosition > completePosition) {
-      deferredAnswers.add(new Answer<>(version, row, resultPosition));
-      return;
+      deferredAnswers.addAnswer(version.history.rowId, row, resultPosition);
+    } else {
+      addViolation(
+          "read of %s returned %s, which is no version between positions %d and %d; the event had %s"
+              .formatted(
+                  version.history.rowId, row, version.position, resultPosition, version.row));
     }
-    violations.add(
-        Promise.FRESH_READS,
-        shard,
-        "read of %s returned %s, which is no version between positions %d and %d; the event had %s"
-            .formatted(version.history.rowId, row, version.position, resultPosition, version.row));
     releaseVersion(version);
   }
 
@@ -127,6 +117,10 @@ public final class ReadBackChecker<R> {
 
   /** Returns the number of events whose read is unanswered or not yet decided. */
   public long getUndecidedCount() {
-    return undecidedCount;
+    return undecidedCount + deferredAnswers.getCount();
+  }
+
+  private void addViolation(String description) {
+    violations.add(Promise.FRESH_READS, shard, description);
   }
 }
