@@ -30,9 +30,13 @@ if [[ $1 == build ]]; then
   build_variant pooled-send JraftThreads 's/task.run();/super.execute(task);/'
   build_variant pooled-acknowledgment JraftRpcClient 's/(call.isInline())/(false)/'
   build_variant no-entry-cache EntryCache 's/CAPACITY_BYTES = .*;/CAPACITY_BYTES = 0;/'
-  build_variant no-commit-notice CommitNotifier '/durable().addListener/d'
+  build_variant no-commit-notice CommitNotifier '/primaryVisible().addListener/d'
+  build_variant queue-threads JraftQueue 's/MAX_EVENT_LOOP_BACKLOG = .*;/MAX_EVENT_LOOP_BACKLOG = 0;/'
   mkdir "$output_directory/stock"
   cp -r "$output_directory"/*/io "$output_directory/stock/"
+  build_variant proposal-thread RaftNode 's/transport::submitTask/task -> false/'
+  build_variant disk-thread RaftNode 's/transport::submitToCurrentInboundLoop/task -> false/'
+  build_variant apply-thread RaftNode 's/transport::submitToCurrentLoop/task -> false/'
   # These two were not adopted: one node waits 2 ms before each fsync, so that it needs fewer.
   delay='java.util.concurrent.locks.LockSupport.parkNanos(2_000_000);'
   state='context.tracker().getState()'

@@ -7,8 +7,9 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Tells followers the leader's commit index and {@code primary_visible} as soon as they move. JRaft
- * alone would tell them only with the next append or heartbeat. Thread-safe.
+ * Tells followers the leader's commit index and {@code primary_visible} as soon as the latter
+ * moves. The event gate needs both, so an earlier notice of the commit alone would deliver no event
+ * sooner. Thread-safe.
  */
 final class CommitNotifier {
   private static final Duration REPEAT_INTERVAL = Duration.ofMillis(100);
@@ -24,14 +25,12 @@ final class CommitNotifier {
   }
 
   void start() {
-    context.watermarks().durable().addListener(listener);
     context.watermarks().primaryVisible().addListener(listener);
     context.tracker().addListener(listener);
     context.transport().scheduleTask(listener, REPEAT_INTERVAL);
   }
 
   void stop() {
-    context.watermarks().durable().removeListener(listener);
     context.watermarks().primaryVisible().removeListener(listener);
   }
 

@@ -11,10 +11,18 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.Utils;
+import com.lmax.disruptor.EventHandler;
+import com.lmax.disruptor.EventProcessor;
+import com.lmax.disruptor.ExceptionHandler;
+import com.lmax.disruptor.RingBuffer;
+import com.lmax.disruptor.WaitStrategy;
+import com.lmax.disruptor.dsl.Disruptor;
 import io.tidemark.server.log.store.EntryId;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.Queue;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 
 /**
@@ -23,12 +31,15 @@ import java.util.function.LongConsumer;
  * version fails every cluster test. Thread-safe.
  */
 final class JraftInternals {
+  private static final long HALT_POLL_INTERVAL_NS = 200_000;
+
   private final NodeImpl node;
   private final Lock nodeLock;
   private final LogManagerImpl logManager;
   private final Lock logLock;
   private final BallotBox ballotBox;
   private final FSMCaller fsmCaller;
+  private final Field committedIndex;
   private final Method stepDown;
   private final Method truncatePrefix;
   private final Method updateLastLeaderTimestamp;
@@ -43,12 +54,49 @@ final class JraftInternals {
       logLock = readField(logManager, "writeLock", Lock.class);
       ballotBox = readField(node, "ballotBox", BallotBox.class);
       fsmCaller = readField(node, "fsmCaller", FSMCaller.class);
+      Object applyEvent = readField(fsmCaller, "taskQueue", RingBuffer.class).get(0);
+      committedIndex = findField(applyEvent.getClass(), "committedIndex");
       stepDown = findMethod(node, "stepDown", long.class, boolean.class, Status.class);
       updateLastLeaderTimestamp = findMethod(node, "updateLastLeaderTimestamp", long.class);
       handleElectionTimeout = findMethod(node, "handleElectionTimeout");
       truncatePrefix = findMethod(logManager, "truncatePrefix", long.class, Lock.class);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this JRaft version is not compatible with 1.4.1", e);
+      throw createLinkageError(e);
+    }
+  }
+
+  /** Ends the thread that appends proposals to the log in memory. */
+  JraftQueue.Source<Object> detachProposalQueue() {
+    return detachQueue(node, "applyDisruptor");
+  }
+
+  /** Ends the thread that writes the log to disk. */
+  JraftQueue.Source<Object> detachDiskQueue() {
+    return detachQueue(logManager, "disruptor");
+  }
+
+  /** Ends the thread that calls the state machine. */
+  JraftQueue.Source<Object> detachApplyQueue() {
+    return detachQueue(fsmCaller, "disruptor");
+  }
+
+  /** Makes {@code ring} report its publications to {@code strategy}. */
+  static void setWaitStrategy(RingBuffer<?> ring, WaitStrategy strategy) {
+    try {
+      Object sequencer = readField(ring, "sequencer", Object.class);
+      findField(sequencer.getClass(), "waitStrategy").set(sequencer, strategy);
+    } catch (ReflectiveOperationException e) {
+      throw createLinkageError(e);
+    }
+  }
+
+  /** Returns whether an event of the apply queue commits at most {@code maxEntryCount} entries. */
+  boolean isSmallCommit(Object event, int maxEntryCount) {
+    try {
+      long index = committedIndex.getLong(event); // It is 0 in the other types of event.
+      return index > 0 && index - fsmCaller.getLastAppliedIndex() <= maxEntryCount;
+    } catch (IllegalAccessException e) {
+      throw createLinkageError(e);
     }
   }
 
@@ -87,7 +135,7 @@ final class JraftInternals {
     }
   }
 
-  /** Reports each applied index on the state machine's thread, also for entries without data. */
+  /** Reports each applied index after the state machine has run, also for entries without data. */
   void addAppliedListener(LongConsumer listener) {
     fsmCaller.addLastAppliedLogIndexListener(listener::accept);
   }
@@ -125,11 +173,50 @@ final class JraftInternals {
     }
   }
 
+  @SuppressWarnings("unchecked") // The types of the events are private.
+  private static JraftQueue.Source<Object> detachQueue(Object owner, String fieldName) {
+    try {
+      Disruptor<Object> disruptor = readField(owner, fieldName, Disruptor.class);
+      Object executor = readField(disruptor, "executor", Object.class);
+      Thread thread = (Thread) readField(executor, "threads", Queue.class).element();
+      // The thread ends between two batches, but misses a halt that precedes its first wait.
+      while (thread.isAlive()) {
+        disruptor.halt();
+        LockSupport.parkNanos(HALT_POLL_INTERVAL_NS);
+      }
+      Object consumer =
+          readField(disruptor, "consumerRepository", Iterable.class).iterator().next();
+      EventProcessor processor = readField(consumer, "eventprocessor", EventProcessor.class);
+      return new JraftQueue.Source<Object>(
+          disruptor.getRingBuffer(),
+          processor.getSequence(),
+          readField(processor, "eventHandler", EventHandler.class),
+          readField(processor, "exceptionHandler", ExceptionHandler.class));
+    } catch (ReflectiveOperationException e) {
+      throw createLinkageError(e);
+    }
+  }
+
+  private static LinkageError createLinkageError(ReflectiveOperationException cause) {
+    return new LinkageError("this JRaft version is not compatible with 1.4.1", cause);
+  }
+
   private static <T> T readField(Object owner, String name, Class<T> type)
       throws ReflectiveOperationException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return type.cast(field.get(owner));
+    return type.cast(findField(owner.getClass(), name).get(owner));
+  }
+
+  private static Field findField(Class<?> type, String name) throws NoSuchFieldException {
+    try {
+      Field field = type.getDeclaredField(name);
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchFieldException e) {
+      if (type.getSuperclass() == null) {
+        throw e;
+      }
+      return findField(type.getSuperclass(), name);
+    }
   }
 
   private static Method findMethod(Object owner, String name, Class<?>... parameterTypes)

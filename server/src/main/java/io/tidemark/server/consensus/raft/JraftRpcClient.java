@@ -18,6 +18,7 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.tidemark.server.consensus.transport.LinkType;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -63,9 +64,18 @@ final class JraftRpcClient implements RpcClient {
           }
         });
     byte[] body = ((Message) request).toByteArray();
+    // The peer fsyncs entries on the thread that receives them, which must not delay heartbeats.
+    boolean hasEntries =
+        request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0;
     nodeOptions
         .getTransport()
-        .sendRequest(endpoint.getIp(), call.type(), body, Duration.ofMillis(timeoutMs), response);
+        .sendRequest(
+            endpoint.getIp(),
+            hasEntries ? LinkType.ENTRIES : LinkType.CONTROL,
+            call.type(),
+            body,
+            Duration.ofMillis(timeoutMs),
+            response);
   }
 
   @Override

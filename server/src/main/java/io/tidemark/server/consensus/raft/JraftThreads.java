@@ -1,6 +1,7 @@
 package io.tidemark.server.consensus.raft;
 
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import com.lmax.disruptor.EventHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -14,7 +15,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class JraftThreads {
   private static final String GROUP_ID = "shard";
-  private static final String PROPOSAL_THREAD_PREFIX = "JRaft-NodeImpl-Disruptor";
+  private static final ThreadLocal<Boolean> RUNS_TASKS_INLINE =
+      ThreadLocal.withInitial(() -> false);
   private static final int MAX_WORKER_COUNT = 256;
   private static final ThreadPoolExecutor WORKERS = new WorkerPool();
 
@@ -40,7 +42,18 @@ final class JraftThreads {
     return WORKERS;
   }
 
-  /** Lets the thread that appends a proposal send it too, which saves two thread wake-ups. */
+  /** Returns a handler whose thread runs the tasks that {@code handler} gives to the workers. */
+  static <E> EventHandler<E> inlineWorkerTasks(EventHandler<E> handler) {
+    return (event, sequence, isEndOfBatch) -> {
+      RUNS_TASKS_INLINE.set(true);
+      try {
+        handler.onEvent(event, sequence, isEndOfBatch);
+      } finally {
+        RUNS_TASKS_INLINE.set(false);
+      }
+    };
+  }
+
   private static final class WorkerPool extends ThreadPoolExecutor {
     WorkerPool() {
       super(
@@ -54,7 +67,7 @@ final class JraftThreads {
 
     @Override
     public void execute(Runnable task) {
-      if (Thread.currentThread().getName().startsWith(PROPOSAL_THREAD_PREFIX)) {
+      if (RUNS_TASKS_INLINE.get()) {
         task.run();
       } else {
         super.execute(task);

@@ -13,7 +13,7 @@ import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies JRaft's committed entries to the log. JRaft calls it from one thread. */
+/** Applies JRaft's committed entries to the log. JRaft calls it from one thread at a time. */
 final class LogStateMachine extends StateMachineAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStateMachine.class);
   private static final int MAX_ENTRIES_PER_PUBLICATION = 1024;

@@ -4,11 +4,13 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import io.tidemark.server.consensus.recovery.VoteStore;
+import io.tidemark.server.consensus.transport.PeerTransport;
 import io.tidemark.server.log.ApplyResult;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.SegmentStore;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** One running JRaft node, from its start to a storage error or shutdown. Thread-safe. */
 final class RaftNode {
   private static final int MAX_PENDING_COMMANDS = 1024;
+  private static final int MAX_ENTRIES_APPLIED_ON_EVENT_LOOP = 64;
 
   private final RaftContext context;
   private final SegmentStore store;
@@ -23,11 +26,12 @@ final class RaftNode {
   private final NodeImpl node;
   private final JraftInternals internals;
   private final JraftRequestHandler requestHandler;
+  private final List<JraftQueue<Object>> queues;
   private final Set<Proposal> pendingCommands = ConcurrentHashMap.newKeySet();
   private volatile TermWriter writer = TermWriter.createClosed(0);
 
-  /** The newest commit that a leader has announced. Confined to the transport's event loop. */
-  private EntryId announcedId = EntryId.NONE;
+  /** The newest commit that a leader has announced. */
+  private volatile EntryId announcedId = EntryId.NONE;
 
   /** Starts the node as a follower. */
   RaftNode(RaftContext context, SegmentStore store, VoteStore votes) throws IOException {
@@ -47,6 +51,31 @@ final class RaftNode {
     internals = new JraftInternals(node);
     internals.addAppliedListener(stateMachine::handleApplied);
     requestHandler = new JraftRequestHandler(context, node, internals, store, votes);
+    queues = createQueues(internals, context.transport());
+    queues.forEach(JraftQueue::start);
+  }
+
+  private static List<JraftQueue<Object>> createQueues(
+      JraftInternals internals, PeerTransport transport) {
+    JraftQueue.Source<Object> proposals = internals.detachProposalQueue();
+    return List.of(
+        // The event loop that owns the outbound connections appends a proposal and sends it.
+        new JraftQueue<>(
+            "raft-proposal",
+            proposals.withHandler(JraftThreads.inlineWorkerTasks(proposals.handler())),
+            transport::submitTask,
+            event -> true),
+        // A follower receives, fsyncs and acknowledges an entry on one thread.
+        new JraftQueue<>(
+            "raft-disk",
+            internals.detachDiskQueue(),
+            transport::submitToCurrentInboundLoop,
+            event -> true),
+        new JraftQueue<>(
+            "raft-apply",
+            internals.detachApplyQueue(),
+            transport::submitToCurrentLoop,
+            event -> internals.isSmallCommit(event, MAX_ENTRIES_APPLIED_ON_EVENT_LOOP)));
   }
 
   EntryId getLastId() {
@@ -57,7 +86,7 @@ final class RaftNode {
     return internals.getStartedTerm(index);
   }
 
-  /** Handles a peer's Raft request. Called on the event loop. */
+  /** Handles a peer's Raft request. Called on an event loop. */
   CompletableFuture<byte[]> handleRequest(byte type, byte[] body) {
     CompletableFuture<byte[]> response = requestHandler.handleRequest(type, body);
     // The slower follower can learn of a commit before it receives the entry.
@@ -65,7 +94,7 @@ final class RaftNode {
     return response;
   }
 
-  /** Handles a leader's notice that it has committed {@code id}. Called on the event loop. */
+  /** Handles a leader's notice that it has committed {@code id}. Called on an event loop. */
   void handleCommitNotice(EntryId id) {
     if (id.term() >= votes.getVote().term()) {
       announcedId = id;
@@ -145,6 +174,7 @@ final class RaftNode {
   void stop() throws InterruptedException {
     node.shutdown();
     node.join();
+    queues.forEach(JraftQueue::stop);
     endLeading();
   }
 }

@@ -10,4 +10,7 @@ record Frame(byte kind, byte type, int requestId, byte[] body) {
 
   /** A message that has no response. */
   static final byte NOTICE = 4;
+
+  /** The type of a request that only keeps its connection from timing out. */
+  static final byte KEEPALIVE_TYPE = 0;
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves one accepted connection, if its certificate names a peer. Runs on the event loop. */
+/** Serves one accepted connection, if its certificate names a peer. Runs on its event loop. */
 final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundHandler.class);
 
@@ -54,6 +54,9 @@ final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
   }
 
   private CompletableFuture<byte[]> dispatchFrame(String senderId, Frame frame) {
+    if (frame.type() == Frame.KEEPALIVE_TYPE) {
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
     try {
       return handler.handleMessage(senderId, frame.type(), frame.body());
     } catch (RuntimeException e) {

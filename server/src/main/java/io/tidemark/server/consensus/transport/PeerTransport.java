@@ -12,12 +12,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.NettyTransport;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +31,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Requests and notices between the nodes of one shard, over mutual TLS on one event loop. Messages
- * to a peer keep their order. Lost connections are reopened automatically. Thread-safe.
+ * Requests and notices between the nodes of one shard, over mutual TLS. The main event loop owns
+ * the outbound connections, and each inbound connection has its own. Messages of one {@link
+ * LinkType} to a peer keep their order. Lost connections are reopened automatically. Thread-safe.
  */
 public final class PeerTransport implements AutoCloseable {
   private static final long TICK_INTERVAL_MS = 100;
@@ -39,9 +42,15 @@ public final class PeerTransport implements AutoCloseable {
   /** After a partition, a new connection works sooner than TCP's retransmission backoff ends. */
   private static final int IDLE_ELECTION_TIMEOUTS = 5;
 
+  /** Two peers have two connections each, and may reopen them before the old ones time out. */
+  private static final int INBOUND_LOOP_COUNT = 8;
+
   private final ConsensusConfig config;
   private final NodeTls tls;
-  private final Map<String, PeerLink> links = new LinkedHashMap<>();
+  private final Map<String, PeerLink> controlLinks = new LinkedHashMap<>();
+  private final Map<String, PeerLink> entryLinks = new LinkedHashMap<>();
+  private final EventLoopGroup inboundGroup =
+      NettyTransport.createEventLoopGroup(INBOUND_LOOP_COUNT, "raft-inbound");
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "raft-io");
   private final EventLoop eventLoop = group.next();
 
@@ -53,20 +62,25 @@ public final class PeerTransport implements AutoCloseable {
   public PeerTransport(ConsensusConfig config, NodeTls tls) {
     this.config = config;
     this.tls = tls;
-    config.peerIds().forEach(peerId -> links.put(peerId, new PeerLink(peerId)));
+    for (String peerId : config.peerIds()) {
+      controlLinks.put(peerId, new PeerLink(peerId));
+      entryLinks.put(peerId, new PeerLink(peerId + " (log entries)"));
+    }
   }
 
-  /** Binds the listener and starts to connect. The caller must keep the connections busy. */
+  /** Binds the listener and starts to connect. The caller must keep the control links busy. */
   public void start(MessageHandler handler) throws IOException {
+    ChannelHandler initializer =
+        createInitializer(
+            channel -> tls.newPeerServerHandler(channel.alloc()),
+            () -> new InboundHandler(controlLinks.keySet(), handler));
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
             .channel(NettyTransport.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(
-                createInitializer(
-                    channel -> tls.newPeerServerHandler(channel.alloc()),
-                    () -> new InboundHandler(links.keySet(), handler)))
+            .handler(new InboundLoops(inboundGroup, initializer))
+            .childHandler(initializer)
             .bind(config.bindAddress().resolve())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -76,48 +90,83 @@ public final class PeerTransport implements AutoCloseable {
     }
     eventLoop.scheduleWithFixedDelay(
         this::maintainLinks, 0, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    scheduleTask(this::sendKeepalives, config.settings().electionTimeout());
   }
 
-  /** Sends a request. Unless the transport is closed, the future completes on the event loop. */
+  /**
+   * Sends a request. Unless the transport is closed, the future completes on the main event loop.
+   */
   public CompletableFuture<byte[]> sendRequest(
       String peerId, byte type, byte[] body, Duration timeout) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-    sendRequest(peerId, type, body, timeout, response);
+    sendRequest(peerId, LinkType.CONTROL, type, body, timeout, response);
     return response;
   }
 
   /** Sends a request and completes {@code response}, whose callbacks are already attached. */
   public void sendRequest(
-      String peerId, byte type, byte[] body, Duration timeout, CompletableFuture<byte[]> response) {
-    PeerLink link = Objects.requireNonNull(links.get(peerId), peerId);
+      String peerId,
+      LinkType linkType,
+      byte type,
+      byte[] body,
+      Duration timeout,
+      CompletableFuture<byte[]> response) {
+    PeerLink link =
+        Objects.requireNonNull(
+            (linkType == LinkType.CONTROL ? controlLinks : entryLinks).get(peerId), peerId);
     long deadlineNs = System.nanoTime() + timeout.toNanos();
-    // Queued even on the event loop, so that it cannot overtake another thread's earlier request.
+    // Queued even on the main event loop, so that it cannot overtake another thread's earlier
+    // request.
     if (!submitTask(() -> link.sendRequest(type, body, deadlineNs, response))) {
       response.completeExceptionally(new IOException("the peer transport is closed"));
     }
   }
 
-  /** Sends a notice to each connected peer. Must be called on the event loop. */
+  /** Sends a notice to each connected peer. Must be called on the main event loop. */
   public void broadcastNotice(byte type, byte[] body) {
-    links.values().forEach(link -> link.sendNotice(type, body));
+    controlLinks.values().forEach(link -> link.sendNotice(type, body));
   }
 
-  /** Returns whether the last connection attempt was refused. Must be called on the event loop. */
+  /**
+   * Returns whether the last connection attempt was refused. Must be called on the main event loop.
+   */
   public boolean isRefusedBy(String peerId) {
-    return Objects.requireNonNull(links.get(peerId), peerId).isRefused();
+    return Objects.requireNonNull(controlLinks.get(peerId), peerId).isRefused();
   }
 
-  /** Queues {@code task} on the event loop, and returns false if the transport is closed. */
+  /** Queues {@code task} on the main event loop, and returns false if the transport is closed. */
   public boolean submitTask(Runnable task) {
+    return submitTo(eventLoop, task);
+  }
+
+  /** Queues {@code task} on the calling thread, or returns false if that is no event loop. */
+  public boolean submitToCurrentLoop(Runnable task) {
+    return eventLoop.inEventLoop() ? submitTask(task) : submitToCurrentInboundLoop(task);
+  }
+
+  /**
+   * Queues {@code task} on the calling thread, or returns false unless that serves only one inbound
+   * connection. The task may block.
+   */
+  public boolean submitToCurrentInboundLoop(Runnable task) {
+    for (EventExecutor loop : inboundGroup) {
+      if (loop.inEventLoop()) {
+        return submitTo(loop, task);
+      }
+    }
+    return false;
+  }
+
+  private static boolean submitTo(EventExecutor loop, Runnable task) {
     try {
-      eventLoop.execute(task);
+      loop.execute(task);
       return true;
     } catch (RejectedExecutionException e) {
       return false;
     }
   }
 
-  /** Runs {@code task} on the event loop at each {@code interval}. */
+  /** Runs {@code task} on the main event loop at each {@code interval}. */
   public void scheduleTask(Runnable task, Duration interval) {
     eventLoop.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
@@ -130,21 +179,38 @@ public final class PeerTransport implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    for (EventLoopGroup loops : List.of(group, inboundGroup)) {
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
   }
 
   private void maintainLinks() {
-    links.forEach(
-        (peerId, link) -> {
-          link.expireRequests(System.nanoTime());
-          if (link.beginConnecting()) {
-            try {
-              connector.execute(() -> connectLink(peerId, link));
-            } catch (RejectedExecutionException e) {
-              // The transport is closing.
-            }
-          }
-        });
+    controlLinks.forEach(this::maintainLink);
+    entryLinks.forEach(this::maintainLink);
+  }
+
+  private void maintainLink(String peerId, PeerLink link) {
+    link.expireRequests(System.nanoTime());
+    if (link.beginConnecting()) {
+      try {
+        connector.execute(() -> connectLink(peerId, link));
+      } catch (RejectedExecutionException e) {
+        // The transport is closing.
+      }
+    }
+  }
+
+  private void sendKeepalives() {
+    Duration timeout = config.settings().electionTimeout();
+    for (String peerId : config.peerIds()) {
+      sendRequest(
+          peerId,
+          LinkType.ENTRIES,
+          Frame.KEEPALIVE_TYPE,
+          new byte[0],
+          timeout,
+          new CompletableFuture<>());
+    }
   }
 
   private void connectLink(String peerId, PeerLink link) {

@@ -44,6 +44,7 @@ public final class RaftBenchmark {
     group.startAll();
     leader = group.waitForLeader();
     follower = group.getOthers(leader).get(0);
+    leader.watermarks.setPrimary(true);
     writer = leader.getWriter();
     writer.appendGenesis(GENESIS).get();
   }

@@ -22,6 +22,7 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.log.ReplicatedCounter;
+import io.tidemark.server.log.store.SegmentStore;
 import io.tidemark.server.log.store.TestFiles;
 import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.server.security.NodeTls;
@@ -36,6 +37,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -304,6 +306,31 @@ class RaftConsensusIT {
 
     Files.delete(obstacle);
     verifyCopies(group.members);
+  }
+
+  @Test
+  void commitsNothingAndKeepsLeaderWhileBothFollowersCannotFsync() throws Exception {
+    long term = leader.getState().term();
+    CompletableFuture<Long> position;
+    // An append holds its store's monitor from the write to the end of the fsync.
+    synchronized (findStore(follower)) {
+      synchronized (findStore(otherFollower)) {
+        position =
+            leader.getWriter().appendTransactions(List.of(createTransaction(nextNumber, 500)));
+        // This also exceeds the timeout of the connections that carry the entry.
+        Thread.sleep(ELECTION_TIMEOUT.multipliedBy(8).toMillis());
+        assertThat(position).isNotDone();
+      }
+    }
+    acknowledged.add(nextNumber++);
+    assertThat(position.get()).isEqualTo(acknowledged.size());
+    assertThat(group.waitForLeader().getState().term()).isEqualTo(term);
+    verifyCopies(group.members);
+  }
+
+  private static Object findStore(Member member) {
+    return FieldSupport.extraction()
+        .fieldValue("context.log.store", SegmentStore.class, member.getConsensus());
   }
 
   @Test
