@@ -34,6 +34,8 @@ class ClientConfigTest {
     "api_key, apikey, field 'api_key' is missing",
     "\"secretkey\", secretkey, client.json:1: invalid JSON",
     "\"shard\": 0, \"shard\": 1, expected 0",
+    "\"mysql\":, '\"api_key\": \"secret2\", \"mysql\":', a repeated field",
+    "\"shard\": 0, \"shard\": \"secret\", field 'shards.shard' has a value of the wrong type",
     "nodes, node, field 'nodes' is missing",
     ":7100, :7100/?user=root, is not host:port",
     "http://, ftp://, is not an HTTP(S) URL"

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -30,6 +31,13 @@ final class TidemarkSourceConfig extends AbstractConfig {
 
   /** The comma-separated shards of one task, which the connector sets. */
   static final String TASK_SHARDS = "tidemark.task.shards";
+
+  /** Ignoring one of these would send excluded data, or records in an unexpected form. */
+  private static final Pattern UNSUPPORTED_DEBEZIUM_SETTING =
+      Pattern.compile(
+          "(database|table)\\.(include|exclude)\\.list|column\\..*|message\\.key\\.columns"
+              + "|(decimal|binary|bigint\\.unsigned)\\.handling\\.mode|time\\.precision\\.mode"
+              + "|skipped\\.operations|snapshot\\.select\\.statement\\.overrides");
 
   static final ConfigDef DEFINITION =
       new ConfigDef()
@@ -99,6 +107,13 @@ final class TidemarkSourceConfig extends AbstractConfig {
 
   TidemarkSourceConfig(Map<String, String> properties) {
     super(DEFINITION, properties, false);
+    for (String name : properties.keySet()) {
+      if (UNSUPPORTED_DEBEZIUM_SETTING.matcher(name).matches()) {
+        throw new ConfigException(
+            "Debezium's setting %s is not supported; select tables with '%s', and change records with a transformation"
+                .formatted(name, TABLES));
+      }
+    }
   }
 
   /** Reads {@code client.json}, and checks the settings that depend on the cluster. */

@@ -49,6 +49,14 @@ class ShardConverterTest {
   }
 
   @Test
+  void refusesDebeziumSettingsThatExcludeData() {
+    for (String name : List.of("table.include.list", "column.mask.with.4.chars")) {
+      assertThatThrownBy(() -> createConverter(Map.of(name, "shop.orders")))
+          .hasMessageContaining(name + " is not supported");
+    }
+  }
+
+  @Test
   void advancesTheOffsetOnlyWithTheTombstone() {
     Map<String, ?> startOffset = convertHeartbeat().get(0).sourceOffset();
     List<SourceRecord> records = convertChange(Operation.DELETE, Row.of(ORDERS, 7, null), null);
