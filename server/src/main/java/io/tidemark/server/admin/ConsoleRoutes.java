@@ -67,8 +67,7 @@ final class ConsoleRoutes {
               .collectOverviews()
               .thenApply(nodes -> ApiResponse.ofJson(new ClusterOverview(sequence, nodes)));
     }
-    // A copy, because a closed connection cancels its future.
-    return latestOverview.copy();
+    return latestOverview;
   }
 
   private static void addFile(HttpRouter router, String path, String fileName, String mediaType)

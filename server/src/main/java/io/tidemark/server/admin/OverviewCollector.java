@@ -5,21 +5,26 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientTls;
 import io.tidemark.protocol.json.Json;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +40,11 @@ final class OverviewCollector implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long REQUEST_SPACING_MS = 3;
 
+  /** How long a collection waits for a node whose previous request failed. */
+  private static final long FAILED_NODE_TIMEOUT_MS = 200;
+
   private final Supplier<ClientConfig> configs;
+  private final Map<String, NodeOverview> failuresByNodeId = new ConcurrentHashMap<>();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("console", true));
 
@@ -63,17 +72,48 @@ final class OverviewCollector implements AutoCloseable {
                 results.size() * REQUEST_SPACING_MS, TimeUnit.MILLISECONDS, executor);
         results.add(
             CompletableFuture.completedFuture(node)
-                .thenComposeAsync(target -> fetchOverview(config, target), delayed)
-                .exceptionally(
-                    failure ->
-                        new NodeOverview(
-                            AdminClient.createDownStatus(
-                                shard.shard(), node, String.valueOf(failure.getMessage())),
-                            null)));
+                .thenComposeAsync(target -> queryNode(config, shard.shard(), target), delayed));
       }
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  private CompletableFuture<NodeOverview> queryNode(
+      ClientConfig config, int shard, ClientConfig.Node node) {
+    NodeOverview previousFailure = failuresByNodeId.get(node.id());
+    CompletableFuture<NodeOverview> result =
+        fetchOverview(config, node)
+            .handle(
+                (overview, failure) -> {
+                  if (failure == null) {
+                    failuresByNodeId.remove(node.id());
+                    return overview;
+                  }
+                  var down =
+                      new NodeOverview(
+                          AdminClient.createDownStatus(shard, node, describeFailure(failure)),
+                          null);
+                  failuresByNodeId.put(node.id(), down);
+                  return down;
+                });
+    // A copy, so that a late response still clears the failure for the next collection.
+    return previousFailure == null
+        ? result
+        : result
+            .copy()
+            .completeOnTimeout(previousFailure, FAILED_NODE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private static String describeFailure(Throwable failure) {
+    if (failure instanceof CompletionException && failure.getCause() != null) {
+      return describeFailure(failure.getCause());
+    } else if (failure instanceof HttpTimeoutException || failure instanceof TimeoutException) {
+      return "no response within " + TIMEOUT.toSeconds() + " s";
+    }
+    return failure instanceof ConnectException
+        ? "the connection failed"
+        : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }
 
   private CompletableFuture<NodeOverview> fetchOverview(

@@ -1,6 +1,6 @@
 // A line chart over time, as SVG.
 
-import { createElement, formatNumber } from "./dom.js";
+import { createElement } from "./dom.js";
 
 /** @typedef {{label: string, values: (number | null)[]}} Series */
 
@@ -8,6 +8,7 @@ const WIDTH = 440;
 const HEIGHT = 130;
 const PLOT = { left: 46, right: WIDTH - 4, top: 10, bottom: HEIGHT - 18 };
 const MIN_SPAN_MS = 30_000;
+const AXIS_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact" });
 
 /**
  * @param {number[]} timesMs ascending; the time of each value in every series
@@ -55,7 +56,7 @@ function createAxes(maxValue, spanMs) {
       createSvgElement(
         "text",
         { x: PLOT.left - 5, y: y + 3, "text-anchor": "end" },
-        formatNumber(maxValue * fraction),
+        AXIS_FORMAT.format(maxValue * fraction),
       ),
     ];
   });

@@ -73,10 +73,20 @@ async function refreshOverview() {
 /** @returns {Promise<void>} */
 async function refreshGroups() {
   const shard = getSelectedShard();
-  /** @type {import("./views.js").GroupList | null} */
-  const list = await fetchJson(`/v1/groups?shard=${shard}`).catch(() => null);
+  /** @type {import("./views.js").GroupList | string} */
+  const list = await fetchJson(`/v1/groups?shard=${shard}`).catch(describeError);
   if (shard === getSelectedShard()) {
     renderGroups(list);
+  }
+}
+
+/**
+ * @param {() => Promise<void>} refresh
+ * @returns {Promise<never>}
+ */
+async function runPeriodically(refresh) {
+  while (true) {
+    await Promise.all([hasApiKey() && refresh(), waitMilliseconds(POLL_INTERVAL_MS)]);
   }
 }
 
@@ -119,9 +129,4 @@ window.addEventListener("hashchange", () => {
 });
 
 renderPage();
-while (true) {
-  if (hasApiKey()) {
-    await Promise.all([refreshOverview(), refreshGroups()]);
-  }
-  await waitMilliseconds(POLL_INTERVAL_MS);
-}
+await Promise.all([refreshOverview, refreshGroups].map(runPeriodically));

@@ -32,6 +32,7 @@
 /**
  * @typedef {object} NodeSample
  * @property {NodeStatus} status
+ * @property {boolean} isLagging whether it lacks transactions that were durable one poll ago
  * @property {number | null} gap
  * @property {number | null} transactionRate
  * @property {number | null} readRate
@@ -84,7 +85,9 @@ export function createShardSamples(current, previous, timeMs) {
   }
   return nodesByShard.map((nodes) => {
     const primary = nodes.find((node) => node.status.role === "primary");
-    const replicaCount = nodes.filter((node) => node.status.role === "replica").length;
+    const replicaCount = nodes.filter(
+      (node) => node.status.role === "replica" && !node.isLagging,
+    ).length;
     const healthWithPrimary = replicaCount === nodes.length - 1 ? "healthy" : "degraded";
     return {
       timeMs,
@@ -108,6 +111,7 @@ function createNodeSample({ status, metrics }, previous, knownDurable) {
   /** @type {NodeSample} */
   const sample = {
     status,
+    isLagging: Boolean(computeIncrease(status.visible_position, knownDurable)),
     gap: computeIncrease(status.visible_position, durable),
     transactionRate: null,
     readRate: null,

@@ -37,6 +37,12 @@ export function renderSummary(shards) {
       createElement("dt", "", label),
       createElement("dd", isFailing ? "error" : "", value),
     );
+  /** @type {(label: string, field: "gap" | "readP99Ms", unit: string) => HTMLElement} */
+  const createMaximumItem = (label, field, unit) => {
+    const maximum = findMaximum(nodes.map((node) => node[field]));
+    const nodeId = nodes.find((node) => node[field] === maximum)?.status.id;
+    return createItem(maximum ? `${label}: ${nodeId}` : label, formatNumber(maximum, unit));
+  };
   getElement("summary").replaceChildren(
     createItem(
       "Shards with a primary",
@@ -49,11 +55,8 @@ export function renderSummary(shards) {
       formatNumber(computeSum(shards.map((shard) => shard.transactionRate))),
     ),
     createItem("Reads per second", formatNumber(computeSum(nodes.map((node) => node.readRate)))),
-    createItem("Largest gap", formatNumber(findMaximum(shards.map((shard) => shard.gap)), " tx")),
-    createItem(
-      "Highest read p99",
-      formatNumber(findMaximum(nodes.map((node) => node.readP99Ms)), " ms"),
-    ),
+    createMaximumItem("Largest gap", "gap", " tx"),
+    createMaximumItem("Highest read p99", "readP99Ms", " ms"),
   );
 }
 
@@ -78,8 +81,12 @@ export function renderShardGrid(shards, selectedShard, onSelect) {
     button.setAttribute("aria-label", `Shard ${shard}, ${sample.health}`);
     button.replaceChildren(
       createElement("strong", "", String(shard)),
-      ...sample.nodes.map(({ status }) =>
-        createElement("span", `badge ${status.role}`, ROLE_SYMBOLS[status.role]),
+      ...sample.nodes.map(({ status, isLagging }) =>
+        createElement(
+          "span",
+          `badge ${isLagging ? "lagging" : status.role}`,
+          ROLE_SYMBOLS[status.role],
+        ),
       ),
       createElement("span", "muted", formatNumber(sample.transactionRate, " tx/s")),
       createElement("span", "muted", `gap ${formatNumber(sample.gap)}`),
@@ -145,12 +152,14 @@ export function renderShard(shard, samples) {
 }
 
 /**
- * @param {GroupList | null} list null if the request failed
+ * @param {GroupList | string} list or the error message of a failed request
  * @returns {void}
  */
 export function renderGroups(list) {
   const container = getElement("groups");
-  if (list === null || list.unavailable_shards.length > 0) {
+  if (typeof list === "string") {
+    container.replaceChildren(createElement("p", "error", list));
+  } else if (list.unavailable_shards.length > 0) {
     container.replaceChildren(createElement("p", "error", "The shard did not answer."));
   } else if (list.groups.length === 0) {
     container.replaceChildren(createElement("p", "muted", "None."));
