@@ -3,7 +3,7 @@
 # "pipeline tuned consumer_count=300 fetch_wait_ms=20" calls measure_pipeline with those arguments;
 # name=value arguments become Java system properties. Without measurements, the default list runs;
 # with "-", measurements are read from stdin, one per line.
-# Environment: JAVA_HOME (JDK 21+), CPU_LIST (default: all), VALKEY_DIRECTORY (for "valkey").
+# Environment: JAVA_HOME (JDK 21+), CPU_LIST (default: all).
 # Listens on 127.0.0.1:13400-13420. Latencies are printed as p50/p99/p99.9.
 # Lists of JVM options, measurement arguments and pids are split into words on purpose.
 # shellcheck disable=SC2046,SC2086,SC2206
@@ -176,42 +176,11 @@ measure_reads() {
   taskset -acp "$cpu_list" "${replica_pid%%,*}" &>>"$run_directory/setup.log" || true
 }
 
-run_valkey_cli() { "$VALKEY_DIRECTORY/bin/valkey-cli" -h 127.0.0.1 -p 13420 "$@"; }
-
-# Prints server time in seconds, CPU seconds, keyspace hits and keyspace misses.
-get_valkey_counters() {
-  run_valkey_cli info | awk -F: '{ info[$1] = $2 } END { printf "%.6f %.6f %.0f %.0f\n", info["server_time_usec"] / 1e6,
-    info["used_cpu_sys"] + info["used_cpu_user"], info["keyspace_hits"], info["keyspace_misses"] }'
-}
-
-# Arguments: PIPELINE_DEPTH COMMAND KEY_COUNT
-measure_valkey() {
-  local server_pid client_pid start_counters
-  local benchmark=("$VALKEY_DIRECTORY/bin/valkey-benchmark" -h 127.0.0.1 -p 13420 -q -r 200000 -c 50 --threads 4)
-  "$VALKEY_DIRECTORY/bin/valkey-server" --bind 127.0.0.1 --port 13420 --save '' --dir "$run_directory" \
-    &>>"$run_directory/valkey.log" &
-  server_pid=$!
-  wait_until run_valkey_cli ping
-  awk 'BEGIN { for (id = 0; id < 200000; id++) printf "SET key:%012d %0280d\r\n", id, id }' |
-    run_valkey_cli --pipe >>"$run_directory/valkey.log"
-  "${benchmark[@]}" -n 200000000 -P "$1" "$2" $(printf 'key:__rand_int__ %.0s' $(seq "$3")) &>>"$run_directory/valkey.log" &
-  client_pid=$!
-  sleep 2
-  start_counters=$(get_valkey_counters)
-  sleep 15
-  echo "$start_counters $(get_valkey_counters)" | awk '{
-    printf "valkey rows_per_s=%.0f cores=%.2f rows_per_core_s=%.0f miss_count=%d\n",
-      ($7 - $3) / ($5 - $1), ($6 - $2) / ($5 - $1), ($7 - $3) / ($6 - $2), $8 }'
-  kill $client_pid $server_pid
-  wait $client_pid $server_pid || true
-}
-
 (($#)) || set -- mysql "pipeline "{default,tuned}" consumer_count="{1,30,100,300} \
   "pipeline tuned consumer_count=300 fetch_wait_ms="{20,"50 read_delay_ms=25","25 read_delay_ms=10 optimistic=true"} \
   "pipeline tuned consumer_count=300 fetch_wait_ms=200 read_delay_ms=50 debezium.poll.interval.ms=20" \
   "with_workers 1" "without_fsync replicas pipeline tuned consumer_count=300 fetch_wait_ms=20 optimistic=true" \
   "with_workers 16" "reads connection_count=16 batch_size="{1,"1 gtid_wait=true",8,32,128} \
-  "valkey "{"1 GET 1","32 GET 1","1 MGET 32"} \
   "debezium "{default,tuned} backlog
 mvn -q -B -f "$source_directory/pom.xml" -Doutput.directory="$scratch_directory/build" \
   compile dependency:copy-dependencies &>"$run_directory/build.log" || { cat "$run_directory/build.log"; exit 1; }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,7 +31,7 @@ import org.openjdk.jmh.annotations.Warmup;
 /**
  * Cached token reads per second on one saturated listener thread, over loopback TCP. Each read is
  * its own request for one 280-byte row, and the client checks every answer. The figure is the
- * secondary result {@code readCount}.
+ * secondary result {@code readCount}. benchmarks/valkey-reads.sh gives Valkey the same load.
  */
 @State(Scope.Benchmark)
 @Threads(6)
@@ -45,7 +46,7 @@ public class CachedReadBenchmark {
   public int rowCount;
 
   /** The number of requests in one socket write. */
-  @Param({"8", "256"})
+  @Param({"8", "32", "256"})
   public int pipelineDepth;
 
   private final TestShard shard = new TestShard();
@@ -56,24 +57,27 @@ public class CachedReadBenchmark {
   private double previousReadCount;
   private long previousCpuTimeNs;
 
-  /** One client thread's connection. */
+  /** One client thread's connections, enough of them that the listener never sleeps. */
   @State(Scope.Thread)
   @AuxCounters
   public static class ClientState {
+    private static final int CONNECTION_COUNT = 8;
     public long readCount;
     private final SplittableRandom random = new SplittableRandom();
-    private RawClient client;
+    private final List<RawClient> clients = new ArrayList<>();
 
     @Setup
-    public void openConnection(CachedReadBenchmark benchmark) throws IOException {
-      client = new RawClient(benchmark.server.getPort());
+    public void openConnections(CachedReadBenchmark benchmark) throws IOException {
+while (clients.size() < CONNECTION_COUNT) {
+ RawClient client = new RawClient(benchmark.server.getPort());
       client.authenticate("key");
       client.addMessage(new Message.DefineTable(0, TestShard.TABLE));
+clients.add(client);}
     }
 
     @TearDown
-    public void closeConnection() throws IOException {
-      client.close();
+    public void closeConnections() throws IOException {
+      for (RawClient client : clients) {client.close();}
     }
   }
 
@@ -113,17 +117,22 @@ public class CachedReadBenchmark {
 
   @Benchmark
   public void readRows(ClientState state) throws IOException {
-    for (int count = 0; count < pipelineDepth; count++) {
-      // Log-uniform, which approximates Zipf with exponent 1. The key's index is the request id.
-      int index = (int) Math.pow(rowCount, state.random.nextDouble());
-      state.client.addRead(index, token, 0, List.of(keys.get(index)));
-    }
-    for (int count = 0; count < pipelineDepth; count++) {
-      RawClient.Response response = state.client.receiveResponse();
-      if (!rows[response.id()].equals(((ReadResult) response.body()).getFirstRow())) {
-        throw new AssertionError("wrong answer: " + response);
+    for (RawClient client : state.clients) {
+      for (int count = 0; count < pipelineDepth; count++) {
+        // Uniform, like valkey-benchmark's keys. The key's index is the request id.
+        int index = state.random.nextInt(1, rowCount);
+        client.addRead(index, token, 0, List.of(keys.get(index)));
       }
+      client.flush();
     }
-    state.readCount += pipelineDepth;
+    for (RawClient client : state.clients) {
+      for (int count = 0; count < pipelineDepth; count++) {
+        RawClient.Response response = client.receiveResponse();
+        if (!rows[response.id()].equals(((ReadResult) response.body()).getFirstRow())) {
+          throw new AssertionError("wrong answer: " + response);
+        }
+      }
+      state.readCount += pipelineDepth;
+    }
   }
 }
