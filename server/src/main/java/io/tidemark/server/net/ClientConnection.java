@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * it handles no requests, so a client that does not read holds a bounded amount of memory. Confined
  * to its event loop.
  */
-final class ClientConnection extends ChannelInboundHandlerAdapter {
+final class ClientConnection extends ChannelInboundHandlerAdapter implements EventRounds.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final long AUTHENTICATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -129,8 +129,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return isCongested || isClosed;
   }
 
-  /** Sends what the subscriptions have ready, and returns whether there was anything. */
-  boolean sendEvents() {
+  @Override
+  public boolean sendEvents() {
     if (session == null || !session.subscriptions.pollAll()) {
       return false;
     }

@@ -14,7 +14,6 @@ import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The connections of one I/O thread, with the thread's read dispatchers. It sends live events to
@@ -29,18 +28,15 @@ final class ConnectionGroup {
   final ReusableBuffer receiveBuffer = new ReusableBuffer();
   final ReusableBuffer sendBuffer = new ReusableBuffer();
   private final EventExecutor executor;
-  private final FlushPacer pacer;
+  private final EventRounds rounds;
   private final IntObjectMap<ServedShard> shards = new IntObjectHashMap<>();
   private final IntObjectMap<ReadDispatcher> dispatchers = new IntObjectHashMap<>();
   // Copy-on-write, because a failed write removes its connection during an iteration.
   private final List<ClientConnection> connections = new CopyOnWriteArrayList<>();
   private final Queue<ClientConnection> unflushedConnections = new ArrayDeque<>();
-  private final AtomicBoolean isRoundScheduled = new AtomicBoolean();
   private final Runnable eventListener = this::requestRound;
   private final Runnable roleListener = this::announceRole;
-  private final Runnable roundTask = this::runRound;
   private final Runnable flushTask = this::flushConnections;
-  private volatile boolean hasNewEvents;
   private volatile int subscriptionCount;
   private boolean isFlushScheduled;
   private boolean hasAbandonedReads;
@@ -53,11 +49,13 @@ final class ConnectionGroup {
     this.context = context;
     this.resources = resources;
     this.executor = executor;
-    pacer =
-        new FlushPacer(
-            settings.eventSendCores() / settings.threadCount(),
-            settings.maxFlushInterval(),
-            System.nanoTime());
+    rounds =
+        new EventRounds(
+            connections,
+            new FlushPacer(settings),
+            this::executeTask,
+            (task, delayNs) -> executor.schedule(task, delayNs, TimeUnit.NANOSECONDS),
+            System::nanoTime);
     long maxWaitingBytes = context.shards().get(0).reader().getSettings().maxWaitingBytes();
     FairLimit waitingBytes = new FairLimit(maxWaitingBytes / settings.threadCount());
     for (ServedShard shard : context.shards()) {
@@ -145,32 +143,7 @@ final class ConnectionGroup {
   /** Runs on the thread that advanced the event gate. */
   private void requestRound() {
     if (subscriptionCount > 0) {
-      hasNewEvents = true;
-      if (!isRoundScheduled.get() && isRoundScheduled.compareAndSet(false, true)) {
-        executeTask(roundTask);
-      }
-    }
-  }
-
-  private void runRound() {
-    if (hasNewEvents) {
-      hasNewEvents = false;
-      long startTimeNs = System.nanoTime();
-      int flushCount = 0;
-      for (ClientConnection connection : connections) {
-        flushCount += connection.sendEvents() ? 1 : 0;
-      }
-      long endTimeNs = System.nanoTime();
-      pacer.recordRound(startTimeNs, endTimeNs, flushCount);
-      long delayNs = pacer.getDelayNs(endTimeNs);
-      if (delayNs > 0) {
-        executor.schedule(roundTask, delayNs, TimeUnit.NANOSECONDS);
-        return;
-      }
-    }
-    isRoundScheduled.set(false);
-    if (hasNewEvents) {
-      requestRound();
+      rounds.requestRound();
     }
   }
 

@@ -1,43 +1,43 @@
 package io.tidemark.server.net;
 
-import java.time.Duration;
-
 /**
  * Decides when one I/O thread may next send live events to its subscribers. A socket write costs as
- * much as dozens of events, so rounds are spaced to keep the time spent writing within a fraction
- * of a core: an idle thread sends at once, and a busy one sends larger batches. Not thread-safe;
- * the caller supplies the clock.
+ * much as dozens of events, so rounds are spaced by what they cost: an idle thread sends at once, a
+ * busy one at the target interval, and one that would exceed its share of {@code event_send_cores}
+ * less often. See journal/flush-pacing.md. Not thread-safe; the caller supplies the clock.
  */
 final class FlushPacer {
   private static final double INITIAL_FLUSH_COST_NS = 10_000;
   private static final double ESTIMATE_STEP = 1.02;
 
+  /** The part of the CPU budget that may be spent on intervals shorter than the target. */
+  private static final double BELOW_TARGET_BUDGET_FRACTION = 0.2;
+
   private final double coreFraction;
+  private final long targetIntervalNs;
   private final long maxIntervalNs;
   private double flushCostNs = INITIAL_FLUSH_COST_NS;
-  private long nextRoundTimeNs;
 
-  FlushPacer(double coreFraction, Duration maxInterval, long nowNs) {
-    this.coreFraction = coreFraction;
-    this.maxIntervalNs = maxInterval.toNanos();
-    this.nextRoundTimeNs = nowNs;
+  FlushPacer(ListenerSettings settings) {
+    coreFraction = settings.eventSendCores() / settings.threadCount();
+    targetIntervalNs = settings.targetFlushInterval().toNanos();
+    maxIntervalNs = settings.maxFlushInterval().toNanos();
   }
 
-  /** Returns the time until the next round may start, or 0 if it may start now. */
-  long getDelayNs(long nowNs) {
-    return Math.max(0, nextRoundTimeNs - nowNs);
-  }
-
-  /** Records a round that wrote to {@code flushCount} sockets. */
-  void recordRound(long startTimeNs, long endTimeNs, int flushCount) {
-    if (flushCount == 0) {
-      return;
+  /** Records that writing events to {@code flushCount} sockets took {@code durationNs}. */
+  void recordFlushes(int flushCount, long durationNs) {
+    if (flushCount > 0) {
+      // Fixed steps converge on the median, so one GC pause does not delay the rounds after it.
+      boolean isAboveEstimate = durationNs > flushCount * flushCostNs;
+      flushCostNs = isAboveEstimate ? flushCostNs * ESTIMATE_STEP : flushCostNs / ESTIMATE_STEP;
     }
-    // Fixed steps converge on the median, so one GC pause does not delay the rounds after it.
-    double sampleNs = (double) (endTimeNs - startTimeNs) / flushCount;
-    flushCostNs =
-        sampleNs > flushCostNs ? flushCostNs * ESTIMATE_STEP : flushCostNs / ESTIMATE_STEP;
-    double intervalNs = flushCount * flushCostNs / coreFraction;
-    nextRoundTimeNs = startTimeNs + Math.min(maxIntervalNs, (long) intervalNs);
+  }
+
+  /** Returns the time from the start of a round of {@code flushCount} writes to the next round. */
+  long getIntervalNs(int flushCount) {
+    double budgetIntervalNs = flushCount * flushCostNs / coreFraction;
+    double preferredIntervalNs =
+        Math.min((double) targetIntervalNs, budgetIntervalNs / BELOW_TARGET_BUDGET_FRACTION);
+    return Math.min(maxIntervalNs, (long) Math.max(budgetIntervalNs, preferredIntervalNs));
   }
 }

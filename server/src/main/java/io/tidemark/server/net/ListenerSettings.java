@@ -12,8 +12,10 @@ import java.time.Duration;
  * @param maxConnections the most connections; one API key gets at most half
  * @param maxSubscriptions the most subscriptions; one API key gets at most half
  * @param maxBufferedBytes the memory for partly received requests and unsent responses
- * @param eventSendCores the CPU cores to spend on sending live events. A higher value sends smaller
- *     batches more often, which lowers latency; see journal/flush-pacing.md
+ * @param eventSendCores the CPU cores for sending live events, beyond which the interval between
+ *     batches exceeds {@code targetFlushInterval}
+ * @param targetFlushInterval the interval between a connection's batches of live events on a busy
+ *     listener. A shorter one lowers latency and costs CPU; see journal/flush-pacing.md
  * @param maxFlushInterval the longest time for which pacing delays an event
  */
 public record ListenerSettings(
@@ -22,6 +24,7 @@ public record ListenerSettings(
     int maxSubscriptions,
     long maxBufferedBytes,
     double eventSendCores,
+    Duration targetFlushInterval,
     Duration maxFlushInterval) {
   private static final int DEFAULT_THREAD_COUNT =
       Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
@@ -34,6 +37,7 @@ public record ListenerSettings(
           16_384,
           Runtime.getRuntime().maxMemory() / 4,
           0.25 * DEFAULT_THREAD_COUNT,
+          Duration.ofMillis(5),
           Duration.ofMillis(10));
 
   /** Rejects a value out of range with {@link IllegalArgumentException}. */
@@ -43,10 +47,14 @@ public record ListenerSettings(
     checkPositive("max_subscriptions", maxSubscriptions);
     checkPositive("max_buffered_bytes", maxBufferedBytes);
     checkPositive("event_send_cores", eventSendCores);
-    if (maxFlushInterval.isNegative()
-        || maxFlushInterval.toMillis() > Subscription.MAX_POLL_INTERVAL_MS) {
+    checkInterval("target_flush_interval", targetFlushInterval);
+    checkInterval("max_flush_interval", maxFlushInterval);
+  }
+
+  private static void checkInterval(String name, Duration interval) {
+    if (interval.isNegative() || interval.toMillis() > Subscription.MAX_POLL_INTERVAL_MS) {
       throw new IllegalArgumentException(
-          "max_flush_interval must be from 0 to " + Subscription.MAX_POLL_INTERVAL_MS + " ms");
+          name + " must be from 0 to " + Subscription.MAX_POLL_INTERVAL_MS + " ms");
     }
   }
 }

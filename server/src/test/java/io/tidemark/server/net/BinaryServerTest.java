@@ -94,7 +94,9 @@ class BinaryServerTest {
   @BeforeEach
   void startServer() throws IOException {
     server =
-        startListener(shard, new ListenerSettings(1, 40, 8, 24 << 20, 0.5, Duration.ofMillis(5)));
+        startListener(
+            shard,
+            new ListenerSettings(1, 40, 8, 24 << 20, 0.5, Duration.ZERO, Duration.ofMillis(5)));
   }
 
   static BinaryServer startListener(TestShard shard, ListenerSettings settings) throws IOException {

@@ -68,16 +68,19 @@ public class CachedReadBenchmark {
 
     @Setup
     public void openConnections(CachedReadBenchmark benchmark) throws IOException {
-while (clients.size() < CONNECTION_COUNT) {
- RawClient client = new RawClient(benchmark.server.getPort());
-      client.authenticate("key");
-      client.addMessage(new Message.DefineTable(0, TestShard.TABLE));
-clients.add(client);}
+      while (clients.size() < CONNECTION_COUNT) {
+        RawClient client = new RawClient(benchmark.server.getPort());
+        client.authenticate("key");
+        client.addMessage(new Message.DefineTable(0, TestShard.TABLE));
+        clients.add(client);
+      }
     }
 
     @TearDown
     public void closeConnections() throws IOException {
-      for (RawClient client : clients) {client.close();}
+      for (RawClient client : clients) {
+        client.close();
+      }
     }
   }
 
@@ -90,7 +93,7 @@ clients.add(client);}
     rows = shard.getRows(token.position(), keys);
     server =
         BinaryServerTest.startListener(
-            shard, new ListenerSettings(1, 100, 100, 64 << 20, 1, Duration.ZERO));
+            shard, new ListenerSettings(1, 100, 100, 64 << 20, 1, Duration.ZERO, Duration.ZERO));
   }
 
   /** Prints the cost in CPU time, which does not depend on the clients saturating the listener. */

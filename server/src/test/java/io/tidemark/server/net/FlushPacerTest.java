@@ -4,36 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FlushPacerTest {
-  private final FlushPacer pacer = new FlushPacer(0.1, Duration.ofMillis(10), 0);
-  private long nowNs;
+  private final FlushPacer pacer =
+      new FlushPacer(
+          new ListenerSettings(2, 1, 1, 1, 0.5, Duration.ofMillis(5), Duration.ofMillis(10)));
+
+  @BeforeEach
+  void recordFlushesOfFiveMicroseconds() {
+    for (int count = 0; count < 200; count++) {
+      pacer.recordFlushes(4, 20_000);
+    }
+  }
 
   @Test
-  void intervalGrowsWithTheNumberOfSocketsUpToTheMaximum() {
-    assertThat(pacer.getDelayNs(0)).isZero();
-    assertThat(runRounds(200, 1, 5_000)).isCloseTo(50_000L, withinPercentage(5));
-    assertThat(runRounds(1, 50, 5_000)).isCloseTo(2_500_000L, withinPercentage(5));
-    assertThat(runRounds(1, 1_000, 5_000)).isEqualTo(10_000_000L);
+  void intervalStaysAtTheTargetUntilTheCpuBudgetIsExceeded() {
+    assertThat(pacer.getIntervalNs(0)).isZero();
+    assertThat(pacer.getIntervalNs(1)).isCloseTo(100_000L, withinPercentage(5));
+    assertThat(pacer.getIntervalNs(60)).isEqualTo(5_000_000L);
+    assertThat(pacer.getIntervalNs(230)).isEqualTo(5_000_000L);
+    assertThat(pacer.getIntervalNs(400)).isCloseTo(8_000_000L, withinPercentage(5));
+    assertThat(pacer.getIntervalNs(1_000)).isEqualTo(10_000_000L);
   }
 
   @Test
   void onePauseDoesNotDelayLaterRounds() {
-    runRounds(200, 50, 5_000);
-    runRounds(1, 50, 2_000_000);
-    assertThat(runRounds(1, 50, 5_000)).isCloseTo(2_500_000L, withinPercentage(5));
-  }
-
-  /** Returns the interval between the start of the last round and the start of the next. */
-  private long runRounds(int roundCount, int flushCount, long flushCostNs) {
-    long startTimeNs = 0;
-    for (int round = 0; round < roundCount; round++) {
-      startTimeNs = nowNs;
-      nowNs += flushCount * flushCostNs;
-      pacer.recordRound(startTimeNs, nowNs, flushCount);
-      nowNs += pacer.getDelayNs(nowNs);
-    }
-    return nowNs - startTimeNs;
+    pacer.recordFlushes(4, 100_000_000);
+    assertThat(pacer.getIntervalNs(10)).isCloseTo(1_000_000L, withinPercentage(5));
   }
 }
