@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
@@ -46,11 +47,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   private static final int INITIAL_OUTPUT_BYTES = 1024;
   private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
 
+  /** An odd step, not 1: linear probing makes removal O(n) when keys are consecutive. */
+  private static final int EXCHANGE_ID_STEP = 0x61C88647;
+
   private final int node;
   private final Message.Hello hello;
   private final Listener listener;
-  // Not IntObjectHashMap: its linear probing makes removal O(n) when keys are consecutive.
-  private final Map<Integer, Exchange> exchanges = new HashMap<>();
+  private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
   private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
   private final Map<TableName, Integer> tableIds = new HashMap<>();
   private final FrameAssembler assembler;
@@ -95,8 +98,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   int registerExchange(Exchange exchange) {
     // Ids wrap around within hours at full rate, while a subscription keeps its id.
     do {
-      lastExchangeId = lastExchangeId == Integer.MAX_VALUE ? 1 : lastExchangeId + 1;
-    } while (exchanges.putIfAbsent(lastExchangeId, exchange) != null);
+      lastExchangeId = (lastExchangeId + EXCHANGE_ID_STEP) & Integer.MAX_VALUE;
+    } while (lastExchangeId == Frames.CONNECTION_ID || exchanges.containsKey(lastExchangeId));
+    exchanges.put(lastExchangeId, exchange);
     return lastExchangeId;
   }
 
@@ -210,7 +214,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
       handleMessage(MessageCodec.readMessage(frame));
       return;
     }
-    Integer id = Frames.getId(frame, 0);
+    int id = Frames.getId(frame, 0);
     Exchange exchange = exchanges.get(id);
     if (exchange != null) {
       // Removed afterwards, so that a malformed result fails the exchange with its connection.

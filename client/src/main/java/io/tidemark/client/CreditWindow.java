@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit;
 final class CreditWindow {
   static final int MIN_BYTES = 128 << 10;
 
+  /** About as many events, and so as many read-backs, as {@link #MIN_BYTES} with typical rows. */
+  private static final int MIN_KEYS_ONLY_BYTES = 32 << 10;
+
   /** This many requests may stay unanswered, such as long waits, without delaying events. */
   static final int IGNORED_REQUEST_COUNT = 128;
 
@@ -22,8 +25,9 @@ final class CreditWindow {
   private static final int DURATION_IN_ROUND_TRIPS = 4;
 
   private final PendingRequests requests;
+  private final int minBytes;
   private final int maxBytes;
-  private double recentBytes = MIN_BYTES;
+  private double recentBytes;
   private long lastDecayNs;
   private long releasedBytes;
 
@@ -31,9 +35,11 @@ final class CreditWindow {
   private long barrierBytes;
   private long barrierRequestCount;
 
-  CreditWindow(int maxBytes, PendingRequests requests, long nowNs) {
+  CreditWindow(SubscriptionRequest subscription, PendingRequests requests, long nowNs) {
     lastDecayNs = nowNs;
-    this.maxBytes = maxBytes;
+    minBytes = subscription.isKeysOnly() ? MIN_KEYS_ONLY_BYTES : MIN_BYTES;
+    maxBytes = subscription.getBufferBytes();
+    recentBytes = minBytes;
     this.requests = requests;
   }
 
@@ -55,7 +61,7 @@ final class CreditWindow {
   void decaySize(long nowNs, long roundTripNs) {
     double durationNs =
         Math.max(MIN_DURATION_NS, Math.min(MAX_DURATION_NS, DURATION_IN_ROUND_TRIPS * roundTripNs));
-    recentBytes = Math.max(MIN_BYTES, recentBytes * Math.exp((lastDecayNs - nowNs) / durationNs));
+    recentBytes = Math.max(minBytes, recentBytes * Math.exp((lastDecayNs - nowNs) / durationNs));
     lastDecayNs = nowNs;
   }
 

@@ -18,7 +18,9 @@ final class FrameAssembler {
     void onFrameRefused(byte type, int id, TidemarkException error);
   }
 
+  /** Holds a header that spans two inputs. */
   private final ByteBuf header = Unpooled.wrappedBuffer(new byte[Frames.HEADER_BYTES]).clear();
+
   private final IntFunction<byte[]> frameAllocator;
   private @Nullable ByteBuf partialFrame;
   private int bytesToDiscard;
@@ -34,25 +36,30 @@ final class FrameAssembler {
       int discardedBytes = Math.min(bytesToDiscard, input.readableBytes());
       input.skipBytes(discardedBytes);
       bytesToDiscard -= discardedBytes;
-      if (!fillBuffer(header, input)) {
+      if (!header.isReadable() && input.isReadable(Frames.HEADER_BYTES)) {
+        frame = startFrame(input, refusalListener);
+      } else if (fillBuffer(header, input)) {
+        frame = startFrame(header, refusalListener);
+        header.clear();
+      } else {
         return null;
       }
-      frame = startFrame(refusalListener);
-      header.clear();
     }
     boolean isComplete = fillBuffer(frame, input);
     partialFrame = isComplete ? null : frame;
     return isComplete ? frame : null;
   }
 
-  /** Returns a buffer that holds the header, or null if the allocator refuses the frame. */
-  private @Nullable ByteBuf startFrame(RefusalListener refusalListener) {
-    int frameBytes = Frames.getFrameBytes(header, 0, Frames.MAX_RESPONSE_BYTES);
+  /** Returns a buffer for the frame that starts in {@code source}, or null if it is refused. */
+  private @Nullable ByteBuf startFrame(ByteBuf source, RefusalListener refusalListener) {
+    int index = source.readerIndex();
+    int frameBytes = Frames.getFrameBytes(source, index, Frames.MAX_RESPONSE_BYTES);
     try {
-      return Unpooled.wrappedBuffer(frameAllocator.apply(frameBytes)).clear().writeBytes(header);
+      ByteBuf frame = Unpooled.wrappedBuffer(frameAllocator.apply(frameBytes)).clear();
+      return header.isReadable() ? frame.writeBytes(header) : frame;
     } catch (TidemarkException e) {
-      bytesToDiscard = frameBytes - Frames.HEADER_BYTES;
-      refusalListener.onFrameRefused(Frames.getType(header, 0), Frames.getId(header, 0), e);
+      bytesToDiscard = frameBytes - header.readableBytes();
+      refusalListener.onFrameRefused(Frames.getType(source, index), Frames.getId(source, index), e);
       return null;
     }
   }

@@ -31,6 +31,10 @@ final class RequestDispatcher {
   private final NodeSet nodes;
   private final long hedgeDelayNs;
   private final Queue<Call<?>> calls = new ArrayDeque<>();
+
+  /** Shared by the calls that have had no failure, and never modified. */
+  private final RetryState initialRetryState = new RetryState();
+
   private int hedgeBudget = MAX_HEDGE_BUDGET;
 
   /**
@@ -81,11 +85,11 @@ final class RequestDispatcher {
   /** A request and the state of its attempts. */
   private final class Call<T> implements Connection.Exchange {
     private final Request<T> request;
-    private final RetryState retryState = new RetryState();
     private final PendingRequests pending;
     private final long deadlineNs;
     private @Nullable CompletableFuture<T> pendingFuture;
     private @Nullable TidemarkException lastError;
+    private RetryState retryState = initialRetryState;
     private long nextActionNs;
     private int inFlightMask;
     private int lastAttemptNode = NodeSelector.NO_NODE;
@@ -160,6 +164,8 @@ final class RequestDispatcher {
         if (servingNode == lastAttemptNode && getStalledMask() == 0) {
           lastHedgedCall = this;
         }
+      } else if (calls.peek() == this) {
+        calls.remove(); // Results mostly arrive in order, so most calls need no visit.
       }
       pendingFuture = null;
       pending.finishRequest();
@@ -172,6 +178,7 @@ final class RequestDispatcher {
       if (!error.isRetryable()) {
         fail(error);
       } else if (pendingFuture != null) {
+        retryState = lastError == null ? new RetryState() : retryState;
         lastError = error;
         retryState.recordFailure(connection.getNode(), error.getCode());
         nextActionNs = System.nanoTime();

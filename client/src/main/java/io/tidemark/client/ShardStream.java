@@ -69,7 +69,7 @@ final class ShardStream implements Connection.Exchange {
     this.clock = clock;
     this.eventLoop = eventLoop;
     resumePosition = start;
-    window = new CreditWindow(request.getBufferBytes(), pendingRequests, System.nanoTime());
+    window = new CreditWindow(request, pendingRequests, System.nanoTime());
     creditStepBytes = Math.max(1, window.getSizeBytes() / GRANTS_PER_WINDOW);
   }
 

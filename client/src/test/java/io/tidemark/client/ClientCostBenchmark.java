@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ServerSocketFactory;
+import javax.net.ssl.SSLServerSocketFactory;
 
 /**
  * Measures the I/O thread of one client that reads back every event of 48 mock shards over
- * loopback. Arguments: events per second per shard, and milliseconds between a shard's batches.
+ * loopback. Arguments: events per second per shard, and milliseconds between a shard's batches. It
+ * uses TLS if the {@code javax.net.ssl} properties name a key store and trust store for 127.0.0.1.
  */
 final class ClientCostBenchmark {
   private static final int SHARD_COUNT = 48;
@@ -51,8 +54,12 @@ final class ClientCostBenchmark {
 
   private ClientConfig startNodes() throws Exception {
     List<ClientConfig.Shard> shards = new ArrayList<>();
+    ServerSocketFactory sockets =
+        System.getProperty("javax.net.ssl.keyStore") == null
+            ? ServerSocketFactory.getDefault()
+            : SSLServerSocketFactory.getDefault();
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      MockNode node = new MockNode("s" + shard, NodeRole.REPLICA);
+      MockNode node = new MockNode("s" + shard, NodeRole.REPLICA, sockets);
       node.status = "x".repeat(280);
       node.maxBatchEventCount = 1000;
       nodes.add(node);

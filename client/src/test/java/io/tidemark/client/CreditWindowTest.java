@@ -17,7 +17,7 @@ class CreditWindowTest {
   @Property(seed = "1", tries = 100)
   void pendingReadBacksStayWithinOneWindow(@ForAll Random random) {
     PendingRequests requests = new PendingRequests(MIN_BYTES / EVENT_BYTES + IGNORED_REQUEST_COUNT);
-    CreditWindow window = new CreditWindow(MIN_BYTES, requests, 0);
+    CreditWindow window = createWindow(MIN_BYTES, requests);
     long polledBytes = 0;
     for (int step = 0; step < 200; step++) {
       long freeEventCount = (window.updateLimitBytes(polledBytes) - polledBytes) / EVENT_BYTES;
@@ -36,7 +36,7 @@ class CreditWindowTest {
   @Example
   void constantBacklogOfOtherRequestsDoesNotStopTheStream() {
     PendingRequests requests = new PendingRequests(1000);
-    CreditWindow window = new CreditWindow(MIN_BYTES, requests, 0);
+    CreditWindow window = createWindow(MIN_BYTES, requests);
     for (int count = 0; count < 1000; count++) {
       requests.tryStartRequest();
     }
@@ -59,9 +59,14 @@ class CreditWindowTest {
     assertThat(simulateSizeBytes(100_000_000, 300)).isEqualTo(MAX_BYTES);
   }
 
+  private static CreditWindow createWindow(int maxBytes, PendingRequests requests) {
+    return new CreditWindow(
+        SubscriptionRequest.builder().bufferBytes(maxBytes).build(), requests, 0);
+  }
+
   /** Consumes at most one window per round trip, and returns the final size. */
   private static long simulateSizeBytes(long bytesPerSecond, long roundTripMs) {
-    CreditWindow window = new CreditWindow(MAX_BYTES, new PendingRequests(1), 0);
+    CreditWindow window = createWindow(MAX_BYTES, new PendingRequests(1));
     long roundTripNs = MILLISECONDS.toNanos(roundTripMs);
     long polledBytes = 0;
     for (int round = 1; round <= 100; round++) {

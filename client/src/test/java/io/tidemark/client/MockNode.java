@@ -21,6 +21,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ServerSocketFactory;
+import javax.net.ssl.SSLServerSocket;
 
 /**
  * A node with injectable faults that speaks the binary protocol on a loopback socket. Position N of
@@ -44,9 +46,14 @@ final class MockNode implements AutoCloseable {
   volatile int maxBatchEventCount = 1;
   volatile String status = "NEW";
 
-  private final ServerSocket listener = new ServerSocket(0, 512, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener;
 
   MockNode(String id, NodeRole role) throws IOException {
+    this(id, role, ServerSocketFactory.getDefault());
+  }
+
+  MockNode(String id, NodeRole role, ServerSocketFactory sockets) throws IOException {
+    listener = sockets.createServerSocket(0, 512, InetAddress.getLoopbackAddress());
     this.id = id;
     this.role = role;
     startThread(this::acceptConnection);
@@ -54,7 +61,8 @@ final class MockNode implements AutoCloseable {
 
   ClientConfig.Node getConfig() {
     String address = "127.0.0.1:" + listener.getLocalPort();
-    return new ClientConfig.Node(id, address, "http://" + address, address);
+    String scheme = listener instanceof SSLServerSocket ? "https://" : "http://";
+    return new ClientConfig.Node(id, address, scheme + address, address);
   }
 
   @Override

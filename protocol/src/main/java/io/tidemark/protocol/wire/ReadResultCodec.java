@@ -67,14 +67,29 @@ public final class ReadResultCodec {
       Token token = Token.endOf(requestToken.historyId(), requestToken.shard(), frame.readLong());
       TableSchema schema = schemas.getSchema(frame.readLong());
       boolean cacheable = (frame.readByte() & CACHEABLE_FLAG) != 0;
-      List<@Nullable Row> rows = new ArrayList<>(1);
-      while (frame.isReadable()) {
-        int length = frame.readInt();
-        rows.add(length == ABSENT_ROW_LENGTH ? null : Fields.sliceRow(frame, schema, length));
-      }
-      return new ReadResult(Collections.unmodifiableList(rows), schema, token, nodeId, cacheable);
+      return new ReadResult(readRows(frame, schema), schema, token, nodeId, cacheable);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw Fields.createMalformedError(e);
     }
+  }
+
+  private static List<@Nullable Row> readRows(ByteBuf frame, TableSchema schema) {
+    if (!frame.isReadable()) {
+      return Collections.emptyList();
+    }
+    List<@Nullable Row> firstRow = Collections.singletonList(readRow(frame, schema));
+    if (!frame.isReadable()) {
+      return firstRow;
+    }
+    List<@Nullable Row> rows = new ArrayList<>(firstRow);
+    while (frame.isReadable()) {
+      rows.add(readRow(frame, schema));
+    }
+    return Collections.unmodifiableList(rows);
+  }
+
+  private static @Nullable Row readRow(ByteBuf frame, TableSchema schema) {
+    int length = frame.readInt();
+    return length == ABSENT_ROW_LENGTH ? null : Fields.sliceRow(frame, schema, length);
   }
 }
