@@ -156,8 +156,17 @@ class SnapshotIT {
   @Test
   void refusesATableWithoutAKeyAboveTheSizeLimit() throws Exception {
     createTable("audit", "id INT", "n", 30_000);
-    assertThat(readLastLine())
-        .contains("INVALID_REQUEST", "s.audit has no primary key and exceeds");
+    try (var stream = HttpEventStream.open(cluster, NODES.get(0), "from=snapshot")) {
+      String line = stream.readLine();
+      for (; !line.startsWith("{\"error\""); line = stream.readLine()) {
+        assertThat(line).as("neither a row nor the snapshot's end").contains("heartbeat", "cursor");
+      }
+      assertThat(line)
+          .contains(
+              "INVALID_REQUEST",
+              "s.audit has no primary key and exceeds the limit of 3200000 bytes",
+              "snapshot.keyless_range_bytes");
+    }
   }
 
   private static void createTable(

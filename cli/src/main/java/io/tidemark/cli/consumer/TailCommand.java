@@ -12,10 +12,8 @@ import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJson;
-import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,15 +81,17 @@ public final class TailCommand extends BaseCommand {
     shards.forEach(request::shard);
     tables.forEach(request::table);
     try (TidemarkClient client = TidemarkClient.connect(clientConfig.load());
-        Subscription subscription = client.subscribe(request.build())) {
-      JsonGenerator generator = Json.MAPPER.createGenerator((OutputStream) System.out);
-      generator.setRootValueSeparator(null);
+        Subscription subscription = client.subscribe(request.build());
+        var output = new OrderedJsonOutput(System.out)) {
       long startNs = System.nanoTime();
       // checkError is true once the reader of a pipe, such as head, has exited.
       while (remainingEventCount > 0 && !System.out.checkError()) {
-        EventBatch batch = subscription.pollBatch(POLL_TIMEOUT);
+        EventBatch batch = subscription.pollBatch();
+        if (batch == null && !output.writeOldestBlock()) {
+          batch = subscription.pollBatch(POLL_TIMEOUT);
+        }
         if (batch != null) {
-          writeBatch(generator, batch);
+          addBatch(output, batch);
         }
         if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()
             && !subscription.whenStarted().isDone()) {
@@ -104,25 +104,33 @@ public final class TailCommand extends BaseCommand {
     }
   }
 
-  private void writeBatch(JsonGenerator generator, EventBatch batch) throws IOException {
+  private void addBatch(OrderedJsonOutput output, EventBatch batch) throws IOException {
     SnapshotProgress previousProgress = progressByShard.put(batch.getShard(), batch.snapshot());
-    if (batch.snapshot() == null) {
-      previousProgress = null;
-    }
+    int eventCount = (int) Math.min(batch.events().size(), remainingEventCount);
+    remainingEventCount -= eventCount;
+    output.addBlock(
+        eventCount, generator -> writeBatch(generator, batch, eventCount, previousProgress));
+  }
+
+  private void writeBatch(
+      JsonGenerator generator,
+      EventBatch batch,
+      int eventCount,
+      @Nullable SnapshotProgress previousProgress)
+      throws IOException {
     if (batch.events().isEmpty() && printsHeartbeats) {
       EventJson.writeHeartbeat(generator, batch.resumeToken(), batch.snapshot());
       generator.writeRaw('\n');
     }
-    for (int index = 0; index < batch.events().size() && remainingEventCount > 0; index++) {
+    for (int index = 0; index < eventCount; index++) {
       // A batch's cursor resumes after its last event, so it would skip rows on an earlier one.
       boolean isLast = index == batch.events().size() - 1;
       EventJson.writeEvent(
           generator,
           batch.events().get(index),
-          isLast ? batch.snapshot() : previousProgress,
+          isLast || batch.snapshot() == null ? batch.snapshot() : previousProgress,
           isInt64AsString);
       generator.writeRaw('\n');
-      remainingEventCount--;
     }
     generator.flush();
   }

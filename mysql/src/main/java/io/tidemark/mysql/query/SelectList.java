@@ -78,7 +78,14 @@ final class SelectList {
       case BYTES -> writer.writeBytes(value);
       case FLOAT -> writer.writeFloat((float) Double.parseDouble(decodeNumber(value)));
       case DOUBLE -> writer.writeDouble(Double.parseDouble(decodeNumber(value)));
-      case DECIMAL -> writer.writeDecimal(new BigDecimal(decodeNumber(value)));
+      case DECIMAL -> {
+        // Only a leading zero, as from ZEROFILL, or a negative zero needs normalizing.
+        if (value[0] == '0' || value[0] == '-') {
+          writer.writeDecimal(new BigDecimal(decodeNumber(value)));
+        } else {
+          writer.writeDecimalText(value, 0, value.length);
+        }
+      }
       default -> {
         if (column.type() == ColumnType.BIT) {
           writer.writeUnsignedLong(new BigInteger(1, value).longValue());

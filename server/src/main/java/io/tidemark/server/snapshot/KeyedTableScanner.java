@@ -140,7 +140,7 @@ final class KeyedTableScanner {
   }
 
   private void adjustMaxRows(List<Row> rows) {
-    long byteCount = Math.max(1, rows.stream().mapToLong(Row::getLength).sum());
+    long byteCount = Math.max(1, RowChunk.countBytes(rows));
     long fittingRows = (long) RowChunk.TARGET_BYTES * rows.size() / byteCount;
     maxRows =
         (int)

@@ -142,7 +142,8 @@ final class KeylessTableScanner {
           connection.abort(Runnable::run);
           throw createRefusal(
               description.getSchema().getTable(),
-              "exceeds the limit of " + maxTableBytes + " bytes for such a table");
+              "exceeds the limit of %d bytes for such a table, which is %d times snapshot.keyless_range_bytes"
+                  .formatted(maxTableBytes, MAX_RANGE_COUNT));
         }
         rows.addRow(row, 1);
       }

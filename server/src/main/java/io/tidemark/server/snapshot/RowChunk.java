@@ -22,6 +22,10 @@ record RowChunk(
   static final int MAX_ROWS = 4096;
   static final int TARGET_BYTES = 512 << 10;
 
+  static long countBytes(List<Row> rows) {
+    return rows.stream().mapToLong(Row::getLength).sum();
+  }
+
   /** Returns the state just after the last row. */
   ScanState getEndState() {
     return rows.isEmpty()

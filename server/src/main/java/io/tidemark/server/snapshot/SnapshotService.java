@@ -39,29 +39,43 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs this node's snapshots. They share a few threads and MySQL connections, one chunk at a time,
- * so their number does not change the load on MySQL. Thread-safe.
+ * and one rate limit, so their number does not change the load on the node. Thread-safe.
  */
 public final class SnapshotService implements SnapshotSource, AutoCloseable {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
   private static final long CONFLICT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
-  /** The scanner of one snapshot, and how its rows are encoded. */
-  private record Scan(SnapshotScanner scanner, Token startToken, EventFormat format) {}
+  /** The scanner of one snapshot, how its rows are encoded, and the size of its last chunk. */
+  private static final class Scan {
+    final SnapshotScanner scanner;
+    final Token startToken;
+    final EventFormat format;
+    int lastRowCount;
+    long lastByteCount;
+
+    Scan(SnapshotScanner scanner, Token startToken, EventFormat format) {
+      this.scanner = scanner;
+      this.startToken = startToken;
+      this.format = format;
+    }
+  }
 
   private final CommittedLog log;
   private final Watermarks watermarks;
   private final SnapshotSettings settings;
   private final HikariDataSource connections;
   // Its queue holds at most one task per snapshot.
-  private final ExecutorService executor;
+  private final ScheduledExecutorService executor;
+  private final ScanPacer pacer;
   private final List<Principal> activePrincipals = new ArrayList<>();
   private final Counter scannedRows;
 
@@ -78,8 +92,9 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     this.connections =
         QueryPools.create("tidemark-snapshot", mysql, settings.scanThreads(), QUERY_TIMEOUT);
     this.executor =
-        Executors.newFixedThreadPool(
+        Executors.newScheduledThreadPool(
             settings.scanThreads(), new DefaultThreadFactory("tidemark-snapshot", true));
+    this.pacer = new ScanPacer(settings.rowsPerSecond(), System.nanoTime());
     this.scannedRows =
         Counter.builder("tidemark.snapshot.rows")
             .description("Rows read for snapshots")
@@ -91,7 +106,10 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
 
   @Override
   public EventReader openSnapshot(
-      SubscriptionRequest request, LogEventReader logReader, Runnable onReadable) {
+      SubscriptionRequest request,
+      LogEventReader logReader,
+      Runnable onReadable,
+      LongSupplier subscriptionCount) {
     Token startToken = logReader.getResumeToken();
     ScanState state =
         request.from() instanceof StartPosition.AfterCursor resume
@@ -114,7 +132,12 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
         () -> {
           var result = new CompletableFuture<EncodedChunk>();
           result.whenComplete((chunk, failure) -> onReadable.run());
-          submitScan(scan, result, System.nanoTime());
+          long nowNs = System.nanoTime();
+          long delayNs =
+              subscriptionCount.getAsLong() > getActiveCount()
+                  ? pacer.reserveDelayNs(scan.lastRowCount, scan.lastByteCount, nowNs)
+                  : 0;
+          submitScan(scan, result, nowNs + delayNs);
           return result;
         },
         () -> removeSnapshot(request.principal()));
@@ -148,7 +171,10 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
 
   private void submitScan(Scan scan, CompletableFuture<EncodedChunk> result, long startTimeNs) {
     try {
-      executor.execute(() -> limitMemory(() -> runScan(scan, result, startTimeNs), result));
+      executor.schedule(
+          () -> limitMemory(() -> runScan(scan, result, startTimeNs), result),
+          startTimeNs - System.nanoTime(),
+          TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException e) {
       result.completeExceptionally(createUnavailableError("the node is stopping"));
     }
@@ -180,8 +206,10 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     // The connection must exist before the visible position is read, so that a query cannot reach
     // a restarted server that is behind that position.
     try (Connection connection = connections.getConnection()) {
-      RowChunk chunk = scan.scanner().scanChunk(connection);
+      RowChunk chunk = scan.scanner.scanChunk(connection);
       if (chunk != null) {
+        scan.lastRowCount = chunk.rows().size();
+        scan.lastByteCount = RowChunk.countBytes(chunk.rows());
         scannedRows.increment(chunk.rows().size());
         result.complete(encodeChunk(chunk, scan));
       } else if (System.nanoTime() - startTimeNs < CONFLICT_TIMEOUT_NS) {
@@ -214,7 +242,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
 
   private static EncodedChunk encodeChunk(RowChunk chunk, Scan scan) {
     Token token =
-        Token.endOf(scan.startToken().historyId(), scan.startToken().shard(), chunk.readPosition());
+        Token.endOf(scan.startToken.historyId(), scan.startToken.shard(), chunk.readPosition());
     TransactionInfo transaction = TransactionInfo.forSnapshot(System.currentTimeMillis());
     List<ChangeEvent> events = new ArrayList<>(chunk.rows().size());
     for (Row row : chunk.rows()) {
@@ -233,7 +261,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     }
     return new EncodedChunk(
         chunk.position(),
-        LargeEventLimiter.SHARED.trackBatch(BatchEncoder.encode(events, token, scan.format())),
+        LargeEventLimiter.SHARED.trackBatch(BatchEncoder.encode(events, token, scan.format)),
         chunk.startState(),
         chunk.getEndState(),
         chunk.nextState() == null);

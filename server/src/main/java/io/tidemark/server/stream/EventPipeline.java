@@ -95,7 +95,8 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
             tail, replayCache, watermarks.emittable(), request, startToken, onReadable);
     EventReader reader =
         SubscriptionRequest.isSnapshot(from)
-            ? snapshots.openSnapshot(request, logReader, onReadable)
+            ? snapshots.openSnapshot(
+                request, logReader, onReadable, metrics.subscriptionCount()::sum)
             : logReader;
     return new HeartbeatSubscription(
         reader, startToken, () -> checkAccess(request.principal()), clockNs, metrics);

@@ -12,13 +12,19 @@ import java.util.Objects;
  * Stateless and thread-safe.
  */
 final class LogRange {
-  private static final long TARGET_BYTES = 256 << 10;
-  private static final long MAX_BYTES = 4 * TARGET_BYTES;
+  private static final long BINARY_TARGET_BYTES = 256 << 10;
+
+  /** JSON is larger, and only the first batch of each range is encoded in parallel. */
+  private static final long JSON_TARGET_BYTES = 96 << 10;
+
+  private static final int MAX_SIZE_FACTOR = 4;
 
   private LogRange() {}
 
   /** Reads at least one transaction, up to the end of its range or {@code lastPosition}. */
-  static Deque<LoggedTransaction> readTransactions(LogCursor cursor, long lastPosition) {
+  static Deque<LoggedTransaction> readTransactions(
+      LogCursor cursor, long lastPosition, EventFormat format) {
+    long targetBytes = format.isJson() ? JSON_TARGET_BYTES : BINARY_TARGET_BYTES;
     Deque<LoggedTransaction> transactions = new ArrayDeque<>();
     long byteCount = 0;
     LoggedTransaction transaction;
@@ -27,13 +33,13 @@ final class LogRange {
       transactions.add(transaction);
       byteCount += transaction.getSizeBytes();
     } while (cursor.getPosition() < lastPosition
-        && byteCount < MAX_BYTES
-        && !endsRange(transaction));
+        && byteCount < MAX_SIZE_FACTOR * targetBytes
+        && !endsRange(transaction, targetBytes));
     return transactions;
   }
 
-  private static boolean endsRange(LoggedTransaction transaction) {
-    long fittingCount = TARGET_BYTES / Math.max(1, transaction.getSizeBytes());
+  private static boolean endsRange(LoggedTransaction transaction, long targetBytes) {
+    long fittingCount = targetBytes / Math.max(1, transaction.getSizeBytes());
     return fittingCount == 0 || transaction.getPosition() % Long.highestOneBit(fittingCount) == 0;
   }
 }

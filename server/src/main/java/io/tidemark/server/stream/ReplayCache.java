@@ -6,9 +6,9 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Loads and shares batches for subscribers that are behind the tail or inside a large transaction.
  * A load reads its {@link LogRange}, starts the next range's load and only then decodes, so the log
  * is read sequentially and decoded in parallel. Eviction is first-in, first-out, because the access
- * pattern is a scan. Thread-safe.
+ * pattern is a scan. A sole subscriber's batches are evicted as soon as it has read them, because
+ * every young collection would otherwise copy the whole cache. Thread-safe.
  */
 final class ReplayCache {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -31,6 +32,7 @@ final class ReplayCache {
     @Nullable BatchKey nextRangeKey;
     int prefetchCount;
     long retainedBytes;
+    boolean isRequested;
 
     Load(BatchKey key) {
       this.key = key;
@@ -46,13 +48,17 @@ final class ReplayCache {
 
   // Pending loads are bounded by one per subscription, and by getMaxPrefetchCount().
   private final Map<BatchKey, Load> loads = new HashMap<>();
-  private final Queue<Load> completedLoads = new ArrayDeque<>();
+  private final Deque<Load> completedLoads = new ArrayDeque<>();
   // Weak, so that a large batch stays shared after its eviction while any subscriber holds it.
   private final Cache<BatchKey, EncodedBatch> largeBatches =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
   private long retainedBytes;
   private long loadedBytes;
   private long decodedEventCount;
+  private @Nullable BatchKey lastRequestedKey;
+  private @Nullable BatchKey nextSequentialKey;
+  // The size of the batches that were requested in sequence, with no other request between them.
+  private long sequentialBytes;
 
   ReplayCache(
       CommittedLog log,
@@ -71,12 +77,17 @@ final class ReplayCache {
 
   /** Returns the batch of {@code key}, whose first position must be emittable. */
   synchronized CompletableFuture<EncodedBatch> loadBatch(BatchKey key) {
+    trackRequest(key);
     EncodedBatch largeBatch = largeBatches.getIfPresent(key);
     if (largeBatch != null) {
       return CompletableFuture.completedFuture(largeBatch);
     }
     Load load = loads.get(key);
-    return (load != null ? load : startLoad(key, 0)).result;
+    if (load == null) {
+      load = startLoad(key, 0);
+    }
+    load.isRequested = true;
+    return load.result;
   }
 
   /**
@@ -88,9 +99,9 @@ final class ReplayCache {
   synchronized void prefetch(EncodedBatch batch, EventFormat format, long turnoverBytes) {
     long fittingCount =
         settings.replayCacheBytes() / 2 / Math.max(turnoverBytes, batch.getRetainedBytes());
-    prefetchRanges(
-        new BatchKey(batch.getEndToken(), format),
-        (int) Math.min(getMaxPrefetchCount(), fittingCount));
+    nextSequentialKey = new BatchKey(batch.getEndToken(), format);
+    sequentialBytes += batch.getRetainedBytes();
+    prefetchRanges(nextSequentialKey, (int) Math.min(getMaxPrefetchCount(), fittingCount));
   }
 
   /** Returns the total size of all batches loaded so far. */
@@ -100,6 +111,24 @@ final class ReplayCache {
 
   synchronized long getDecodedEventCount() {
     return decodedEventCount;
+  }
+
+  private void trackRequest(BatchKey key) {
+    if (!key.equals(nextSequentialKey)) {
+      sequentialBytes = 0;
+    }
+    Load previous = loads.get(lastRequestedKey);
+    if (sequentialBytes > settings.replayCacheBytes()
+        && previous != null
+        && completedLoads.removeLastOccurrence(previous)) {
+      evictLoad(previous);
+    }
+    lastRequestedKey = key;
+  }
+
+  private void evictLoad(Load load) {
+    loads.remove(load.key);
+    retainedBytes -= load.retainedBytes;
   }
 
   private int getMaxPrefetchCount() {
@@ -152,7 +181,7 @@ final class ReplayCache {
 
   private ReplayDecoder readRange(Load load) {
     LogCursor cursor = readers.takeCursor(load.key.getFirstPosition() - 1);
-    var transactions = LogRange.readTransactions(cursor, emittable.get());
+    var transactions = LogRange.readTransactions(cursor, emittable.get(), load.key.format());
     BatchKey nextRangeKey = load.key.moveAfter(cursor.getPosition());
     readers.suspendCursor(cursor);
     // Ranges after a large transaction would be evicted before the subscriber reaches them.
@@ -175,9 +204,13 @@ final class ReplayCache {
     retainedBytes += load.retainedBytes;
     decodedEventCount += batch.getEventCount();
     while (retainedBytes > settings.replayCacheBytes()) {
-      Load oldest = completedLoads.remove();
-      loads.remove(oldest.key);
-      retainedBytes -= oldest.retainedBytes;
+      evictLoad(completedLoads.remove());
+    }
+    // A large transaction is decoded serially, so the subscriber's wake-up would add to each batch.
+    if (load.isRequested
+        && load.nextRangeKey == null
+        && load.retainedBytes <= settings.replayCacheBytes() / 2) {
+      prefetchRanges(new BatchKey(batch.getEndToken(), load.key.format()), 1);
     }
   }
 }

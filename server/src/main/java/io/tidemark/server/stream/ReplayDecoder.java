@@ -16,9 +16,13 @@ final class ReplayDecoder implements AutoCloseable {
   /** An estimate of the range's log entries and of one buffered transaction or log chunk. */
   private static final long BASE_RETAINED_BYTES = 3 << 20;
 
+  /** Per thread, so that each range need not parse its table maps again. */
+  private static final ThreadLocal<TransactionDecoder> DECODER =
+      ThreadLocal.withInitial(TransactionDecoder::new);
+
   private final Queue<LoggedTransaction> unopenedTransactions;
   private final EventFormat format;
-  private final TransactionDecoder decoder = new TransactionDecoder();
+
   private @Nullable TransactionEventReader openEvents;
   private boolean isAtLargeTransaction;
   private Token resumeToken;
@@ -36,7 +40,10 @@ final class ReplayDecoder implements AutoCloseable {
    * no batch with another one, so all of its subscribers request the same batches.
    */
   EncodedBatch readBatch(LargeEventLimiter limiter) {
-    var encoder = new BatchEncoder(format, TARGET_BATCH_BYTES / 4);
+    // The last event of a full batch exceeds the target.
+    var encoder =
+        new BatchEncoder(
+            format, isAtLargeTransaction ? TARGET_BATCH_BYTES * 17 / 16 : TARGET_BATCH_BYTES / 4);
     Token startToken = resumeToken;
     try {
       readSmallTransactions(encoder);
@@ -71,7 +78,7 @@ final class ReplayDecoder implements AutoCloseable {
     while (!isAtLargeTransaction && hasRemaining() && encoder.getByteCount() < TARGET_BATCH_BYTES) {
       if (openEvents == null) {
         List<Change> changes =
-            TransactionEventReader.bufferChanges(unopenedTransactions.element(), decoder);
+            TransactionEventReader.bufferChanges(unopenedTransactions.element(), DECODER.get());
         if (changes == null) {
           isAtLargeTransaction = true;
           return;
@@ -85,7 +92,10 @@ final class ReplayDecoder implements AutoCloseable {
 
   private EncodedBatch readLargeTransaction(BatchEncoder encoder) {
     if (openEvents == null) {
-      openEvents = TransactionEventReader.open(unopenedTransactions.remove(), resumeToken, decoder);
+      // Other threads continue this reader, so it has its own decoder.
+      openEvents =
+          TransactionEventReader.open(
+              unopenedTransactions.remove(), resumeToken, new TransactionDecoder());
     }
     encodeEvents(openEvents, encoder);
     return encoder.build(resumeToken);

@@ -126,6 +126,23 @@ class EventPipelineTest {
   }
 
   @Test
+  void evictsTheBatchesOfASoleSubscriberOnceItHasReadThem() {
+    createPipeline(new StreamSettings(1000, 4 << 20, 1));
+    for (int count = 0; count < 40; count++) {
+      commitInserts(ORDERS, 1, 300_000);
+    }
+    openGate();
+    var decodedEvents = registry.get("tidemark.stream.replayed.events").functionCounter();
+
+    assertThat(subscribe(StartPosition.earliest()).drainEvents()).isEqualTo(40);
+    assertThat(decodedEvents.count()).isEqualTo(40);
+
+    assertThat(subscribe(StartPosition.after(Token.endOf(HISTORY_ID, 0, 36))).drainEvents())
+        .isEqualTo(4);
+    assertThat(decodedEvents.count()).isEqualTo(43);
+  }
+
+  @Test
   void deliversARowThatExceedsEveryCache() {
     createPipeline(new StreamSettings(1000, 1000, 1));
     commitInserts(ORDERS, 2, 5 << 20);

@@ -27,6 +27,10 @@ final class Segment {
   /** The distance between indexed offsets, and so the size of a read. */
   private static final int BLOCK_BYTES = 64 << 10;
 
+  /** Allocating a buffer per read would double what a replay allocates for the log's bytes. */
+  private static final ThreadLocal<ByteBuffer> READ_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(2 * BLOCK_BYTES));
+
   private final Path file;
   private final long firstIndex;
 
@@ -142,7 +146,11 @@ final class Segment {
       Map.Entry<Long, Long> nextBlock = blockOffsets.higherEntry(fromIndex);
       blockEndOffset = nextBlock == null ? endOffset : nextBlock.getValue();
     }
-    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(blockEndOffset - block.getValue()));
+    int blockBytes = Math.toIntExact(blockEndOffset - block.getValue());
+    ByteBuffer buffer =
+        blockBytes <= READ_BUFFER.get().capacity()
+            ? READ_BUFFER.get().slice(0, blockBytes)
+            : ByteBuffer.allocate(blockBytes);
     try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
       readInto(buffer, input, block.getValue());
     }
