@@ -47,6 +47,18 @@ public final class GroupConsumer implements AutoCloseable {
       throw new IllegalArgumentException(
           "a group consumes all shards, but the request names only " + starts.keySet());
     }
+    if (request.requiresTables()) {
+      // Not an error, because the group's offsets may precede the table's removal.
+      client
+          .checkTables(request)
+          .whenComplete(
+              (unused, error) -> {
+                if (error != null) {
+                  LOGGER.warn(
+                      "Group {} names an unknown table: {}", options.group(), error.getMessage());
+                }
+              });
+    }
     this.options = options;
     coordinator = createExecutor("tidemark-group", 1);
     workers = createExecutor("tidemark-handler", options.parallelism());

@@ -82,10 +82,26 @@ final class NetworkClient extends TidemarkClient {
     checkTextLength("the table list", request.getTables().toString().length());
     Map<Integer, StartPosition> starts = request.resolveStartPositions(shardCount);
     Subscription subscription = new Subscription(starts);
-    starts.forEach(
-        (shard, start) ->
-            getRouter(shard)
-                .openStream(shard, start, request, subscription, pendingRequests.get(shard)));
+    Runnable openStreams =
+        () ->
+            starts.forEach(
+                (shard, start) ->
+                    getRouter(shard)
+                        .openStream(
+                            shard, start, request, subscription, pendingRequests.get(shard)));
+    if (request.requiresTables()) {
+      checkTables(request)
+          .whenComplete(
+              (unused, failure) -> {
+                if (failure != null && failure.getCause() instanceof TidemarkException error) {
+                  subscription.fail(error);
+                } else {
+                  openStreams.run();
+                }
+              });
+    } else {
+      openStreams.run();
+    }
     return subscription;
   }
 

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,6 +27,7 @@ public final class SubscriptionRequest {
   private final List<TableName> tables;
   private final boolean keysOnly;
   private final int bufferBytes;
+  private final boolean requiresTables;
   private final @Nullable StartPosition defaultStart;
   private final Map<Integer, StartPosition> startsByShard;
 
@@ -39,6 +41,10 @@ public final class SubscriptionRequest {
         builder.defaultStart == null && startsByShard.isEmpty()
             ? StartPosition.latest()
             : builder.defaultStart;
+    requiresTables =
+        Objects.requireNonNullElse(
+            builder.requiresTables,
+            defaultStart == StartPosition.Named.SNAPSHOT && startsByShard.isEmpty());
   }
 
   /** Returns a builder with the defaults. */
@@ -61,9 +67,17 @@ public final class SubscriptionRequest {
     return bufferBytes;
   }
 
-  /** Returns this request for only {@code shard}, starting at {@code start}. */
+  /** Returns whether a table that no subscribed shard has is an error. */
+  public boolean requiresTables() {
+    return requiresTables && !tables.isEmpty();
+  }
+
+  /**
+   * Returns this request for only {@code shard}, which need not have every table, starting at
+   * {@code start}.
+   */
   public SubscriptionRequest restrictToShard(int shard, StartPosition start) {
-    Builder builder = builder().shard(shard).from(start);
+    Builder builder = builder().shard(shard).from(start).requireTables(false);
     tables.forEach(builder::table);
     return builder.keysOnly(keysOnly).bufferBytes(bufferBytes).build();
   }
@@ -101,6 +115,7 @@ public final class SubscriptionRequest {
     private final Map<Integer, StartPosition> startsByShard = new HashMap<>();
     private @Nullable StartPosition defaultStart;
     private boolean keysOnly;
+    private @Nullable Boolean requiresTables;
     private int bufferBytes = 2 << 20;
 
     private Builder() {}
@@ -119,6 +134,15 @@ public final class SubscriptionRequest {
     /** Adds a table. Without any, the subscription is to all tables that the API key allows. */
     public Builder table(TableName table) {
       tables.add(table);
+      return this;
+    }
+
+    /**
+     * Sets whether the subscription fails with {@code UNKNOWN_TABLE} if no subscribed shard has one
+     * of its tables at the start. By default only a new snapshot does.
+     */
+    public Builder requireTables(boolean value) {
+      requiresTables = value;
       return this;
     }
 

@@ -73,6 +73,15 @@ public abstract sealed class TidemarkClient implements AutoCloseable
   public abstract Subscription subscribe(SubscriptionRequest request);
 
   /**
+   * Checks the tables of {@code request} without subscribing. The future fails with {@code
+   * UNKNOWN_TABLE} if every subscribed shard reports for a second that it lacks one. Wildcards are
+   * not checked.
+   */
+  public CompletableFuture<Void> checkTables(SubscriptionRequest request) {
+    return new TableCheck(this, request).checkTables();
+  }
+
+  /**
    * Reads rows of any table in the token's shard, from one committed state at or after the token.
    *
    * @param timeout how long to wait for visibility and to retry

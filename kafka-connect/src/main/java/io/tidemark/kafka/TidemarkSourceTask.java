@@ -52,7 +52,8 @@ public final class TidemarkSourceTask extends SourceTask {
     client =
         TidemarkClient.connect(
             config.loadClientConfig(), ClientOptions.DEFAULTS.withClientName("kafka-connect"));
-    subscription = client.subscribe(request.build());
+    // A table may exist only on the shards of other tasks.
+    subscription = client.subscribe(request.requireTables(false).build());
   }
 
   @Override

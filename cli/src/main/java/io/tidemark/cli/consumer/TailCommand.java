@@ -51,6 +51,13 @@ public final class TailCommand extends BaseCommand {
           "earliest, latest, snapshot, or one token or cursor per shard. Default: latest.")
   private final List<StartPosition> startPositions = new ArrayList<>();
 
+  @Option(
+      names = "--require-tables",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Fail if no shard has a table. Default: true from latest and snapshot.")
+  private @Nullable Boolean requiresTables;
+
   @Option(names = "--keys-only", description = "Omit the rows.")
   private boolean isKeysOnly;
 
@@ -67,6 +74,7 @@ public final class TailCommand extends BaseCommand {
   private long remainingEventCount = Long.MAX_VALUE;
 
   @Override
+  @SuppressWarnings("ClosingStandardOutputStreams") // OrderedJsonOutput leaves its stream open.
   protected void run() throws IOException, InterruptedException {
     checkUsage(remainingEventCount > 0, "--limit must be positive");
     checkUsage(
@@ -80,6 +88,11 @@ public final class TailCommand extends BaseCommand {
         SubscriptionRequest.builder().from(startPositions).keysOnly(isKeysOnly);
     shards.forEach(request::shard);
     tables.forEach(request::table);
+    if (requiresTables != null) {
+      request.requireTables(requiresTables);
+    } else if (startPositions.stream().allMatch(StartPosition.latest()::equals)) {
+      request.requireTables(true);
+    }
     try (TidemarkClient client = TidemarkClient.connect(clientConfig.load());
         Subscription subscription = client.subscribe(request.build());
         var output = new OrderedJsonOutput(System.out)) {

@@ -17,6 +17,7 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import java.io.IOException;
@@ -83,6 +84,18 @@ class GatewayIT {
         assertThat(result.nodeId()).startsWith("gateway");
         assertThat(result.getFirstRow()).isEqualTo(event.after());
       }
+    }
+  }
+
+  @Test
+  void refusesASnapshotOfAnUnknownTable() {
+    var request =
+        SubscriptionRequest.builder().table("shop.missing").from(StartPosition.snapshot()).build();
+    try (Subscription subscription = client.subscribe(request)) {
+      assertThatThrownBy(() -> subscription.pollBatch(TestCluster.TIMEOUT))
+          .isInstanceOfSatisfying(
+              TidemarkException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNKNOWN_TABLE));
     }
   }
 

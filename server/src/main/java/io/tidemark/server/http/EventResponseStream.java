@@ -6,6 +6,7 @@ import io.tidemark.server.stream.EventSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** The body of {@code GET /v1/events}: the lines of its shards, in turns. Not thread-safe. */
@@ -43,15 +44,20 @@ final class EventResponseStream implements ResponseStream {
     }
   }
 
-  static ApiResponse createResponse(ApiRequest request, EventSource events, ShardDirectory shards) {
+  static CompletableFuture<ApiResponse> createResponse(
+      ApiRequest request, EventSource events, ShardDirectory shards) {
     EventsQuery query = EventsQuery.parse(request, shards);
     shards.checkServing();
     var lines = new EventLineWriter(query);
-    return new ApiResponse.Streaming(
-        query.isServerSent() ? EventsQuery.SERVER_SENT_TYPE : "application/x-ndjson",
-        onReadable ->
-            new EventResponseStream(
-                new ShardStream.Context(request, query, events, shards, lines, onReadable)));
+    ApiResponse response =
+        new ApiResponse.Streaming(
+            query.isServerSent() ? EventsQuery.SERVER_SENT_TYPE : "application/x-ndjson",
+            onReadable ->
+                new EventResponseStream(
+                    new ShardStream.Context(request, query, events, shards, lines, onReadable)));
+    return query.subscription().requiresTables()
+        ? shards.getClient(request).checkTables(query.subscription()).thenApply(unused -> response)
+        : response.toFuture();
   }
 
   @Override

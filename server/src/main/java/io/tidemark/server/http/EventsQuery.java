@@ -30,13 +30,19 @@ record EventsQuery(
   private static final int MIN_SHARD_BUFFER_BYTES = 16 << 10;
 
   static EventsQuery parse(ApiRequest request, ShardDirectory shards) {
-    request.checkParameterNames(List.of("shard", "from", "table", "int64"));
+    request.checkParameterNames(List.of("shard", "from", "table", "require_tables", "int64"));
     SubscriptionRequest.Builder builder = SubscriptionRequest.builder();
     for (String shard : request.getParameters("shard")) {
       builder.shard(ApiRequest.parseValue("shard", () -> Integer.parseInt(shard)));
     }
     for (String table : request.getParameters("table")) {
       builder.table(ApiRequest.<TableName>parseValue("table", () -> TableName.parse(table)));
+    }
+    for (String value : request.getParameters("require_tables")) {
+      if (!value.equals("true") && !value.equals("false")) {
+        throw ApiRequest.createInvalidError("'require_tables' must be true or false");
+      }
+      builder.requireTables(value.equals("true"));
     }
     addStartPositions(request, builder, shards);
     var starts = builder.build().resolveStartPositions(shards.getShardCount());

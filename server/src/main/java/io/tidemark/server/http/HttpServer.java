@@ -54,8 +54,7 @@ public final class HttpServer implements AutoCloseable {
         HttpMethod.GET,
         "/v1/events",
         Access.API_KEY,
-        request ->
-            EventResponseStream.createResponse(request, backend.events(), shards).toFuture());
+        request -> EventResponseStream.createResponse(request, backend.events(), shards));
     new MonitoringEndpoints(backend.servingState(), backend.registry()).addRoutes(router);
     new OperatorEndpoints(backend.control()).addRoutes(router);
   }

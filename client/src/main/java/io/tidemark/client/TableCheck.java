@@ -1,0 +1,106 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Refuses the tables of a request that every subscribed shard reports as missing, in a read of no
+ * keys at its latest position. A shard that does not answer may have any table. Thread-safe.
+ */
+final class TableCheck {
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A replica can learn of a table shortly after its creator, and a swap can take two renames. */
+  private static final long RECHECK_DELAY_MS = 1000;
+
+  private final TidemarkClient client;
+  private final SubscriptionRequest request;
+  private final Set<Integer> shards;
+
+  TableCheck(TidemarkClient client, SubscriptionRequest request) {
+    this.client = client;
+    this.request = request;
+    this.shards = request.resolveStartPositions(client.getShardCount()).keySet();
+  }
+
+  /** Returns a future that fails with {@code UNKNOWN_TABLE} if a table is missing in two checks. */
+  CompletableFuture<Void> checkTables() {
+    List<TableName> tables =
+        request.getTables().stream()
+            .filter(table -> !table.equals(table.toWildcard()))
+            .distinct()
+            .toList();
+    return findMissingTables(tables)
+        .thenCompose(
+            missingTables ->
+                missingTables.isEmpty()
+                    ? CompletableFuture.completedFuture(missingTables)
+                    : new CompletableFuture<List<TableName>>()
+                        .completeOnTimeout(missingTables, RECHECK_DELAY_MS, MILLISECONDS)
+                        .thenCompose(this::findMissingTables))
+        .thenAccept(
+            missingTables -> {
+              if (!missingTables.isEmpty()) {
+                throw TidemarkException.of(
+                    ErrorCode.UNKNOWN_TABLE,
+                    "no subscribed shard has the tables %s; correct their names, or set require_tables to false to wait for them"
+                        .formatted(missingTables));
+              }
+            });
+  }
+
+  private CompletableFuture<List<TableName>> findMissingTables(List<TableName> tables) {
+    List<CompletableFuture<Token>> tokens =
+        tables.isEmpty() ? List.of() : shards.stream().map(this::fetchLatestToken).toList();
+    List<CompletableFuture<Boolean>> absences =
+        tables.stream().map(table -> checkAbsence(table, tokens)).toList();
+    return CompletableFuture.allOf(absences.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            unused ->
+                tables.stream()
+                    .filter(table -> absences.get(tables.indexOf(table)).join())
+                    .toList());
+  }
+
+  /** Completes at the first shard that has {@code table}, so that a stalled one delays nothing. */
+  private CompletableFuture<Boolean> checkAbsence(
+      TableName table, List<CompletableFuture<Token>> tokens) {
+    var isAbsent = new CompletableFuture<Boolean>();
+    var refusalCount = new AtomicInteger();
+    for (CompletableFuture<Token> latestToken : tokens) {
+      latestToken
+          .thenCompose(token -> client.readAsync(token, table, List.of(), ANSWER_TIMEOUT))
+          .whenComplete(
+              (result, failure) -> {
+                boolean isRefused =
+                    failure != null
+                        && failure.getCause() instanceof TidemarkException error
+                        && error.getCode() == ErrorCode.UNKNOWN_TABLE;
+                if (!isRefused || refusalCount.incrementAndGet() == tokens.size()) {
+                  isAbsent.complete(isRefused);
+                }
+              });
+    }
+    return isAbsent;
+  }
+
+  private CompletableFuture<Token> fetchLatestToken(int shard) {
+    Subscription probe = client.subscribe(request.restrictToShard(shard, StartPosition.latest()));
+    return probe
+        .whenStarted()
+        .orTimeout(ANSWER_TIMEOUT.toMillis(), MILLISECONDS)
+        .thenApply(unused -> Objects.requireNonNull(probe.pollBatch()).resumeToken())
+        .whenComplete((token, failure) -> probe.close());
+  }
+}
