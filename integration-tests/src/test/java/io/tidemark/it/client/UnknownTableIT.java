@@ -71,9 +71,7 @@ class UnknownTableIT {
 
   @Test
   void refusesAMisspelledTableInTail() throws Exception {
-    CommandResult result =
-        cluster.runCommand(
-            "tail", "--table=shop.ordres", "--client-config", cluster.getClientConfigFile());
+    CommandResult result = cluster.runCommand("tail", "--table=shop.ordres");
 
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(result.stderr()).contains("UNKNOWN_TABLE", "shop.ordres");
@@ -125,7 +123,11 @@ class UnknownTableIT {
   }
 
   private static void assertCreateAndDrop(HttpEventStream stream) throws Exception {
-    assertThat(stream.readEvent().get("ddl").asText()).startsWith("CREATE TABLE");
+    String statement = stream.readEvent().get("ddl").asText();
+    if (statement.startsWith("CREATE DATABASE")) {
+      statement = stream.readEvent().get("ddl").asText();
+    }
+    assertThat(statement).startsWith("CREATE TABLE");
     assertThat(stream.readEvent().get("ddl").asText()).startsWith("DROP TABLE");
   }
 
