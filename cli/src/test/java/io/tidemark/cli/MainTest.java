@@ -86,6 +86,15 @@ class MainTest {
   }
 
   @Test
+  void assignsDistinctPortsToLoopbackAddresses() throws IOException {
+    assertThat(initializeCluster("localhost 127.0.0.2 127.0.0.3")).isZero();
+
+    assertThat(ClientConfig.load(directory.resolve("out/client.json")).getNodes(0))
+        .extracting(ClientConfig.Node::mysqlAddress)
+        .containsExactly("localhost:3306", "127.0.0.2:3316", "127.0.0.3:3326");
+  }
+
+  @Test
   void acceptsSqlThatStartsWithAComment() {
     String[] arguments = {"sql", "-- schema\nDO 1"};
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
@@ -79,7 +80,7 @@ final class ClusterInitCommand extends BaseCommand {
     }
     printResult(table.toString());
     for (ShardSpec shard : directory.loadConfig().shards()) {
-      if (shard.nodes().stream().map(NodeSpec::host).distinct().count()
+      if (shard.nodes().stream().map(node -> getMachineName(node.host())).distinct().count()
           < ShardSpec.NODES_PER_SHARD) {
         printProgress(
             "Warning: shard "
@@ -91,18 +92,25 @@ final class ClusterInitCommand extends BaseCommand {
     printProgress("  tidemark node --config /etc/tidemark/cluster.yaml --node-id NODE");
   }
 
+  /** Every node also listens on 127.0.0.1, so all loopback addresses share their ports. */
+  private static String getMachineName(String host) {
+    return HostPort.isLoopback(host) ? "localhost" : host.toLowerCase(Locale.ROOT);
+  }
+
   private List<NodeSpec> createNodes(List<String> hosts) {
     List<NodeSpec> nodes = new ArrayList<>();
     Set<HostPort> addresses = new HashSet<>();
+    List<String> machines = hosts.stream().map(ClusterInitCommand::getMachineName).toList();
     for (int index = 0; index < hosts.size(); index++) {
       String host = hosts.get(index);
-      int offset = PORT_STEP * Collections.frequency(hosts.subList(0, index), host);
+      int offset =
+          PORT_STEP * Collections.frequency(machines.subList(0, index), machines.get(index));
       int firstPort = httpPort + offset;
       Ports ports =
           new Ports(mysqlPort + offset, firstPort, firstPort + 1, firstPort + 2, firstPort + 3);
       for (int port : ports.toList()) {
         checkUsage(
-            addresses.add(new HostPort(host, port)),
+            addresses.add(new HostPort(machines.get(index), port)),
             "--mysql-port and --http-port both assign port " + port + " on " + host);
       }
       String id = ClusterDirectory.getNodeId(index);

@@ -33,11 +33,13 @@ public final class MysqlProcess {
   private static final String PAGE_CORRUPTION_ERROR_CODE = "[MY-011906]";
 
   private final Process process;
+  private final Path dataDirectory;
   private final Path logFile;
   private volatile long logOffset;
 
-  private MysqlProcess(Process process, Path logFile, long logOffset) {
+  private MysqlProcess(Process process, Path dataDirectory, Path logFile, long logOffset) {
     this.process = process;
+    this.dataDirectory = dataDirectory;
     this.logFile = logFile;
     this.logOffset = logOffset;
   }
@@ -92,7 +94,7 @@ public final class MysqlProcess {
         new ProcessBuilder(program, "--defaults-file=" + optionFile)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
-    return new MysqlProcess(ChildProcesses.start(builder), logFile, logOffset);
+    return new MysqlProcess(ChildProcesses.start(builder), dataDirectory, logFile, logOffset);
   }
 
   /**
@@ -104,7 +106,7 @@ public final class MysqlProcess {
     long lastProgressNs = System.nanoTime();
     while (!process.waitFor(CONNECT_RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
       try (AdminSession session = new AdminSession(endpoint)) {
-        session.execute(Duration.ofSeconds(5), "DO 0");
+        checkIdentity(session, endpoint);
         return;
       } catch (SQLException e) {
         Duration cpuTime = process.info().totalCpuDuration().orElse(lastCpuTime);
@@ -119,6 +121,17 @@ public final class MysqlProcess {
       }
     }
     throw new IOException(describeExit());
+  }
+
+  /** A cluster's nodes share their passwords, so a login alone does not identify the server. */
+  private void checkIdentity(AdminSession session, MysqlEndpoint endpoint)
+      throws IOException, SQLException {
+    String uuid =
+        session.execute(Duration.ofSeconds(5), "SELECT @@server_uuid AS id").get(0).get("id");
+    Path uuidFile = dataDirectory.resolve("auto.cnf");
+    if (Files.notExists(uuidFile) || !Files.readString(uuidFile).contains(uuid)) {
+      throw new IOException("port " + endpoint.port() + " is in use by another MySQL server");
+    }
   }
 
   public long getPid() {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.testing.TestMysqlServer;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +48,19 @@ class MysqlControlIT {
           "SET GLOBAL rpl_semi_sync_source_enabled = OFF",
           "SET GLOBAL rpl_semi_sync_source_timeout = 4294967295",
           "SET GLOBAL rpl_semi_sync_source_wait_no_replica = ON");
+    }
+  }
+
+  @Test
+  void refusesAnotherServerThatHasThePortAndThePassword(@TempDir Path directory) throws Exception {
+    Path dataDirectory = directory.resolve("mysql");
+    MysqlProcess.initialize(server.getConfig(), dataDirectory);
+    MysqlProcess process = MysqlProcess.start(server.getConfig(), dataDirectory);
+    try {
+      assertThatThrownBy(() -> process.awaitReady(server.getEndpoint()))
+          .hasMessageContaining("in use");
+    } finally {
+      process.kill();
     }
   }
 
