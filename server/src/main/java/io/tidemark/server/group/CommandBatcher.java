@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class CommandBatcher {
   private static final long LINGER_MS = 25;
   private static final int MAX_BATCH_SIZE = 128;
-  private static final int MAX_QUEUED_COUNT = 2048;
   private static final int MAX_QUEUED_PER_GROUP = 4;
+
+  /** The groups of one API key can fill half of the queue. */
+  private static final int MAX_QUEUED_COUNT =
+      2 * GroupService.MAX_GROUPS_PER_KEY * MAX_QUEUED_PER_GROUP;
 
   private record Submission(GroupCommand command, CompletableFuture<Boolean> result) {}
 

@@ -16,13 +16,9 @@ import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupService implements AutoCloseable {
   private static final int MAX_GROUP_COUNT = 2048;
-  private static final int MAX_GROUPS_PER_KEY = 512;
-  private static final int MAX_QUEUED_DISK_TASKS = 16;
+  static final int MAX_GROUPS_PER_KEY = 512;
 
   private final int shard;
   private final int shardCount;
@@ -45,14 +40,7 @@ public final class GroupService implements AutoCloseable {
   private final CommandBatcher batcher;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("group-timer", true));
-  private final ExecutorService diskExecutor =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          SECONDS,
-          new ArrayBlockingQueue<>(MAX_QUEUED_DISK_TASKS),
-          new DefaultThreadFactory("group-disk", true));
+  private final DiskTaskQueue diskTasks = new DiskTaskQueue();
   private @Nullable GroupCoordinator currentCoordinator;
   private long coordinatorTerm;
 
@@ -98,16 +86,13 @@ public final class GroupService implements AutoCloseable {
         throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node does not lead shard " + shard);
       }
       if (request.action() == GroupRequest.Action.LIST) {
-        return CompletableFuture.supplyAsync(
-            () -> listGroups(coordinator, principal), diskExecutor);
+        return diskTasks.submitTask(principal, () -> listGroups(coordinator, principal));
       }
       String group = GroupRequest.checkName("group", request.group());
       checkAccess(principal, store.getGroup(group));
       return changeGroup(coordinator, principal, group, request)
           .thenApply(unused -> List.of(describeGroup(coordinator, store.getGroup(group), null)));
-    } catch (RejectedExecutionException e) {
-      return CompletableFuture.failedFuture(
-          TidemarkException.of(ErrorCode.OVERLOADED, "too many concurrent group requests"));
+
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -116,8 +101,7 @@ public final class GroupService implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdown();
-    // No interrupt: it would close the log's file channel.
-    diskExecutor.shutdown();
+    diskTasks.close();
   }
 
   private CompletableFuture<?> changeGroup(
@@ -133,7 +117,8 @@ public final class GroupService implements AutoCloseable {
       }
       case LEAVE -> coordinator.removeMember(group, getMember(request));
       case RESET ->
-          CompletableFuture.supplyAsync(() -> offsets.resolveResetOffset(request), diskExecutor)
+          diskTasks
+              .submitTask(principal, () -> offsets.resolveResetOffset(request))
               .thenCompose(offset -> coordinator.resetOffset(group, offset, keyName));
       case DELETE -> coordinator.deleteGroup(group);
       case LIST -> throw new IllegalArgumentException("LIST changes no group");
