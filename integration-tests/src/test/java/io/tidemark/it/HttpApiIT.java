@@ -293,10 +293,7 @@ class HttpApiIT {
   /** Posts {@code body} with its single quotes replaced by double quotes. */
   private static HttpResponse<String> sendPost(String node, String path, String body)
       throws Exception {
-    return cluster.sendHttpRequest(
-        cluster
-            .newHttpRequest(node, path)
-            .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
+    return cluster.postJson(node, path, body.replace('\'', '"'));
   }
 
   private static JsonNode getBody(HttpResponse<String> response) throws Exception {

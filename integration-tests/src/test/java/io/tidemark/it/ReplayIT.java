@@ -14,7 +14,6 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -204,11 +203,7 @@ class ReplayIT {
       String body =
           "{\"token\":\"%s\",\"table\":\"shop.files\",\"keys\":[{\"id\":%d}]}"
               .formatted(token, rowCount);
-      HttpResponse<String> response =
-          cluster.sendHttpRequest(
-              cluster
-                  .newHttpRequest(NODE, "/v1/read")
-                  .POST(HttpRequest.BodyPublishers.ofString(body)));
+      HttpResponse<String> response = cluster.postJson(NODE, "/v1/read", body);
       if (response.body().length() > LARGE_ROW_BYTES) {
         rowCount++;
       } else {

@@ -17,7 +17,6 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.Key;
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -255,10 +254,7 @@ class ConsumerGroupIT {
 
   private static JsonNode postRequest(String action, Map<String, Object> body)
       throws IOException, InterruptedException {
-    var request =
-        cluster
-            .newHttpRequest("s1-b", "/v1/groups/" + action)
-            .POST(BodyPublishers.ofByteArray(Json.toBytes(body)));
-    return Json.MAPPER.readTree(cluster.sendHttpRequest(request).body());
+    String json = Json.MAPPER.writeValueAsString(body);
+    return Json.MAPPER.readTree(cluster.postJson("s1-b", "/v1/groups/" + action, json).body());
   }
 }

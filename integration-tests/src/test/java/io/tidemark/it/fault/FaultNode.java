@@ -35,7 +35,7 @@ record FaultNode(TestCluster cluster, ProxyNetwork network, NodeConfig config, L
   private static final int DAMAGED_BYTES = 100;
 
   /** The processes that receive a signal. */
-  enum Victim {
+  enum SignalTarget {
     NODE,
     MYSQL,
     BOTH;
@@ -55,12 +55,12 @@ record FaultNode(TestCluster cluster, ProxyNetwork network, NodeConfig config, L
   }
 
   /** Sends a signal to those of the processes that exist, and returns them. */
-  List<ProcessIdentity> sendSignal(Victim victim, String signalName) throws Exception {
+  List<ProcessIdentity> sendSignal(SignalTarget signalTarget, String signalName) throws Exception {
     List<ProcessIdentity> processes = new ArrayList<>();
-    if (victim != Victim.MYSQL) {
+    if (signalTarget != SignalTarget.MYSQL) {
       cluster.getLocalCluster().findProcess(getId()).ifPresent(processes::add);
     }
-    if (victim != Victim.NODE) {
+    if (signalTarget != SignalTarget.NODE) {
       cluster.getLocalCluster().findMysqlProcess(getId()).ifPresent(processes::add);
     }
     ProcessIdentity.sendSignal(processes, signalName);
@@ -68,8 +68,8 @@ record FaultNode(TestCluster cluster, ProxyNetwork network, NodeConfig config, L
   }
 
   /** Sends a signal, and waits until it has ended the processes or has paused them for a time. */
-  void applySignal(Victim victim, String signalName, long pauseMs) throws Exception {
-    List<ProcessIdentity> processes = sendSignal(victim, signalName);
+  void applySignal(SignalTarget signalTarget, String signalName, long pauseMs) throws Exception {
+    List<ProcessIdentity> processes = sendSignal(signalTarget, signalName);
     Thread.sleep(pauseMs);
     if (signalName.equals("STOP")) {
       ProcessIdentity.sendSignal(processes, "CONT");

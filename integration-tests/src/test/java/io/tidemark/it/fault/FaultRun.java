@@ -198,7 +198,7 @@ final class FaultRun {
       scenario.action().accept(roles);
       faultCluster.getNetwork().healAll();
       for (FaultNode node : roles.listNodes()) {
-        node.sendSignal(FaultNode.Victim.BOTH, "CONT");
+        node.sendSignal(FaultNode.SignalTarget.BOTH, "CONT");
         node.startProcesses();
       }
       oldPrimaryIds.add(roles.primary().getId());

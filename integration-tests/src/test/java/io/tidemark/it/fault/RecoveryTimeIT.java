@@ -2,7 +2,7 @@ package io.tidemark.it.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.it.fault.FaultNode.Victim;
+import io.tidemark.it.fault.FaultNode.SignalTarget;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.testkit.load.LoadSettings;
 import io.tidemark.testkit.workload.WorkloadKind;
@@ -29,20 +29,20 @@ class RecoveryTimeIT {
         List.of(
             new Scenario(
                 "kill-replica",
-                roles -> roles.replica().applySignal(Victim.BOTH, "KILL", OUTAGE_MS)),
+                roles -> roles.replica().applySignal(SignalTarget.BOTH, "KILL", OUTAGE_MS)),
             new Scenario(
                 "freeze-replica",
-                roles -> roles.replica().applySignal(Victim.BOTH, "STOP", OUTAGE_MS)),
+                roles -> roles.replica().applySignal(SignalTarget.BOTH, "STOP", OUTAGE_MS)),
             Scenarios.findByNames("switchover").get(0),
             new Scenario(
                 "kill-primary",
-                roles -> roles.primary().applySignal(Victim.BOTH, "KILL", OUTAGE_MS)),
+                roles -> roles.primary().applySignal(SignalTarget.BOTH, "KILL", OUTAGE_MS)),
             new Scenario(
                 "freeze-primary",
-                roles -> roles.primary().applySignal(Victim.BOTH, "STOP", OUTAGE_MS)),
+                roles -> roles.primary().applySignal(SignalTarget.BOTH, "STOP", OUTAGE_MS)),
             new Scenario(
                 "freeze-primary-mysql",
-                roles -> roles.primary().applySignal(Victim.MYSQL, "STOP", OUTAGE_MS)));
+                roles -> roles.primary().applySignal(SignalTarget.MYSQL, "STOP", OUTAGE_MS)));
     LoadSettings settings =
         new LoadSettings(
             WorkloadKind.SINGLE_ROW,

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.it.fault.FaultNode.Victim;
+import io.tidemark.it.fault.FaultNode.SignalTarget;
 import io.tidemark.it.fault.Scenario.Roles;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.TestCluster;
@@ -42,8 +42,8 @@ final class Scenarios {
   static List<Scenario> listAll() {
     Scenarios catalog = new Scenarios();
     for (String signal : SIGNALS) {
-      for (Victim victim : Victim.values()) {
-        catalog.addSignals(signal, victim);
+      for (SignalTarget signalTarget : SignalTarget.values()) {
+        catalog.addSignals(signal, signalTarget);
       }
     }
     catalog.addPartitions();
@@ -64,9 +64,10 @@ final class Scenarios {
         .toList();
   }
 
-  private void addSignals(String signal, Victim victim) {
-    String name = signal.toLowerCase(Locale.ROOT) + "-" + victim;
-    NodeFault fault = (roles, node) -> node.applySignal(victim, signal, roles.drawDurationMs());
+  private void addSignals(String signal, SignalTarget signalTarget) {
+    String name = signal.toLowerCase(Locale.ROOT) + "-" + signalTarget;
+    NodeFault fault =
+        (roles, node) -> node.applySignal(signalTarget, signal, roles.drawDurationMs());
     addForBothRoles(name, fault);
     addScenario(
         name + "-in-acknowledgment-stall",
@@ -94,7 +95,7 @@ final class Scenarios {
           roles.primary().startProcesses();
           FaultNode.awaitStep(List.of(roles.primary()), "rewinding|starting MySQL");
           // The rewind is complete only after MySQL's crash recovery.
-          Thread.sleep(victim == Victim.NODE ? 0 : roles.random().nextInt(200, 1200));
+          Thread.sleep(signalTarget == SignalTarget.NODE ? 0 : roles.random().nextInt(200, 1200));
           fault.inject(roles, roles.primary());
         });
     addScenario(

@@ -8,7 +8,6 @@ import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import java.io.IOException;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -83,11 +82,7 @@ class ConsoleIT {
     assertThat(page.findElements("img")).isEmpty();
 
     String heartbeat = "{\"group\": \"warehouse\", \"member\": \"first\"}";
-    HttpResponse<String> response =
-        cluster.sendHttpRequest(
-            cluster
-                .newHttpRequest("s0-a", "/v1/groups/heartbeat")
-                .POST(HttpRequest.BodyPublishers.ofString(heartbeat)));
+    HttpResponse<String> response = cluster.postJson("s0-a", "/v1/groups/heartbeat", heartbeat);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     page.waitForText("groups", "warehouse");
 

@@ -17,7 +17,6 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.io.StringWriter;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -106,11 +105,7 @@ record CopyVerifier(TestCluster cluster, NodeStatus node, Token token) {
   }
 
   private String postJson(String path, String body) throws Exception {
-    HttpResponse<String> response =
-        cluster.sendHttpRequest(
-            cluster
-                .newHttpRequest(node.id(), path)
-                .POST(HttpRequest.BodyPublishers.ofString(body)));
+    HttpResponse<String> response = cluster.postJson(node.id(), path, body);
     assertThat(response.statusCode()).as(response::body).isEqualTo(200);
     return response.body();
   }

@@ -208,6 +208,12 @@ public final class TestCluster implements AutoCloseable {
     return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
+  public HttpResponse<String> postJson(String nodeId, String path, String body)
+      throws IOException, InterruptedException {
+    return sendHttpRequest(
+        newHttpRequest(nodeId, path).POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
   /**
    * Runs {@code bin/tidemark} with {@code arguments} and this cluster's {@code --client-config}.
    */

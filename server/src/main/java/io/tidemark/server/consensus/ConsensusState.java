@@ -3,7 +3,7 @@ package io.tidemark.server.consensus;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One consistent view of this node's place in its Raft group. Immutable.
+ * One consistent view of this node's state in its Raft group. Immutable.
  *
  * @param term the term of the last known leader
  * @param leaderId the current leader's node id, or null while none is known

@@ -166,7 +166,7 @@ final class HttpExchange {
               : response.withStatus(405).withHeader("allow", String.join(", ", methods)));
       return;
     }
-    principal = services.authorizer().authorize(head.headers(), route.access());
+    principal = services.authorizer().authorizeRequest(head.headers(), route.access());
     checkBodySize(HttpUtil.getContentLength(head, 0L));
     if (principal != null) {
       permit = services.quotas().acquirePermit(principal);

@@ -21,7 +21,7 @@ record RequestAuthorizer(ApiKeys apiKeys) {
   }
 
   /** Returns the caller, or null for a public route. Throws if the caller lacks {@code access}. */
-  @Nullable Principal authorize(HttpHeaders headers, Access access) {
+  @Nullable Principal authorizeRequest(HttpHeaders headers, Access access) {
     if (access == Access.PUBLIC) {
       return null;
     }
