@@ -5,7 +5,6 @@ import io.tidemark.testkit.history.HistoryRecord;
 import io.tidemark.testkit.history.WriteOutcome;
 import io.tidemark.testkit.workload.Transaction;
 import java.io.IOException;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -17,6 +16,7 @@ import javax.sql.DataSource;
  */
 final class ShardWriter implements AutoCloseable {
   private static final long RETRY_DELAY_MS = 20;
+  private static final int CONNECT_CONCURRENCY = 8;
 
   /** How long after the end of the schedule an overloaded shard may work off its backlog. */
   private static final long BACKLOG_TIMEOUT_US = 10 * RunClock.SECOND_US;
@@ -42,9 +42,11 @@ final class ShardWriter implements AutoCloseable {
     return shard;
   }
 
-  void openConnections() throws SQLException {
-    for (WriterConnection connection : connections) {
-      connection.openConnection();
+  void openConnections() throws IOException, InterruptedException {
+    for (int start = 0; start < connections.size(); start += CONNECT_CONCURRENCY) {
+      Tasks.runInParallel(
+          connections.subList(start, Math.min(connections.size(), start + CONNECT_CONCURRENCY)),
+          WriterConnection::openConnection);
     }
   }
 
