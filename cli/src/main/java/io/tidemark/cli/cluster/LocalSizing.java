@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tidemark.server.config.ShardSpec;
 import java.lang.management.ManagementFactory;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,8 +34,10 @@ record LocalSizing(int nodeCount, int coreCount, long memoryMib) {
         clamp(Long.highestOneBit(memoryMib / 16 / nodeCount), 32, 1024) + "M");
     // The servers would exhaust fs.aio-max-nr, which the whole machine shares.
     options.put("innodb_use_native_aio", "OFF");
-    if (nodeCount > MANY_NODES) {
-      options.put("innodb_redo_log_capacity", "32M");
+    // The default is 4 on a machine with many cores, as if one server had them all.
+    options.put("innodb_purge_threads", "1");
+    if (nodeCount > ShardSpec.NODES_PER_SHARD) {
+      options.put("innodb_redo_log_capacity", nodeCount > MANY_NODES ? "32M" : "128M");
     }
     return options;
   }

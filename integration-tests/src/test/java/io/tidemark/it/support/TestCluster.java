@@ -240,7 +240,8 @@ public final class TestCluster implements AutoCloseable {
 
   /** Configures a {@link TestCluster}. Not thread-safe. */
   public static final class Builder {
-    private final Map<String, String> mysqlOptions = new LinkedHashMap<>();
+    private final Map<String, String> mysqlOptions =
+        new LinkedHashMap<>(Map.of("innodb_redo_log_capacity", "100M"));
     private final Map<String, Object> settings = new LinkedHashMap<>();
     private final List<String> nodeJavaOptions =
         new ArrayList<>(

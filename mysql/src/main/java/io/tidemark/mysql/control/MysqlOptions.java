@@ -73,9 +73,14 @@ public final class MysqlOptions {
           // The Raft log is the durable record, and recovery relies on no fsync in MySQL. Set the
           // next two to 1 only if another tool needs a crashed server's files to be complete: they
           // make commits slower. See journal/primary-without-fsync.md.
-          entry("sync_binlog", "0"),
           entry("innodb_flush_log_at_trx_commit", "0"),
-          entry("sync_relay_log", "0"),
+          // A rotation blocks commits while it fsyncs the old file, so little may be left unsynced.
+          // These count group commits and events. See journal/commit-stalls.md.
+          entry("sync_binlog", "500"),
+          entry("sync_relay_log", "2500"),
+          // InnoDB writes pages in one burst per second, which delays the Raft log's fsyncs.
+          entry("innodb_redo_log_capacity", "512M"),
+          entry("innodb_max_dirty_pages_pct_lwm", "50"),
           entry("innodb_log_writer_threads", "0"),
           entry("sync_source_info", "0"),
           // The node starts workers while disk reads limit the applier.

@@ -30,10 +30,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Returns a former primary to a prefix of the committed log.
  *
- * <p>A primary fsyncs neither its binlog nor its redo log, so after a crash the binlog can hold
- * transactions that the shard did not commit and ones that InnoDB lost. InnoDB alone is consistent:
- * it commits only acknowledged transactions, in log order, each with its GTID. Without a binlog,
- * crash recovery keeps those and rolls back the prepared ones. Stateless.
+ * <p>A primary fsyncs neither its binlog nor its redo log at each commit, so after a crash the
+ * binlog can hold transactions that the shard did not commit and ones that InnoDB lost. InnoDB
+ * alone is consistent: it commits only acknowledged transactions, in log order, each with its GTID.
+ * Without a binlog, crash recovery keeps those and rolls back the prepared ones. Stateless.
  */
 public final class BinlogRewinder {
   private static final Logger LOG = LoggerFactory.getLogger(BinlogRewinder.class);

@@ -171,7 +171,7 @@ final class RaftSupervisor {
       visibleSamples.add(context.watermarks().visible().get());
       deletionTimeNs = System.nanoTime() + DELETION_DELAY_NS;
     }
-    current.store().prepareSpareSegment();
+    current.store().extendSpareSegment();
   }
 
   /** MySQL fsyncs about once a second, and needs the log again for what a crash loses. */

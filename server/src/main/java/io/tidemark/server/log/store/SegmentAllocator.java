@@ -1,7 +1,6 @@
 package io.tidemark.server.log.store;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.mysql.control.DurableFiles;
@@ -19,7 +18,7 @@ import java.nio.file.Path;
  */
 final class SegmentAllocator {
   /** Zeros are synced in steps, so that an append never queues behind a long write. */
-  private static final int ZERO_STEP_BYTES = 1 << 20;
+  private static final int ZERO_STEP_BYTES = 256 << 10;
 
   /** Larger writes create large page cache folios, which make each later append cost more. */
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(16 << 10);
@@ -28,23 +27,32 @@ final class SegmentAllocator {
   private final long segmentBytes;
   private volatile boolean hasSpare;
 
+  /** The length of an incomplete spare. Confined to the thread that prepares it. */
+  private long preparedBytes;
+
   SegmentAllocator(Path directory, long segmentBytes) {
     this.spareFile = directory.resolve("spare");
     this.segmentBytes = segmentBytes;
   }
 
-  /** Writes the spare file unless it exists. */
-  void prepareSpare() throws IOException {
-    if (hasSpare) {
+  /**
+   * Extends the spare file towards {@code targetBytes}. It is used once it has a segment's size.
+   */
+  void prepareSpare(long targetBytes) throws IOException {
+    long endOffset =
+        targetBytes >= segmentBytes ? segmentBytes : targetBytes - targetBytes % ZERO_STEP_BYTES;
+    if (hasSpare || endOffset <= preparedBytes) {
       return;
     }
-    try (FileChannel channel = FileChannel.open(spareFile, CREATE, WRITE, TRUNCATE_EXISTING)) {
-      writeZeros(channel, 0, segmentBytes);
+    try (FileChannel channel = FileChannel.open(spareFile, CREATE, WRITE)) {
+      writeZeros(channel.truncate(preparedBytes), preparedBytes, endOffset);
     } catch (IOException e) {
+      preparedBytes = 0;
       Files.deleteIfExists(spareFile);
       throw e;
     }
-    hasSpare = true;
+    preparedBytes = endOffset % segmentBytes;
+    hasSpare = endOffset == segmentBytes;
   }
 
   /** Creates {@code file} from the spare, or empty if appends have outpaced the allocation. */

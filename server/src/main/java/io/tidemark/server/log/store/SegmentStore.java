@@ -198,9 +198,21 @@ public final class SegmentStore implements Closeable {
     getActiveChannel().force(false);
   }
 
-  /** Preallocates the next segment. Call it periodically, from one thread that does not append. */
+  /** Preallocates the next segment. Call it from one thread that does not append. */
   public void prepareSpareSegment() throws IOException {
-    allocator.prepareSpare();
+    allocator.prepareSpare(segmentBytes);
+  }
+
+  /**
+   * Preallocates the next segment at twice the rate at which the current one fills, because writing
+   * it at once delays appends on all three nodes together. Call it periodically, from the thread
+   * that calls {@link #prepareSpareSegment}.
+   */
+  public void extendSpareSegment() throws IOException {
+    Map.Entry<Long, Segment> active = segments.lastEntry();
+    if (active != null) {
+      allocator.prepareSpare(2 * active.getValue().getEndOffset());
+    }
   }
 
   @Override
@@ -217,7 +229,7 @@ public final class SegmentStore implements Closeable {
           Objects.requireNonNullElse(segments.floorKey(verifyFromIndex), segments.firstKey()));
     }
     if (segments.isEmpty()) {
-      allocator.prepareSpare();
+      prepareSpareSegment();
       reset(EntryId.NONE);
     } else {
       firstIndex = segments.firstKey();

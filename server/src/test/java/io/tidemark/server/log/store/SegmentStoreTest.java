@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentStoreTest {
   private static final int SEGMENT_BYTES = 150_000;
@@ -97,6 +98,28 @@ class SegmentStoreTest {
     // A record of the same size must not make the intact records behind it reappear.
     appendEntries(1, 5000);
     reopenStore();
+    verifyEntries();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void preallocatesEachSegmentInSmallSteps(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    int segmentBytes = random.nextInt(1 << 20, 2 << 20);
+    store.close();
+    directory = Files.createDirectory(directory.resolve("large-segments"));
+    store = SegmentStore.open(directory, segmentBytes, 0);
+    Path spare = directory.resolve("spare");
+    Files.write(spare, new byte[2 * segmentBytes]); // Left by a process with larger segments.
+
+    while (TestFiles.listSegments(directory).size() < 4) {
+      long previousBytes = spare.toFile().length();
+      appendEntries(1, random.nextInt(50_000));
+      store.extendSpareSegment();
+      assertThat(spare.toFile().length() - previousBytes).isLessThanOrEqualTo(512 << 10);
+    }
+    assertThat(TestFiles.listSegments(directory))
+        .allSatisfy(file -> assertThat(file).hasSize(segmentBytes));
     verifyEntries();
   }
 
