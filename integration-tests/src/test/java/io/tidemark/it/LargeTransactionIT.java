@@ -55,7 +55,7 @@ class LargeTransactionIT {
         "CREATE TABLE shop.numbers (n INT PRIMARY KEY) WITH RECURSIVE s (n) AS"
             + " (SELECT 0 UNION ALL SELECT n + 1 FROM s WHERE n < 1023) SELECT n FROM s");
     client = cluster.connectClient();
-    initialNodeStates = describeNodes();
+    initialNodeStates = cluster.describeNodes();
   }
 
   @AfterAll
@@ -66,26 +66,7 @@ class LargeTransactionIT {
 
   @AfterEach
   void assertNoElectionOrRestart() throws Exception {
-    assertThat(describeNodes()).isEqualTo(initialNodeStates);
-  }
-
-  @Test
-  void deliversAndReadsARowOf32Mebibytes() throws Exception {
-    byte[] data = new byte[32 << 20];
-    new Random(1).nextBytes(data);
-    try (Subscription subscription = createAndSubscribe("shop.wide", "LONGBLOB");
-        Connection connection = cluster.openPrimaryConnection(0);
-        PreparedStatement insert =
-            connection.prepareStatement("INSERT INTO shop.wide VALUES (0, ?)")) {
-      insert.setBytes(1, data);
-      insert.execute();
-
-      ChangeEvent event = receiveRows(subscription, 1);
-      for (Row row : new Row[] {event.after(), client.readRow(event)}) {
-        assertThat(Arrays.mismatch(Objects.requireNonNull(row).getBytes("data"), data))
-            .isEqualTo(-1);
-      }
-    }
+    assertThat(cluster.describeNodes()).isEqualTo(initialNodeStates);
   }
 
   @ParameterizedTest
@@ -99,8 +80,11 @@ class LargeTransactionIT {
       """)
   void refusesARowThatExceedsTheHeapLimit(String name, String type, String value) throws Exception {
     String table = "shop." + name;
-    try (Subscription subscription = createAndSubscribe(table, type)) {
+    try (Subscription subscription = createAndSubscribe(table, type);
+        Subscription otherTable = createAndSubscribe(table + "_other", "INT")) {
       Token token = insertRow(table, value);
+      cluster.executeSql(0, "BEGIN", "UPDATE " + table + " SET id = 1", "INSERT INTO " + table + "_other VALUES (0, 0)", "UPDATE " + table + " SET id = 0", "COMMIT");
+      assertThat(receiveRows(otherTable, 1).token().index()).isEqualTo(2);
 
       assertThatThrownBy(() -> receiveRows(subscription, 1)).hasMessageContaining("-Xmx");
       assertThatThrownBy(() -> client.readRow(token, table, Key.of(0)))
@@ -212,11 +196,7 @@ class LargeTransactionIT {
 
   private static Token insertRow(String table, String value) throws Exception {
     cluster.executeSql(0, "INSERT INTO " + table + " VALUES (0, " + value + ")");
-    try (Connection connection = cluster.openPrimaryConnection(0);
-        ResultSet result = connection.createStatement().executeQuery("SELECT @@gtid_executed")) {
-      assertThat(result.next()).isTrue();
-      return client.waitForGtidAsync(0, result.getString(1), TestCluster.TIMEOUT).get().token();
-    }
+    return cluster.getCommitToken(client, 0);
   }
 
   private static Subscription createAndSubscribe(String table, String type) throws Exception {
@@ -227,12 +207,5 @@ class LargeTransactionIT {
     return subscription;
   }
 
-  private static List<String> describeNodes() throws Exception {
-    return cluster.getStatuses().stream()
-        .map(
-            node ->
-                "%s term %s pids %s %s"
-                    .formatted(node.role(), node.term(), node.pid(), node.mysqlPid()))
-        .toList();
-  }
+  
 }

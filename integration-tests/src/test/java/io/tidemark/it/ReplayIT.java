@@ -112,7 +112,7 @@ class ReplayIT {
       String query = "shard=0&from=" + createTable(cluster);
       List<Long> pids = cluster.getStatuses().stream().map(NodeStatus::pid).toList();
       cluster.executeSql(0, formatInsert(0, LARGE_ROW_BYTES));
-      Callable<Integer> consumer = () -> receiveForwardedRow(cluster, query);
+      Callable<Integer> consumer = () -> HttpEventStream.readFirstEventLine(cluster, "s1-b", query).length();
 
       for (Future<Integer> lineLength : executor.invokeAll(Collections.nCopies(8, consumer))) {
         assertThat(lineLength.get()).isGreaterThan(LARGE_ROW_BYTES / 3 * 4);
@@ -120,25 +120,6 @@ class ReplayIT {
       assertThat(cluster.getStatuses()).extracting(NodeStatus::pid).isEqualTo(pids);
     } finally {
       executor.shutdownNow();
-    }
-  }
-
-  /** Returns the length of the first large line, and reconnects after retryable errors. */
-  private static int receiveForwardedRow(TestCluster cluster, String query) throws Exception {
-    while (true) {
-      HttpResponse<Stream<String>> response =
-          cluster
-              .getHttpClient()
-              .send(
-                  cluster.newHttpRequest("s1-b", "/v1/events?" + query).build(),
-                  HttpResponse.BodyHandlers.ofLines());
-      try (Stream<String> lines = response.body()) {
-        String line = lines.filter(text -> !text.contains("heartbeat")).findFirst().orElseThrow();
-        if (line.length() > LARGE_ROW_BYTES) {
-          return line.length();
-        }
-        assertThat(line).contains("\"retryable\":true");
-      }
     }
   }
 

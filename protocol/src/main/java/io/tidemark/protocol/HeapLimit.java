@@ -8,7 +8,10 @@ public enum HeapLimit {
   /** The values of one row, of which decoding holds several copies. */
   ROW("a row", 7),
   /** One event or read result in its wire or JSON encoding. */
-  MESSAGE("an encoded event or result", 4);
+  MESSAGE("an encoded event or result", 4),
+
+  /** One frame from another node, which holds two rows for an update and is not copied. */
+  FRAME("a received event or result", 3);
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -36,12 +39,8 @@ public enum HeapLimit {
     if (byteCount < LARGE_BUFFER_BYTES) {
       return;
     }
-    long maxBytes = Math.min(MAX_BUFFER_BYTES, HEAP_BYTES / heapDivisor);
-    if (byteCount > maxBytes) {
-      throw TidemarkException.of(
-          ErrorCode.REQUEST_TOO_LARGE,
-          "%s of at least %d bytes exceeds the limit of %d bytes, which is 1/%d of the node's heap (-Xmx) and at most 1 GiB"
-              .formatted(description, byteCount, maxBytes, heapDivisor));
+    if (byteCount > getMaxBytes()) {
+      throw createSizeError(byteCount);
     }
     long requiredBytes = byteCount * copyCount + RESERVED_BYTES;
     if (getFreeBytes() < requiredBytes) {
@@ -52,6 +51,19 @@ public enum HeapLimit {
             "the node's heap has no room for %s of %d bytes now".formatted(description, byteCount));
       }
     }
+  }
+
+  /** Returns the size of the largest buffer that this limit admits. */
+  public long getMaxBytes() {
+    return Math.min(MAX_BUFFER_BYTES, HEAP_BYTES / heapDivisor);
+  }
+
+  /** Returns the {@code REQUEST_TOO_LARGE} error for a {@code byteCount} above this limit. */
+  public TidemarkException createSizeError(long byteCount) {
+    return TidemarkException.of(
+        ErrorCode.REQUEST_TOO_LARGE,
+        "%s of at least %d bytes exceeds the limit of %d bytes, which is 1/%d of the node's heap (-Xmx) and at most 1 GiB"
+            .formatted(description, byteCount, getMaxBytes(), heapDivisor));
   }
 
   private static long getFreeBytes() {

@@ -1,5 +1,6 @@
 package io.tidemark.it.support;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,6 +31,20 @@ public final class HttpEventStream implements AutoCloseable {
   public static HttpEventStream open(TestCluster cluster, String nodeId, String query)
       throws IOException, InterruptedException {
     return new HttpEventStream(cluster, cluster.newHttpRequest(nodeId, "/v1/events?" + query));
+  }
+
+  /** Returns the first event of {@code query}, and reconnects after retryable errors. */
+  public static String readFirstEventLine(TestCluster cluster, String nodeId, String query) throws IOException, InterruptedException {
+    HttpRequest request = cluster.newHttpRequest(nodeId, "/v1/events?" + query).build();
+    while (true) {
+      try (Stream<String> lines = cluster.getHttpClient().send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+        String line = lines.filter(text -> !text.contains("\"op\":\"heartbeat\"")).findFirst().orElseThrow();
+        if (!line.startsWith("{\"error\"")) {
+          return line;
+        }
+        assertThat(line).contains("\"retryable\":true");
+      }
+    }
   }
 
   /** Returns the next line, or null at the end of the response. */

@@ -1,5 +1,8 @@
 package io.tidemark.it.support;
 
+import java.sql.ResultSet;
+import io.tidemark.protocol.Token;
+import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.ProcessIdentity;
@@ -96,6 +99,11 @@ public final class TestCluster implements AutoCloseable {
     return cluster.getStatuses();
   }
 
+  /** Returns each node's role, term and process ids, which an election or a restart changes. */
+  public List<String> describeNodes() throws IOException, InterruptedException {
+    return getStatuses().stream().map(node -> "%s term %s pids %s %s".formatted(node.role(), node.term(), node.pid(), node.mysqlPid())).toList();
+  }
+
   public NodeStatus getStatus(String nodeId) {
     return cluster.getAdminClient().fetchStatus(nodeId);
   }
@@ -187,6 +195,15 @@ public final class TestCluster implements AutoCloseable {
       for (String sql : statements) {
         statement.execute(sql);
       }
+    }
+  }
+
+  /** Returns a token that covers every commit of {@code shard} so far. */
+  public Token getCommitToken(TidemarkClient client, int shard) throws Exception {
+    try (Connection connection = openPrimaryConnection(shard);
+        ResultSet result = connection.createStatement().executeQuery("SELECT @@gtid_executed")) {
+      assertThat(result.next()).isTrue();
+      return client.waitForGtidAsync(shard, result.getString(1), TIMEOUT).get().token();
     }
   }
 

@@ -20,7 +20,7 @@ public interface BinlogEventReader extends AutoCloseable {
 
   /** Reads the events in {@code input}, and closes it when the reader is closed. */
   static BinlogEventReader of(InputStream input) {
-    return new StreamEventReader(new EventStream(input));
+    return new StreamEventReader(input);
   }
 
   /**
@@ -30,6 +30,19 @@ public interface BinlogEventReader extends AutoCloseable {
    * @throws java.io.UncheckedIOException if the underlying stream fails
    */
   @Nullable BinlogEvent next();
+
+  /**
+   * Like {@link #next}, but may return only the start of a large rows event. That result is valid
+   * until the next call, which also verifies its checksum.
+   */
+  default @Nullable BinlogEvent nextPrefix() {
+    return next();
+  }
+
+  /** Returns the stream with the rest of the body, if {@link #nextPrefix} has left any unread. */
+  default @Nullable EventStream getUnfinishedEvent() {
+    return null;
+  }
 
   /** Releases the underlying stream and the decompressor's native memory. */
   @Override

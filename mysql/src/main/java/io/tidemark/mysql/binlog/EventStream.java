@@ -25,7 +25,7 @@ public final class EventStream implements Closeable {
   /** A length field is unverified until the checksum, so larger arrays wait for this much data. */
   private static final int MAX_UNCONFIRMED_BYTES = 1 << 20;
 
-  /** Delivering an event takes copies of it: the event, its row images and their encoding. */
+  /** Delivering a statement takes copies of it: the event, its text and their encoding. */
   private static final long HEAP_BYTES_PER_EVENT_BYTE = 6;
 
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -103,6 +103,11 @@ public final class EventStream implements Closeable {
   /** Returns the length of the current event's whole body. */
   public int getBodyLength() {
     return bodyLength;
+  }
+
+  /** Returns the length of the unread part of the current event's body. */
+  public int getRemainingBytes() {
+    return remainingBytes;
   }
 
   /** Returns a stream over the unread part of the current event's body. */

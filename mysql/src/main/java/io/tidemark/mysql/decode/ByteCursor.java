@@ -47,13 +47,17 @@ final class ByteCursor {
 
   /** Advances by {@code byteCount} and returns the array index of the first skipped byte. */
   int skipBytes(long byteCount) {
-    if (byteCount < 0 || byteCount > limit - position) {
-      throw new IllegalArgumentException(
-          "a field of " + byteCount + " bytes exceeds the remaining " + getRemaining());
-    }
+    checkFieldLength(byteCount, getRemaining());
     int offset = position;
     position += (int) byteCount;
     return offset;
+  }
+
+  static void checkFieldLength(long byteCount, long remainingBytes) {
+    if (byteCount < 0 || byteCount > remainingBytes) {
+      throw new IllegalArgumentException(
+          "a field of " + byteCount + " bytes exceeds the remaining " + remainingBytes);
+    }
   }
 
   int readByte() {

@@ -1,5 +1,7 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
@@ -13,8 +15,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the changes of one transaction in order, holding one binlog event and the changes of one
- * row at a time. Not thread-safe.
+ * Reads the changes of one transaction in order, holding the changes of one row at a time. Not thread-safe.
  */
 public final class ChangeReader implements AutoCloseable {
   private final BinlogEventReader events;
@@ -24,6 +25,10 @@ public final class ChangeReader implements AutoCloseable {
   private final List<TableMap> statementTableMaps = new ArrayList<>(2);
   private final Queue<Change> pendingChanges = new ArrayDeque<>(2);
   private @Nullable RowsEventReader rows;
+  private long maxRowBytes = HeapLimit.ROW.getMaxBytes();
+
+  /** Why the pending row changes are incomplete, or null if they are complete. */
+  private @Nullable String refusal;
 
   ChangeReader(
       BinlogEventReader events,
@@ -36,21 +41,31 @@ public final class ChangeReader implements AutoCloseable {
     this.valueDecoder = valueDecoder;
   }
 
+  /** Lowers the stored size above which a row is not loaded from a stream, and is refused. */
+  public void setMaxRowBytes(long byteCount) {
+    maxRowBytes = Math.min(maxRowBytes, byteCount);
+  }
+
   /**
    * Returns the next change, or null at the end of the transaction.
    *
    * @throws BinlogFormatException if an event is malformed or cannot be decoded exactly
+   * @throws RowTooLargeException in place of a change whose row exceeds the size limit
    */
   public @Nullable Change next() {
     try {
       while (pendingChanges.isEmpty()) {
-        if (rows != null && rows.nextRow()) {
-          rows.decodeChanges(valueDecoder, pendingChanges);
+        if (rows != null && rows.nextRow(maxRowBytes)) {
+ refusal = rows.decodeChanges(valueDecoder, pendingChanges);
         } else if (!readEvent()) {
           break;
         }
       }
-      return pendingChanges.poll();
+      Change change = pendingChanges.poll();
+      if (refusal != null && change != null && change.operation() != Operation.CASCADE) {
+        throw new RowTooLargeException(change.table(), refusal);
+      }
+      return change;
     } catch (IllegalArgumentException e) {
       throw createFormatException(e);
     }
@@ -76,11 +91,11 @@ public final class ChangeReader implements AutoCloseable {
       while (skippedCount < maxCount) {
         if (pendingChanges.poll() != null) {
           skippedCount++;
-        } else if (rows != null && rows.nextRow()) {
+        } else if (rows != null && rows.nextRow(maxRowBytes)) {
           if (rows.isSingleChange()) {
             skippedCount++;
           } else {
-            rows.decodeChanges(valueDecoder, pendingChanges);
+ refusal = rows.decodeChanges(valueDecoder, pendingChanges);
           }
         } else if (!readEvent()) {
           break;
@@ -102,7 +117,8 @@ public final class ChangeReader implements AutoCloseable {
       statementTableMaps.clear();
     }
     rows = null;
-    BinlogEvent event = events.next();
+    refusal = null;
+ BinlogEvent event = events.nextPrefix();
     if (event == null) {
       return false;
     }
@@ -112,7 +128,7 @@ public final class ChangeReader implements AutoCloseable {
           EventType.UPDATE_ROWS,
           EventType.PARTIAL_UPDATE_ROWS,
           EventType.DELETE_ROWS ->
-          rows = new RowsEventReader(event, statementTableMaps, catalog);
+          rows = new RowsEventReader(event, events.getUnfinishedEvent(),  statementTableMaps, catalog);
       case EventType.QUERY ->
           StatementDecoder.decodeChanges(QueryEvent.parse(event), catalog, pendingChanges);
       case EventType.GTID,

@@ -47,6 +47,11 @@ record ColumnLayout(ColumnType type, int prefixBytes, int valueBytes, int precis
     };
   }
 
+  /** Returns whether a value can exceed 65,535 bytes. */
+  boolean isLargeObject() {
+    return type == ColumnType.TEXT || type == ColumnType.JSON || type == ColumnType.GEOMETRY;
+  }
+
   /**
    * CHAR, ENUM and SET share a type code. The first metadata byte is the real code, whose bits 4
    * and 5 are XORed with bits 8 and 9 of the size.

@@ -1,5 +1,8 @@
 package io.tidemark.mysql.decode;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntSupplier;
 import io.tidemark.protocol.row.ColumnType;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,6 +19,9 @@ final class RowImage {
   private final int[] lengths;
   private @Nullable BitSet jsonDiffColumns;
 
+  /** The values of a streamed image, each in an array of its own. */
+  private @Nullable ByteCursor @Nullable [] streamedValues;
+
   RowImage(ColumnFormat[] columns, ByteCursor body) {
     this.columns = columns;
     this.body = body;
@@ -31,13 +37,52 @@ final class RowImage {
         lengths[index] = NULL_LENGTH;
         continue;
       }
-      ColumnLayout layout = columns[index].layout();
-      long length =
-          layout.prefixBytes() == 0
-              ? layout.valueBytes()
-              : body.readLittleEndian(layout.prefixBytes());
+      long length = readLength(columns[index].layout(), body);
       offsets[index] = body.skipBytes(length);
       lengths[index] = (int) length;
+    }
+  }
+
+  /**
+   * Consumes the next image of {@code input} and returns the size of its values. Beyond {@code
+   * maxBytes}, the large objects outside {@code keyIndexes} are skipped and read as NULL.
+   */
+  long readImage(StreamedBody input, long maxBytes, List<Integer> keyIndexes) {
+    streamedValues = new ByteCursor[columns.length];
+    ByteCursor nullBitmap = input.readSlice((columns.length + 7L) / Byte.SIZE);
+    long imageBytes = 0;
+    for (int index = 0; index < columns.length; index++) {
+      lengths[index] = NULL_LENGTH;
+      if (nullBitmap.isBitSet(0, index)) {
+        continue;
+      }
+      ColumnLayout layout = columns[index].layout();
+      long length = readLength(layout, input.readSlice(layout.prefixBytes()));
+      imageBytes += length;
+      if (imageBytes > maxBytes && isOmittable(index, keyIndexes)) {
+        input.skipBytes(length);
+      } else {
+        streamedValues[index] = input.readSlice(length);
+        lengths[index] = (int) length;
+      }
+    }
+    return imageBytes;
+  }
+
+  /** Makes the large objects outside {@code keyIndexes} NULL. No foreign key can reference them. */
+  void omitLargeObjects(List<Integer> keyIndexes) {
+    for (int index = 0; index < columns.length; index++) {
+      if (isOmittable(index, keyIndexes)) {
+        lengths[index] = NULL_LENGTH;
+        releaseValue(index, keyIndexes);
+      }
+    }
+  }
+
+  /** Frees a streamed large object outside {@code keyIndexes}, which must not be read again. */
+  void releaseValue(int index, List<Integer> keyIndexes) {
+    if (streamedValues != null && isOmittable(index, keyIndexes)) {
+      streamedValues[index] = null;
     }
   }
 
@@ -45,8 +90,8 @@ final class RowImage {
    * Consumes the options that precede the after image of a partial update: a bitmap with one bit
    * for each JSON column, set where the value is a list of modifications of the before image.
    */
-  void readValueOptions() {
-    int options = body.readPackedInteger();
+  void readValueOptions(IntSupplier nextByte) {
+ int options = nextByte.getAsInt();
     jsonDiffColumns = new BitSet();
     if (options == 0) {
       return;
@@ -57,7 +102,7 @@ final class RowImage {
     int jsonColumnCount = 0;
     for (int index = 0; index < columns.length; index++) {
       if (columns[index].layout().type() == ColumnType.JSON) {
-        bits = jsonColumnCount++ % Byte.SIZE == 0 ? body.readByte() : bits >> 1;
+        bits = jsonColumnCount++ % Byte.SIZE == 0 ? nextByte.getAsInt() : bits >> 1;
         jsonDiffColumns.set(index, (bits & 1) != 0);
       }
     }
@@ -73,7 +118,8 @@ final class RowImage {
 
   /** Returns the bytes of a value that is not NULL, without its length prefix. */
   ByteCursor getValue(int index) {
-    return new ByteCursor(body.getArray(), offsets[index], lengths[index]);
+    return streamedValues == null ? new ByteCursor(body.getArray(), offsets[index], lengths[index])
+ : Objects.requireNonNull(streamedValues[index], "the value is released").sliceFrom(0);
   }
 
   /** Compares the stored bytes of column {@code index} with another image of the same event. */
@@ -82,9 +128,18 @@ final class RowImage {
     if (length != other.lengths[index] || length == NULL_LENGTH) {
       return length == other.lengths[index];
     }
-    byte[] array = body.getArray();
-    int offset = offsets[index];
-    int otherOffset = other.offsets[index];
-    return Arrays.equals(array, offset, offset + length, array, otherOffset, otherOffset + length);
+    ByteCursor value = getValue(index);
+    ByteCursor otherValue = other.getValue(index);
+    int offset = value.getPosition();
+    int otherOffset = otherValue.getPosition();
+    return Arrays.equals(value.getArray(), offset, offset + length, otherValue.getArray(), otherOffset, otherOffset + length);
+  }
+
+  private boolean isOmittable(int index, List<Integer> keyIndexes) {
+    return columns[index].layout().isLargeObject() && !keyIndexes.contains(index);
+  }
+
+  private static long readLength(ColumnLayout layout, ByteCursor input) {
+    return layout.prefixBytes() == 0 ? layout.valueBytes() : input.readLittleEndian(layout.prefixBytes());
   }
 }

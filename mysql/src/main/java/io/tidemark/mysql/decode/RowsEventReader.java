@@ -1,5 +1,9 @@
 package io.tidemark.mysql.decode;
 
+import java.util.Arrays;
+import io.tidemark.mysql.binlog.EventStream;
+import io.tidemark.protocol.HeapLimit;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.catalog.CachePolicy;
@@ -26,7 +30,11 @@ final class RowsEventReader {
   private final @Nullable RowImage beforeImage;
   private final @Nullable RowImage afterImage;
 
-  RowsEventReader(BinlogEvent event, List<TableMap> tableMaps, Catalog catalog) {
+  private final @Nullable StreamedBody streamedBody;
+  private long skippedImageBytes;
+
+  /** Creates a reader; {@code remainder} continues the body if {@code event} is only a prefix. */
+  RowsEventReader(BinlogEvent event, @Nullable EventStream remainder, List<TableMap> tableMaps, Catalog catalog) {
     this.catalog = catalog;
     body = new ByteCursor(event);
     tableMap = findTableMap(tableMaps, body.readLittleEndian(TableMap.ID_BYTES));
@@ -47,6 +55,7 @@ final class RowsEventReader {
             && (flags & NO_FOREIGN_KEY_CHECKS_FLAG) == 0
             && !catalog.getReferencingKeys(getTable()).isEmpty();
     cachePolicy = catalog.isCacheable(getTable()) ? tableMap.keyCachePolicy() : CachePolicy.NONE;
+ streamedBody = remainder == null ? null : new StreamedBody(body, remainder);
   }
 
   TableName getTable() {
@@ -57,17 +66,26 @@ final class RowsEventReader {
     return (flags & STATEMENT_END_FLAG) != 0;
   }
 
-  /** Moves to the next row, if there is one. Rows of system tables are not returned. */
-  boolean nextRow() {
-    if (!body.hasRemaining() || tableMap.isSystemTable()) {
+  /**
+   * Moves to the next row, if there is one. Rows of system tables are not returned.
+   *
+   * @param maxRowBytes the stored size above which a streamed image is not loaded
+   */
+  boolean nextRow(long maxRowBytes) {
+    boolean hasRow = streamedBody == null ? body.hasRemaining() : streamedBody.hasRemaining();
+    if (!hasRow || tableMap.isSystemTable()) {
       return false;
+    }
+    if (streamedBody != null) {
+      readStreamedRow(streamedBody, maxRowBytes);
+      return true;
     }
     if (beforeImage != null) {
       beforeImage.readImage();
     }
     if (afterImage != null) {
       if (isPartialUpdate) {
-        afterImage.readValueOptions();
+        afterImage.readValueOptions(body::readByte);
       }
       afterImage.readImage();
     }
@@ -79,10 +97,57 @@ final class RowsEventReader {
     return !canCascade && !isKeyChanged();
   }
 
-  /** Adds the changes of the current row to {@code changes}, followed by its cascades. */
-  void decodeChanges(ValueDecoder decoder, Queue<Change> changes) {
-    Row before = beforeImage == null ? null : decoder.decodeRow(tableMap, beforeImage, null);
-    Row after = afterImage == null ? null : decoder.decodeRow(tableMap, afterImage, beforeImage);
+  /**
+   * Adds the changes of the current row to {@code changes}, followed by its cascades.
+   *
+   * @return the reason if the row is too large; its changes then lack their large objects
+   */
+  @Nullable String decodeChanges(ValueDecoder decoder, Queue<Change> changes) {
+    try {
+      if (skippedImageBytes > 0) {
+        throw HeapLimit.ROW.createSizeError(skippedImageBytes);
+      }
+      addChanges(decoder, changes);
+      return null;
+    } catch (TidemarkException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      omitLargeObjects();
+      addChanges(decoder, changes);
+      return e.getMessage();
+    } finally {
+      if (streamedBody != null) {
+        omitLargeObjects();
+      }
+    }
+  }
+
+  private void readStreamedRow(StreamedBody input, long maxRowBytes) {
+    List<Integer> keyIndexes = tableMap.schema().getPrimaryKeyIndexes();
+    long imageBytes = beforeImage == null ? 0 : beforeImage.readImage(input, maxRowBytes, keyIndexes);
+    if (afterImage != null) {
+      if (isPartialUpdate) {
+        afterImage.readValueOptions(() -> input.readSlice(1).readByte());
+      }
+      imageBytes = Math.max(imageBytes, afterImage.readImage(input, maxRowBytes, keyIndexes));
+    }
+    skippedImageBytes = imageBytes > maxRowBytes ? imageBytes : 0;
+  }
+
+  private void omitLargeObjects() {
+    for (RowImage image : Arrays.asList(beforeImage, afterImage)) {
+      if (image != null) {
+        image.omitLargeObjects(tableMap.schema().getPrimaryKeyIndexes());
+      }
+    }
+  }
+
+  private void addChanges(ValueDecoder decoder, Queue<Change> changes) {
+    // The after image of a partial update reads the values of the before image again.
+    boolean releasesValues = streamedBody != null && !isPartialUpdate;
+    Row before = beforeImage == null ? null : decoder.decodeRow(tableMap, beforeImage, null, releasesValues);
+    Row after = afterImage == null ? null : decoder.decodeRow(tableMap, afterImage, beforeImage, releasesValues);
     if (before != null && after != null && !isKeyChanged()) {
       changes.add(createChange(Operation.UPDATE, after, before, after));
     } else {

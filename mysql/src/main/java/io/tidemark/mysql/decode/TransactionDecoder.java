@@ -1,5 +1,6 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.catalog.Catalog;
 
@@ -28,7 +29,8 @@ public final class TransactionDecoder {
    */
   public long countChanges(BinlogEventReader events, Catalog catalog) {
     try (ChangeReader reader = openChanges(events, catalog)) {
-      return reader.skipChanges(Long.MAX_VALUE);
+      reader.setMaxRowBytes(HeapLimit.LARGE_BUFFER_BYTES);
+ return reader.skipChanges(Long.MAX_VALUE);
     }
   }
 }

@@ -19,8 +19,9 @@ final class ValueDecoder {
    * Decodes {@code image}.
    *
    * @param beforeImage the image that partial JSON values in {@code image} modify
+   * @param releasesValues whether to free each streamed value as early as possible
    */
-  Row decodeRow(TableMap tableMap, RowImage image, @Nullable RowImage beforeImage) {
+  Row decodeRow(TableMap tableMap, RowImage image, @Nullable RowImage beforeImage, boolean releasesValues) {
     ColumnFormat[] columns = tableMap.columns();
     int index = 0;
     try {
@@ -28,7 +29,11 @@ final class ValueDecoder {
         if (image.isNull(index)) {
           writer.writeNull();
         } else if (!image.isJsonDiff(index)) {
-          writeValue(columns[index], image.getValue(index));
+          ByteCursor value = image.getValue(index);
+ if (releasesValues) {
+   image.releaseValue(index, tableMap.schema().getPrimaryKeyIndexes());
+ }
+ writeValue(columns[index], value);
         } else if (beforeImage != null && !beforeImage.isNull(index)) {
           writeJson(JsonDiff.applyDiffs(beforeImage.getValue(index), image.getValue(index)));
         } else {

@@ -1,5 +1,6 @@
 package io.tidemark.mysql.decode;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.catalog.CachePolicy;
@@ -27,6 +28,20 @@ class CascadeIT extends RecordingTest {
     Change cascade = session.recordChanges("DELETE FROM orders").get(1);
     assertThat(cascade.before()).hasToString("shop.item{c=a, o=2}");
     assertThat(cascade.after()).isNull();
+  }
+
+  @Test
+  void refusesOnlyTheChangesOfARowThatIsTooLarge() throws Exception {
+    createTable("item (o INT, FOREIGN KEY (o) REFERENCES orders (id) ON UPDATE CASCADE)");
+    session.recordChanges("ALTER TABLE orders ADD scan BLOB DEFAULT (REPEAT('x', 30000))");
+    byte[] events = session.recordEvents("BEGIN", "UPDATE orders SET id = 2", "INSERT INTO orders VALUES (3, 'c', NULL)", "COMMIT");
+    try (ChangeReader reader = session.openStreamedChanges(events)) {
+      reader.setMaxRowBytes(20_000);
+      assertThatThrownBy(reader::next).as("delete").isInstanceOf(RowTooLargeException.class);
+      assertThatThrownBy(reader::next).as("create").isInstanceOf(RowTooLargeException.class);
+      assertThat(reader.readAll()).map(change -> String.valueOf(change.after()))
+          .containsExactly("shop.item{o=2}", "shop.orders{id=3, code=c, scan=null}");
+    }
   }
 
   @Test

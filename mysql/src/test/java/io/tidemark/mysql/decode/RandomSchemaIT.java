@@ -50,6 +50,10 @@ class RandomSchemaIT extends RecordingTest {
           table.getCreateSql());
       checkWrites(table);
       session.recordChanges(table.nextAlter());
+      if (seed % 2 == 0) {
+        // Rows events of this size are decoded from the stream, value by value.
+        session.recordChanges("ALTER TABLE t ADD padding BLOB DEFAULT (REPEAT('x', 17000)) INVISIBLE");
+      }
       checkWrites(table);
     } catch (AssertionError | Exception e) {
       throw new AssertionError("seed " + seed + ": " + table.getCreateSql(), e);

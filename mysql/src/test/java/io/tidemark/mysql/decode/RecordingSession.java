@@ -1,5 +1,6 @@
 package io.tidemark.mysql.decode;
 
+import java.io.ByteArrayInputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
@@ -79,6 +80,9 @@ public final class RecordingSession implements AutoCloseable {
     List<Change> changes = decodeChanges(events);
     assertThat(decoder.countChanges(BinlogEventReader.of(events), catalog))
         .isEqualTo(changes.size());
+    try (ChangeReader streamed = openStreamedChanges(events)) {
+      assertThat(streamed.readAll()).as("changes read from a stream").isEqualTo(changes);
+    }
     changes.stream()
         .filter(change -> change.ddl() != null)
         .forEach(change -> catalogReader.markChanged(change.table()));
@@ -93,6 +97,10 @@ public final class RecordingSession implements AutoCloseable {
 
   ChangeReader openChanges(byte[] events) {
     return decoder.openChanges(BinlogEventReader.of(events), catalog);
+  }
+
+  ChangeReader openStreamedChanges(byte[] events) {
+    return decoder.openChanges(BinlogEventReader.of(new ByteArrayInputStream(events)), catalog);
   }
 
   /** Reads the catalog for later decoding, through its binary form as the log would carry it. */

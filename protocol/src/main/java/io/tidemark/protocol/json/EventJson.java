@@ -23,6 +23,15 @@ public final class EventJson {
       @Nullable SnapshotProgress snapshot,
       boolean int64AsString)
       throws IOException {
+    writeFieldsBeforeRows(generator, event, snapshot, int64AsString);
+    generator.writeFieldName("before");
+    RowJson.writeRow(generator, event.before(), int64AsString);
+    generator.writeFieldName("after");
+    RowJson.writeRow(generator, event.after(), int64AsString);
+    writeFieldsAfterRows(generator, event);
+  }
+
+  static void writeFieldsBeforeRows(JsonGenerator generator, ChangeEvent event, @Nullable SnapshotProgress snapshot, boolean int64AsString) throws IOException {
     writeHeader(generator, event.token(), event.operation().getJsonName(), snapshot);
     generator.writeFieldName("key");
     if (event.schema() == null) {
@@ -30,10 +39,9 @@ public final class EventJson {
     } else {
       RowJson.writeKey(generator, event.schema(), event.key(), int64AsString);
     }
-    generator.writeFieldName("before");
-    RowJson.writeRow(generator, event.before(), int64AsString);
-    generator.writeFieldName("after");
-    RowJson.writeRow(generator, event.after(), int64AsString);
+  }
+
+  static void writeFieldsAfterRows(JsonGenerator generator, ChangeEvent event) throws IOException {
     if (event.ddl() != null) {
       generator.writeStringField("ddl", event.ddl());
     }

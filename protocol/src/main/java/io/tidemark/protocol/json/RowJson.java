@@ -1,5 +1,6 @@
 package io.tidemark.protocol.json;
 
+import java.io.Reader;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -100,14 +101,26 @@ public final class RowJson {
       throws IOException {
     generator.writeStartObject();
     for (Column column : columns) {
-      generator.writeFieldName(column.name());
-      if (reader.next() != ValueKind.NULL && int64AsString && isWideInteger(column)) {
-        generator.writeString(reader.getString());
-      } else {
-        writeValue(generator, reader);
-      }
+      reader.next();
+      writeField(generator, column, reader, int64AsString);
     }
     generator.writeEndObject();
+  }
+
+  /** Writes the current value of {@code reader} as the field of {@code column}. */
+  static void writeField(JsonGenerator generator, Column column, ValueReader reader, boolean int64AsString) throws IOException {
+    generator.writeFieldName(column.name());
+    if (reader.getKind() != ValueKind.NULL && int64AsString && isWideInteger(column)) {
+      generator.writeString(reader.getString());
+    } else {
+      writeValue(generator, reader);
+    }
+  }
+
+  /** Returns a reader of the current text value of {@code value}. */
+  static Reader openText(ValueReader value) {
+    var utf8 = new ByteArrayInputStream(value.getArray(), value.getPayloadOffset(), value.getPayloadLength());
+    return new InputStreamReader(utf8, StandardCharsets.UTF_8);
   }
 
   private static boolean isWideInteger(Column column) {
@@ -135,10 +148,7 @@ public final class RowJson {
     if (reader.getPayloadLength() < STREAMED_TEXT_BYTES) {
       generator.writeString(reader.getString());
     } else {
-      var utf8 =
-          new ByteArrayInputStream(
-              reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
-      generator.writeString(new InputStreamReader(utf8, StandardCharsets.UTF_8), -1);
+      generator.writeString(openText(reader), -1);
     }
   }
 

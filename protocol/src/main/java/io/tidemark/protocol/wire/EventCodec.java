@@ -48,6 +48,17 @@ public final class EventCodec {
 
   /** Appends one event. For keys only, pass {@link ChangeEvent#withoutRows()}. */
   public static void writeEvent(ByteBuf output, ChangeEvent event) {
+    writeEnvelope(output, event);
+    if (event.before() != null) {
+      ReadResultCodec.writeRow(output, event.before());
+    }
+    if (event.after() != null) {
+      ReadResultCodec.writeRow(output, event.after());
+    }
+  }
+
+  /** Appends what precedes the rows of {@code event}, each of which is its length and its bytes. */
+  public static void writeEnvelope(ByteBuf output, ChangeEvent event) {
     TableSchema schema = event.schema();
     Key key = event.key();
     output.writeByte(event.operation().getWireId()).writeByte(computeFlags(event));
@@ -64,13 +75,7 @@ public final class EventCodec {
     output.writeLong(schema.getFingerprint());
     if (key != null) {
       output.writeInt(key.getLength()).writeBytes(key.getArray(), key.getOffset(), key.getLength());
-    }
-    if (event.before() != null) {
-      ReadResultCodec.writeRow(output, event.before());
-    }
-    if (event.after() != null) {
-      ReadResultCodec.writeRow(output, event.after());
-    }
+ }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tidemark.server.http;
 
+import io.tidemark.protocol.json.EventJsonChunks;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.HeapLimit;
@@ -42,29 +43,23 @@ final class EventLineWriter {
           (token, data, offset, length) -> {
             writePrefix(output, token);
             output.writeShared(data, offset, length);
-            output.write('\n');
-          });
+            output.write('\n'); }, event -> writeEvent(output, event, null));
     } else {
-      delivery.forEachRange(output::writeShared);
+      delivery.forEachRange(output::writeShared, event -> writeEvent(output, event, null));
     }
   }
 
   void writeEvent(StreamOutput output, ChangeEvent event, @Nullable SnapshotProgress snapshot) {
     Object resumePosition = snapshot == null ? event.token() : snapshot.cursor();
-    ApiResponse.JsonWriter writer =
-        generator -> EventJson.writeEvent(generator, event, snapshot, isInt64AsString);
-    if (BatchEncoder.countValueBytes(event) < HeapLimit.LARGE_BUFFER_BYTES) {
-      writeLine(output, resumePosition, writer);
+    if (!BatchEncoder.hasLargeRows(event)) {
+      writeLine(output, resumePosition, generator -> EventJson.writeEvent(generator, event, snapshot, isInt64AsString));
       return;
     }
-    byte[] line = writer.encodeLargeLine(unusedByteCount -> {});
     if (isServerSent) {
       writePrefix(output, resumePosition);
     }
-    output.writeShared(line, 0, line.length);
-    if (isServerSent) {
-      output.write('\n');
-    }
+    output.writeChunks(new EventJsonChunks(event, snapshot, isInt64AsString));
+    writeText(output, isServerSent ? "\n\n" : "\n");
   }
 
   void writeHeartbeat(StreamOutput output, Token token, @Nullable SnapshotProgress snapshot) {

@@ -1,5 +1,7 @@
 package io.tidemark.server.http;
 
+import java.util.Collections;
+import java.util.Iterator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -25,8 +27,19 @@ public final class StreamOutput extends OutputStream {
 
   private static final int LARGE_EVENT_BYTES = 2 << 20;
 
+  /** Unsent output: either {@code buffer} or {@code chunks} that are encoded on demand. */
+  private record Segment(ByteBuf buffer, Iterator<byte[]> chunks) {
+    Segment(ByteBuf buffer) {
+      this(buffer, Collections.emptyIterator());
+    }
+
+    boolean isLarge() {
+      return chunks.hasNext() || buffer.capacity() >= LARGE_EVENT_BYTES;
+    }
+  }
+
   private final Channel channel;
-  private final Queue<ByteBuf> pendingBuffers = new ArrayDeque<>();
+  private final Queue<Segment> pendingSegments = new ArrayDeque<>();
   private @Nullable ByteBuf openBuffer;
   private long lastSendTimeNs = System.nanoTime();
 
@@ -50,40 +63,51 @@ public final class StreamOutput extends OutputStream {
       write(data, offset, length);
     } else {
       queueOpenBuffer();
-      pendingBuffers.add(Unpooled.wrappedBuffer(data, offset, length));
+      pendingSegments.add(new Segment(Unpooled.wrappedBuffer(data, offset, length)));
     }
+  }
+
+  /** Writes the {@code chunks} of a large event, and takes each only when the socket accepts it. */
+  void writeChunks(Iterator<byte[]> chunks) {
+    queueOpenBuffer();
+    pendingSegments.add(new Segment(Unpooled.EMPTY_BUFFER, chunks));
   }
 
   /** Returns whether the current poll has written {@link #TARGET_POLL_BYTES}. */
   public boolean isFull() {
-    return !pendingBuffers.isEmpty()
+    return !pendingSegments.isEmpty()
         || (openBuffer != null && openBuffer.readableBytes() >= TARGET_POLL_BYTES);
   }
 
   /** Sends data while the socket is writable, and returns whether it accepts more. */
   boolean sendPending() {
     queueOpenBuffer();
-    while (!pendingBuffers.isEmpty() && channel.isWritable()) {
-      ByteBuf buffer = pendingBuffers.element();
-      ByteBuf chunk =
-          buffer.readableBytes() > MAX_CHUNK_BYTES
-              ? buffer.readRetainedSlice(MAX_CHUNK_BYTES)
-              : pendingBuffers.remove();
-      channel.writeAndFlush(new DefaultHttpContent(chunk), channel.voidPromise());
+    while (!pendingSegments.isEmpty() && channel.isWritable()) {
+      channel.writeAndFlush(new DefaultHttpContent(takeChunk()), channel.voidPromise());
       lastSendTimeNs = System.nanoTime();
     }
-    if (!pendingBuffers.isEmpty()
+    if (!pendingSegments.isEmpty()
         && System.nanoTime() - lastSendTimeNs > LARGE_EVENT_TIMEOUT_NS
-        && pendingBuffers.stream().anyMatch(buffer -> buffer.capacity() >= LARGE_EVENT_BYTES)) {
+        && pendingSegments.stream().anyMatch(Segment::isLarge)) {
       channel.close();
     }
-    return pendingBuffers.isEmpty() && channel.isWritable();
+    return pendingSegments.isEmpty() && channel.isWritable();
   }
 
   void discardPending() {
     queueOpenBuffer();
-    pendingBuffers.forEach(ByteBuf::release);
-    pendingBuffers.clear();
+    pendingSegments.forEach(segment -> segment.buffer().release());
+    pendingSegments.clear();
+  }
+
+  private ByteBuf takeChunk() {
+    Segment segment = pendingSegments.element();
+    if (segment.chunks().hasNext()) {
+      return Unpooled.wrappedBuffer(segment.chunks().next());
+    }
+    return segment.buffer().readableBytes() > MAX_CHUNK_BYTES
+        ? segment.buffer().readRetainedSlice(MAX_CHUNK_BYTES)
+        : pendingSegments.remove().buffer();
   }
 
   private ByteBuf getOpenBuffer(int writeBytes) {
@@ -98,7 +122,7 @@ public final class StreamOutput extends OutputStream {
 
   private void queueOpenBuffer() {
     if (openBuffer != null) {
-      pendingBuffers.add(openBuffer);
+      pendingSegments.add(new Segment(openBuffer));
       openBuffer = null;
     }
   }

@@ -20,7 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one {@link EncodedBatch}. Not thread-safe. */
+/** Builds one {@link EncodedBatch}. Large rows are copied only if another event follows them. Not thread-safe. */
 public final class BatchEncoder {
   /**
    * From this size, the buffer grows once and exactly, because growing in steps copies too much.
@@ -34,6 +34,7 @@ public final class BatchEncoder {
   private final ByteBuf buffer;
   private final List<EventHeader> headers = new ArrayList<>();
   private @Nullable JsonGenerator generator;
+ private @Nullable LargeEvent largeEvent;
 
   BatchEncoder(EventFormat format, int capacityBytes) {
     this.format = format;
@@ -52,6 +53,23 @@ public final class BatchEncoder {
   }
 
   void addEvent(ChangeEvent event) {
+    if (largeEvent != null) {
+      copyEvent(largeEvent.getEvent());
+      largeEvent = null;
+    }
+    if (format != EventFormat.BINARY_KEYS_ONLY && hasLargeRows(event)) {
+      largeEvent = new LargeEvent(event);
+    } else {
+      copyEvent(event);
+    }
+  }
+
+  /** Returns whether the rows of {@code event} are too large for a copy of their encoding. */
+  public static boolean hasLargeRows(ChangeEvent event) {
+    return (long) getLength(event.before()) + getLength(event.after()) >= HeapLimit.LARGE_BUFFER_BYTES;
+  }
+
+  private void copyEvent(ChangeEvent event) {
     if (format.isJson()) {
       try {
         addJson(event);
@@ -61,20 +79,23 @@ public final class BatchEncoder {
     } else {
       addBinary(format == EventFormat.BINARY_KEYS_ONLY ? event.withoutRows() : event);
     }
-    Token token = event.token();
+    addHeader(event, buffer.writerIndex());
+ }
+
+ private void addHeader(ChangeEvent event, int endOffset) {
+ Token token = event.token();
 
     headers.add(
         new EventHeader(
             token.position(),
             token.index(),
-            buffer.writerIndex(),
-            event.table(),
+            endOffset, event.table(),
             event.schema(),
             EventScope.of(event)));
   }
 
   int getByteCount() {
-    return buffer.writerIndex();
+ return Math.addExact(buffer.writerIndex(), largeEvent == null ? 0 : largeEvent.getByteCount());
   }
 
   EncodedBatch build(Token endToken) {
@@ -89,7 +110,10 @@ public final class BatchEncoder {
     if (buffer.writableBytes() > data.length / 3) {
       data = Arrays.copyOf(data, buffer.writerIndex());
     }
-    return new EncodedBatch(data, headers.toArray(EventHeader[]::new), endToken);
+    if (largeEvent != null) {
+ addHeader(largeEvent.getEvent(), getByteCount());
+ }
+ return new EncodedBatch(data, largeEvent, headers.toArray(EventHeader[]::new), endToken);
   }
 
   static int getLength(@Nullable EncodedValues values) {

@@ -1,5 +1,6 @@
 package io.tidemark.server.stream;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.SnapshotProgress;
@@ -77,24 +78,46 @@ public final class Delivery {
     forEachRange(output::writeBytes);
   }
 
-  /** Passes the encoded events in order, without copying them. */
+  /** Passes the events, whose format must be binary, in order and without copying them. */
   public void forEachRange(BytesConsumer consumer) {
+    forEachRange(consumer, null);
+  }
+
+  /**
+   * Passes the encoded events in order, without copying them.
+   *
+   * @param largeEventConsumer receives the events that have only a binary encoding, if not null
+   */
+  public void forEachRange(BytesConsumer consumer, @Nullable Consumer<ChangeEvent> largeEventConsumer) {
     for (int range = 0; range < batches.size(); range++) {
       EncodedBatch batch = batches.get(range);
       int offset = batch.getOffset(bounds[2 * range]);
-      consumer.accept(batch.getData(), offset, batch.getOffset(bounds[2 * range + 1]) - offset);
+      int endIndex = batch.getArrayEndIndex(bounds[2 * range + 1]);
+      consumer.accept(batch.getData(), offset, batch.getOffset(endIndex) - offset);
+      if (endIndex == bounds[2 * range + 1]) {
+        continue;
+      }
+      if (largeEventConsumer == null) {
+        batch.getLargeEvent().forEachRange(consumer);
+      } else {
+        largeEventConsumer.accept(batch.getLargeEvent().getEvent());
+      }
     }
     batches.clear();
   }
 
-  /** Passes each encoded event in order, without copying it. */
-  public void forEachEvent(EventConsumer consumer) {
+  /** Like {@link #forEachRange(BytesConsumer, Consumer)}, but passes one event at a time. */
+  public void forEachEvent(EventConsumer consumer, Consumer<ChangeEvent> largeEventConsumer) {
     for (int range = 0; range < batches.size(); range++) {
       EncodedBatch batch = batches.get(range);
-      for (int index = bounds[2 * range]; index < bounds[2 * range + 1]; index++) {
+      int endIndex = batch.getArrayEndIndex(bounds[2 * range + 1]);
+      for (int index = bounds[2 * range]; index < endIndex; index++) {
         int offset = batch.getOffset(index);
         consumer.accept(
             batch.getToken(index), batch.getData(), offset, batch.getOffset(index + 1) - offset);
+      }
+      if (endIndex < bounds[2 * range + 1]) {
+        largeEventConsumer.accept(batch.getLargeEvent().getEvent());
       }
     }
     batches.clear();

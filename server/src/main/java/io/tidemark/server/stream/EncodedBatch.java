@@ -1,5 +1,6 @@
 package io.tidemark.server.stream;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ChangeEvent;
@@ -13,7 +14,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive encoded events in one array, with what a subscriber needs to filter them. Built by
+ * Consecutive encoded events in one array, with what a subscriber needs to filter them. The last event is outside the array if it is a {@link LargeEvent}. Built by
  * {@link BatchEncoder}. Immutable and thread-safe.
  */
 public final class EncodedBatch {
@@ -30,11 +31,13 @@ public final class EncodedBatch {
       EventScope scope) {}
 
   private final byte[] data;
+ private final @Nullable LargeEvent largeEvent;
   private final EventHeader[] headers;
   private final Token endToken;
 
-  EncodedBatch(byte[] data, EventHeader[] headers, Token endToken) {
+  EncodedBatch(byte[] data, @Nullable LargeEvent largeEvent,  EventHeader[] headers, Token endToken) {
     this.data = data;
+ this.largeEvent = largeEvent;
     this.headers = headers;
     this.endToken = endToken;
   }
@@ -50,7 +53,7 @@ public final class EncodedBatch {
 
   /** Returns an estimate of the heap memory that this batch retains. */
   public long getRetainedBytes() {
-    return BATCH_OVERHEAD_BYTES + (long) EVENT_OVERHEAD_BYTES * headers.length + data.length;
+    return BATCH_OVERHEAD_BYTES + (long) EVENT_OVERHEAD_BYTES * headers.length + data.length + (largeEvent == null ? 0 : largeEvent.getByteCount());
   }
 
   /** Returns the same events in {@code format}. This batch must be {@link EventFormat#BINARY}. */
@@ -78,7 +81,8 @@ public final class EncodedBatch {
   List<ChangeEvent> decodeEvents(int fromIndex, int toIndex) {
     ByteBuf input = Unpooled.wrappedBuffer(data).readerIndex(getOffset(fromIndex));
     List<ChangeEvent> events = new ArrayList<>(toIndex - fromIndex);
-    for (int index = fromIndex; index < toIndex; index++) {
+    int arrayEndIndex = getArrayEndIndex(toIndex);
+ for (int index = fromIndex; index < arrayEndIndex; index++) {
       TableSchema schema = getSchema(index);
       events.add(
           EventCodec.readEvent(
@@ -87,7 +91,27 @@ public final class EncodedBatch {
               endToken.shard(),
               fingerprint -> Objects.requireNonNull(schema)));
     }
+    if (arrayEndIndex < toIndex) {
+      events.add(getLargeEvent().getEvent());
+    }
     return events;
+  }
+
+  /** Returns {@code toIndex}, or one less if the events before it include a large event. */
+  int getArrayEndIndex(int toIndex) {
+    return largeEvent != null && toIndex == headers.length ? toIndex - 1 : toIndex;
+  }
+
+  LargeEvent getLargeEvent() {
+    return Objects.requireNonNull(largeEvent, "the batch has no large event");
+  }
+
+  /** Passes every array that this batch retains. */
+  void forEachArray(Consumer<byte[]> consumer) {
+    consumer.accept(data);
+    if (largeEvent != null) {
+      largeEvent.getRows().forEach(row -> consumer.accept(row.getArray()));
+    }
   }
 
   byte[] getData() {

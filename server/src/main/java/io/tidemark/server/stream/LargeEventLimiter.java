@@ -41,7 +41,7 @@ public final class LargeEventLimiter {
   }
 
   static boolean isLarge(EncodedBatch batch) {
-    return batch.getData().length >= LARGE_BATCH_BYTES;
+    return batch.getRetainedBytes() >= LARGE_BATCH_BYTES;
   }
 
   /** Runs {@code decoder} once there is memory, or throws {@code OVERLOADED} after the timeout. */
@@ -86,7 +86,8 @@ public final class LargeEventLimiter {
     if (!hasRoomFor(length)) {
       throw createOverloadError();
     }
-    byte[] array = allocateAdmittedArray(length);
+    HeapLimit.FRAME.checkAllocation(length, 1);
+ byte[] array = new byte[length];
     addArray(array);
     return array;
   }
@@ -103,7 +104,7 @@ public final class LargeEventLimiter {
 
   /** Counts {@code batch} against the limit for as long as it is reachable, and returns it. */
   public EncodedBatch trackBatch(EncodedBatch batch) {
-    trackArray(batch.getData());
+    batch.forEachArray(this::trackArray);
     return batch;
   }
 

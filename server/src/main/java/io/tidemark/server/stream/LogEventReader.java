@@ -1,5 +1,7 @@
 package io.tidemark.server.stream;
 
+import java.util.List;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.watermark.Watermark;
 import java.lang.ref.SoftReference;
@@ -110,12 +112,24 @@ public final class LogEventReader implements EventReader {
       delivery.setHasMore(true);
       return null;
     }
-    EncodedBatch batch = Failures.getResult(load);
+    EncodedBatch batch = getLoadedBatch(load);
     pendingLoad = null;
     long loadedBytes = replayCache.getLoadedBytes();
     replayCache.prefetch(batch, format, loadedBytes - lastLoadedBytes);
     lastLoadedBytes = loadedBytes;
     return batch;
+  }
+
+  /** An event that is too large to decode fails only the subscriptions that would receive it. */
+  private EncodedBatch getLoadedBatch(CompletableFuture<EncodedBatch> load) {
+    try {
+      return Failures.getResult(load);
+    } catch (TidemarkException e) {
+      if (e.getCause() instanceof OversizedEventException event && event.isRejectedBy(filter)) {
+        return BatchEncoder.encode(List.of(), event.getToken(), format);
+      }
+      throw e;
+    }
   }
 
   private void readBatch(EncodedBatch batch, Delivery delivery, long lastPosition, int maxBytes) {

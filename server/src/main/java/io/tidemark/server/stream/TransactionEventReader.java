@@ -1,5 +1,8 @@
 package io.tidemark.server.stream;
 
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.mysql.decode.RowTooLargeException;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
 import io.tidemark.mysql.decode.TransactionDecoder;
@@ -80,7 +83,8 @@ final class TransactionEventReader implements AutoCloseable {
     List<Change> changes = new ArrayList<>();
     long heapBytes = 0;
     try (ChangeReader reader = CommittedChanges.open(transaction, decoder)) {
-      for (Change change = reader.next(); change != null; change = reader.next()) {
+      reader.setMaxRowBytes(MAX_BUFFERED_HEAP_BYTES);
+ for (Change change = reader.next(); change != null; change = reader.next()) {
         heapBytes += CHANGE_OVERHEAD_BYTES;
         heapBytes += BatchEncoder.getLength(change.before());
         heapBytes += BatchEncoder.getLength(change.after());
@@ -91,7 +95,9 @@ final class TransactionEventReader implements AutoCloseable {
         }
         changes.add(change);
       }
-    }
+    } catch (RowTooLargeException e) {
+ return null;
+ }
     return changes;
   }
 
@@ -101,7 +107,7 @@ final class TransactionEventReader implements AutoCloseable {
 
   ChangeEvent next() {
     Change change =
-        streamedChanges == null ? bufferedChanges.get(nextIndex) : streamedChanges.next();
+        streamedChanges == null ? bufferedChanges.get(nextIndex) : readStreamedChange(streamedChanges);
     if (change == null) {
       throw new IllegalStateException(
           "transaction ended after %d of %d events"
@@ -109,7 +115,7 @@ final class TransactionEventReader implements AutoCloseable {
     }
     boolean hasRow = change.before() != null || change.after() != null;
     return new ChangeEvent(
-        new Token(endToken.historyId(), endToken.shard(), endToken.position(), nextIndex++),
+        takeToken(),
         change.operation(),
         change.table(),
         hasRow ? change.schema() : null,
@@ -129,5 +135,17 @@ final class TransactionEventReader implements AutoCloseable {
     if (streamedChanges != null) {
       streamedChanges.close();
     }
+  }
+
+  private @Nullable Change readStreamedChange(ChangeReader changes) {
+    try {
+      return changes.next();
+    } catch (RowTooLargeException e) {
+      throw TidemarkException.of(ErrorCode.REQUEST_TOO_LARGE, String.valueOf(e.getMessage()), new OversizedEventException(takeToken(), e));
+    }
+  }
+
+  private Token takeToken() {
+    return new Token(endToken.historyId(), endToken.shard(), endToken.position(), nextIndex++);
   }
 }

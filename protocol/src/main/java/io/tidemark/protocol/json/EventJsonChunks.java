@@ -1,0 +1,114 @@
+package io.tidemark.protocol.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.util.Deque;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.SnapshotProgress;
+import java.io.Reader;
+import java.io.IOException;
+import io.tidemark.protocol.row.ValueReader;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import io.tidemark.protocol.row.Column;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Base64;
+import java.util.Iterator;
+import io.tidemark.protocol.row.ValueKind;
+import java.io.UncheckedIOException;
+/**
+ * Produces the output of {@link EventJson#writeEvent} in chunks on demand, so that the memory
+ * beyond the event's rows is constant. Not thread-safe.
+ */
+public final class EventJsonChunks implements Iterator<byte[]> {
+  /** A multiple of 3, so that only the last base64 chunk of a value has padding. */
+  private static final int CHUNK_LENGTH = 24 << 10;
+
+  /** Writes a bounded amount of JSON. It may put further steps at the head of the queue. */
+  private interface Step {
+    void write() throws IOException;
+  }
+
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+  private final Deque<Step> steps = new ArrayDeque<>();
+  private final JsonGenerator generator;
+  private final boolean int64AsString;
+
+  /** Takes the parameters of {@link EventJson#writeEvent}. */
+  public EventJsonChunks(ChangeEvent event, @Nullable SnapshotProgress snapshot, boolean int64AsString) {
+    this.int64AsString = int64AsString;
+    try {
+      generator = Json.MAPPER.createGenerator(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    steps.add(() -> EventJson.writeFieldsBeforeRows(generator, event, snapshot, int64AsString));
+    addRow("before", event.before());
+    addRow("after", event.after());
+    steps.add(() -> EventJson.writeFieldsAfterRows(generator, event));
+  }
+
+  @Override
+  public boolean hasNext() {
+    return !steps.isEmpty();
+  }
+
+  @Override
+  public byte[] next() {
+    output.reset();
+    try {
+      do {
+        steps.remove().write();
+        generator.flush();
+      } while (hasNext() && output.size() < CHUNK_LENGTH);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  private void addRow(String fieldName, @Nullable Row row) {
+    if (row == null) {
+      steps.add(() -> generator.writeNullField(fieldName));
+      return;
+    }
+    steps.add(() -> generator.writeObjectFieldStart(fieldName));
+    ValueReader values = row.openReader();
+    for (Column column : row.getSchema().getColumns()) {
+      steps.add(() -> writeField(column, values));
+    }
+    steps.add(generator::writeEndObject);
+  }
+
+  private void writeField(Column column, ValueReader values) throws IOException {
+    ValueKind kind = values.next();
+    if ((kind != ValueKind.TEXT && kind != ValueKind.BYTES) || values.getPayloadLength() <= CHUNK_LENGTH) {
+      RowJson.writeField(generator, column, values, int64AsString);
+      return;
+    }
+    generator.writeFieldName(column.name());
+    generator.writeRawValue("\"");
+    steps.addFirst(() -> generator.writeRaw('"'));
+    steps.addFirst(kind == ValueKind.TEXT ? () -> writeText(RowJson.openText(values)) : () -> writeBase64(values, 0));
+  }
+
+  private void writeText(Reader text) throws IOException {
+    char[] characters = new char[CHUNK_LENGTH];
+    int length = text.read(characters);
+    if (length >= 0) {
+      byte[] quoted = Json.toBytes(new String(characters, 0, length));
+      output.write(quoted, 1, quoted.length - 2);
+      steps.addFirst(() -> writeText(text));
+    }
+  }
+
+  private void writeBase64(ValueReader value, int writtenBytes) {
+    int length = Math.min(CHUNK_LENGTH, value.getPayloadLength() - writtenBytes);
+    if (length > 0) {
+      int offset = value.getPayloadOffset() + writtenBytes;
+      output.writeBytes(Base64.getEncoder().encode(Arrays.copyOfRange(value.getArray(), offset, offset + length)));
+      steps.addFirst(() -> writeBase64(value, writtenBytes + length));
+    }
+  }
+}
