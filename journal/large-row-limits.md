@@ -38,3 +38,27 @@ since each relay prefetches a row. Relays and reads now use the limiter, with th
 
 The cost is speed with a small heap, where each consumer fetches its own copy: eight consumers took 27 s to receive and read back
 four 32 MiB rows. A consumer that stalls just before a large row still holds the limit, and so delays other consumers' large rows.
+
+## Updates
+
+An update of a 32 MiB row held its binlog event (64 MiB), both decoded rows (68) and their encoding (64, or 86 as JSON). A check refused it
+below `-Xmx385m`, also for subscriptions to other tables. The minimum for an API that returns whole rows is the two rows.
+
+| Change | Peak for that update, computed |
+| --- | --- |
+| None | 196 MiB, or 218 as JSON |
+| The batch references the rows (`LargeEvent`), and HTTP encodes 24 KiB at a time (`EventJsonChunks`) | 132 |
+| Each value is read from the log into its own array, and the before image is freed once it is decoded | 100; 132 for `latin1` and `JSON` |
+| Converted text and JSON are written straight into the row | 100 for every type |
+
+`LargeRowIT` fills the caches first, which leaves 71 MiB in use. Without the last change it passed for `BLOB` and UTF-8 `TEXT`, and `latin1`
+ended all three nodes with `OutOfMemoryError`. Region maps (`-Xlog:gc+heap+region=trace`, Java 17) showed a second cause, which the first
+section blamed on large arrays alone: after a full collection with four threads, small objects still lay in separate groups that split 178 free
+regions into 16, 46 and 116. `-XX:G1HeapWastePercent=0` makes G1 use one thread. Its last attempt before an `OutOfMemoryError` then leaves
+only the large arrays between free regions. A full collection of this heap takes a median of 64 ms instead of about 32.
+
+A temporary file or direct memory for the encoding was not built: it keeps the copy and only moves it outside the limit that operators set.
+The cost of the chosen design is that each HTTP subscriber encodes a large event for itself.
+
+A row above the limit is now skipped in the stream, except for its key and small columns. Its events and cascades therefore keep their
+indexes, and a subscription whose filter omits the table continues after it.

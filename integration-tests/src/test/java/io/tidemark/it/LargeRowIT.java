@@ -31,7 +31,7 @@ import io.tidemark.client.SubscriptionRequest;
 import org.junit.jupiter.api.Tag;
 
 /** Changes a row of 32 MiB on nodes with a heap of 256 MiB whose caches are full. */
-@Timeout(600)
+@Timeout(300)
 class LargeRowIT {
   private static final int VALUE_BYTES = 32 << 20;
 

@@ -1,5 +1,6 @@
 package io.tidemark.it;
 
+import io.tidemark.it.support.HttpEventStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -98,7 +99,7 @@ class LargeTransactionIT {
   }
 
   @Test
-  void refusesOnlyOverHttpARowWhoseJsonExceedsTheHeapLimit() throws Exception {
+  void refusesOnlyAnHttpReadOfARowWhoseJsonExceedsTheHeapLimit() throws Exception {
     createAndSubscribe("shop.escapes", "LONGTEXT").close();
     Token token = insertRow("shop.escapes", "REPEAT(_utf8mb4 0x01, 30e6)");
     Token previous = Token.endOf(token.historyId(), 0, token.position() - 1);
@@ -110,11 +111,8 @@ class LargeTransactionIT {
 
     cluster.waitUntil(
         "the read is refused", () -> cluster.sendHttpRequest(read).statusCode() == 413);
-    assertThat(
-            cluster
-                .sendHttpRequest(cluster.newHttpRequest("s0-b", "/v1/events?from=" + previous))
-                .body())
-        .contains("REQUEST_TOO_LARGE");
+    String line = HttpEventStream.readFirstEventLine(cluster, "s0-b", "from=" + previous);
+    assertThat(line.contains('"' + "\\u0001".repeat(30_000_000) + '"')).isTrue();
     assertThat(client.readRow(token, "shop.escapes", Key.of(0))).isNotNull();
   }
 

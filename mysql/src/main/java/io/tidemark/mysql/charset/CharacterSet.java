@@ -1,5 +1,6 @@
 package io.tidemark.mysql.charset;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.protocol.HeapLimit;
@@ -114,28 +115,33 @@ public enum CharacterSet {
 
   /** Converts a range of {@code source}. Like MySQL, writes '?' for an unmapped character. */
   public byte[] convertToUtf8(byte[] source, int offset, int length) {
-    int limit = offset + length;
-    if (isUtf8Compatible() || (hasAsciiSubset() && isAscii(source, offset, limit))) {
-      return Arrays.copyOfRange(source, offset, limit);
-    }
-    ByteArrayOutputStream output =
-        new ByteArrayOutputStream(estimateUtf8Bytes(source, offset, limit));
-    forEachCodePoint(source, offset, limit, codePoint -> writeUtf8(output, codePoint));
-    return output.toByteArray();
+    byte[] utf8 = new byte[Math.toIntExact(measureUtf8(source, offset, length))];
+    convertToUtf8(source, offset, length, ByteBuffer.wrap(utf8));
+    return utf8;
   }
 
-  /**
-   * Measures a large value, which can triple in size, and refuses it if it exceeds the heap limit.
-   */
-  private int estimateUtf8Bytes(byte[] source, int offset, int limit) {
-    if (limit - offset < HeapLimit.LARGE_BUFFER_BYTES) {
-      return limit - offset;
+  /** Converts a range of {@code source} into {@link #measureUtf8} bytes of {@code target}. */
+  public void convertToUtf8(byte[] source, int offset, int length, ByteBuffer target) {
+    if (isUnchangedInUtf8(source, offset, length)) {
+      target.put(source, offset, length);
+    } else {
+      forEachCodePoint(source, offset, offset + length, codePoint -> writeUtf8(target, codePoint));
+    }
+  }
+
+  /** Returns the size in UTF-8 of a range of {@code source}, which can be three times as large. */
+  public long measureUtf8(byte[] source, int offset, int length) {
+    if (isUnchangedInUtf8(source, offset, length)) {
+      return length;
     }
     IntSummaryStatistics byteCounts = new IntSummaryStatistics();
-    forEachCodePoint(
-        source, offset, limit, codePoint -> byteCounts.accept(countUtf8Bytes(codePoint)));
-    HeapLimit.ROW.checkAllocation(byteCounts.getSum(), 2);
-    return (int) byteCounts.getSum();
+    forEachCodePoint(source, offset, offset + length, codePoint -> byteCounts.accept(countUtf8Bytes(codePoint)));
+    return byteCounts.getSum();
+  }
+
+  /** Returns whether a range of {@code source} needs no conversion. */
+  public boolean isUnchangedInUtf8(byte[] source, int offset, int length) {
+    return isUtf8Compatible() || (hasAsciiSubset() && isAscii(source, offset, offset + length));
   }
 
   private void forEachCodePoint(byte[] source, int offset, int limit, IntConsumer action) {
@@ -173,15 +179,15 @@ public enum CharacterSet {
     return codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
   }
 
-  private static void writeUtf8(ByteArrayOutputStream output, int codePoint) {
+  private static void writeUtf8(ByteBuffer output, int codePoint) {
     if (codePoint < 0x80) {
-      output.write(codePoint);
+      output.put((byte) codePoint);
       return;
     }
     int continuationCount = countUtf8Bytes(codePoint) - 1;
-    output.write((0xFF80 >> continuationCount) | (codePoint >> (6 * continuationCount)));
+    output.put((byte) ((0xFF80 >> continuationCount) | (codePoint >> (6 * continuationCount))));
     for (int shift = 6 * (continuationCount - 1); shift >= 0; shift -= 6) {
-      output.write(0x80 | ((codePoint >> shift) & 0x3F));
+      output.put((byte) (0x80 | ((codePoint >> shift) & 0x3F)));
     }
   }
 

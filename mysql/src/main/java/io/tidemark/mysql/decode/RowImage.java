@@ -74,17 +74,12 @@ final class RowImage {
     for (int index = 0; index < columns.length; index++) {
       if (isOmittable(index, keyIndexes)) {
         lengths[index] = NULL_LENGTH;
-        releaseValue(index, keyIndexes);
-      }
-    }
-  }
-
-  /** Frees a streamed large object outside {@code keyIndexes}, which must not be read again. */
-  void releaseValue(int index, List<Integer> keyIndexes) {
-    if (streamedValues != null && isOmittable(index, keyIndexes)) {
-      streamedValues[index] = null;
-    }
-  }
+        if (streamedValues != null) {
+ streamedValues[index] = null;
+ }
+}
+}
+}
 
   /**
    * Consumes the options that precede the after image of a partial update: a bitmap with one bit

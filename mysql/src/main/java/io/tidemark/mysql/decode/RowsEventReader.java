@@ -144,10 +144,12 @@ final class RowsEventReader {
   }
 
   private void addChanges(ValueDecoder decoder, Queue<Change> changes) {
-    // The after image of a partial update reads the values of the before image again.
-    boolean releasesValues = streamedBody != null && !isPartialUpdate;
-    Row before = beforeImage == null ? null : decoder.decodeRow(tableMap, beforeImage, null, releasesValues);
-    Row after = afterImage == null ? null : decoder.decodeRow(tableMap, afterImage, beforeImage, releasesValues);
+    Row before = beforeImage == null ? null : decoder.decodeRow(tableMap, beforeImage, null);
+    // Frees the stored values early, unless the after image of a partial update modifies them.
+    if (beforeImage != null && streamedBody != null && !isPartialUpdate) {
+      beforeImage.omitLargeObjects(tableMap.schema().getPrimaryKeyIndexes());
+    }
+    Row after = afterImage == null ? null : decoder.decodeRow(tableMap, afterImage, beforeImage);
     if (before != null && after != null && !isKeyChanged()) {
       changes.add(createChange(Operation.UPDATE, after, before, after));
     } else {

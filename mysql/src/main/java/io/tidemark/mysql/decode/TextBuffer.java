@@ -1,5 +1,6 @@
 package io.tidemark.mysql.decode;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.protocol.HeapLimit;
@@ -30,11 +31,8 @@ final class TextBuffer {
     }
   }
 
-  /**
-   * Clears the buffer and sizes it for what {@code formatter} appends. Growing in steps would
-   * fragment the heap before the text turns out to exceed {@link HeapLimit#ROW}.
-   */
-  void reserveCapacity(Runnable formatter) {
+  /** Returns the length of what {@code formatter} appends, without retaining the text. */
+ long measureLength(Runnable formatter) {
     length = 0;
     discardedBytes = 0;
     isMeasuring = true;
@@ -44,9 +42,21 @@ final class TextBuffer {
       isMeasuring = false;
     }
     long byteCount = discardedBytes + length;
-    HeapLimit.ROW.checkAllocation(byteCount, 2);
-    array = new byte[Math.toIntExact(byteCount)];
     length = 0;
+    return byteCount;
+  }
+
+  /** Makes {@code formatter} write into {@code target}, a heap buffer of the measured length. */
+  void formatInto(ByteBuffer target, Runnable formatter) {
+    byte[] ownArray = array;
+    array = target.array();
+    length = target.arrayOffset() + target.position();
+    try {
+      formatter.run();
+    } finally {
+      array = ownArray;
+      length = 0;
+    }
   }
 
   void appendByte(int value) {

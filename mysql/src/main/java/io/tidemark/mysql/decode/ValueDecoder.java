@@ -1,5 +1,6 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Row;
@@ -19,9 +20,9 @@ final class ValueDecoder {
    * Decodes {@code image}.
    *
    * @param beforeImage the image that partial JSON values in {@code image} modify
-   * @param releasesValues whether to free each streamed value as early as possible
+   * 
    */
-  Row decodeRow(TableMap tableMap, RowImage image, @Nullable RowImage beforeImage, boolean releasesValues) {
+  Row decodeRow(TableMap tableMap, RowImage image, @Nullable RowImage beforeImage) {
     ColumnFormat[] columns = tableMap.columns();
     int index = 0;
     try {
@@ -29,11 +30,7 @@ final class ValueDecoder {
         if (image.isNull(index)) {
           writer.writeNull();
         } else if (!image.isJsonDiff(index)) {
-          ByteCursor value = image.getValue(index);
- if (releasesValues) {
-   image.releaseValue(index, tableMap.schema().getPrimaryKeyIndexes());
- }
- writeValue(columns[index], value);
+          writeValue(columns[index], image.getValue(index));
         } else if (beforeImage != null && !beforeImage.isNull(index)) {
           writeJson(JsonDiff.applyDiffs(beforeImage.getValue(index), image.getValue(index)));
         } else {
@@ -81,20 +78,22 @@ final class ValueDecoder {
   }
 
   private void writeCharacters(ColumnFormat format, byte[] array, int offset, int length) {
-    if (format.characterSet().isUtf8Compatible()) {
+    CharacterSet encoding = format.characterSet();
+ if (encoding.isUnchangedInUtf8(array, offset, length)) {
       writer.writeUtf8(array, offset, length);
     } else {
-      byte[] utf8 = format.characterSet().convertToUtf8(array, offset, length);
-      writer.writeUtf8(utf8, 0, utf8.length);
+      encoding.convertToUtf8(array, offset, length, writer.reserveUtf8(encoding.measureUtf8(array, offset, length)));
     }
   }
 
   private void writeJson(JsonValue document) {
     if (document.openData().getRemaining() >= LARGE_DOCUMENT_BYTES) {
-      text.reserveCapacity(() -> JsonFormatter.formatDocument(document, text));
+      Runnable formatter = () -> JsonFormatter.formatDocument(document, text);
+      text.formatInto(writer.reserveUtf8(text.measureLength(formatter)), formatter);
+    } else {
+      JsonFormatter.formatDocument(document, text);
+      flushText(ColumnType.JSON);
     }
-    JsonFormatter.formatDocument(document, text);
-    flushText(ColumnType.JSON);
   }
 
   private void writeFormatted(ColumnFormat format, ByteCursor value) {

@@ -1,5 +1,7 @@
 package io.tidemark.protocol.row;
 
+import io.tidemark.protocol.HeapLimit;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -107,6 +109,20 @@ public final class RowWriter {
   /** Appends text that is already valid UTF-8. */
   public void writeUtf8(byte[] source, int offset, int byteCount) {
     writeVariable(ValueKind.TEXT, source, offset, byteCount);
+  }
+
+  /**
+   * Appends text of {@code byteCount} bytes, which the caller puts into the returned buffer before
+   * it uses this writer again.
+   */
+  public ByteBuffer reserveUtf8(long byteCount) {
+    HeapLimit.ROW.checkAllocation(length + byteCount, 1);
+    writeTag(ValueKind.TEXT);
+    writeVarint(byteCount);
+    ensureCapacity((int) byteCount);
+    ByteBuffer target = ByteBuffer.wrap(buffer, length, (int) byteCount);
+    length = target.limit();
+    return target;
   }
 
   /** Appends a binary string. */
