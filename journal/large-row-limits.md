@@ -57,6 +57,10 @@ section blamed on large arrays alone: after a full collection with four threads,
 regions into 16, 46 and 116. `-XX:G1HeapWastePercent=0` makes G1 use one thread. Its last attempt before an `OutOfMemoryError` then leaves
 only the large arrays between free regions. A full collection of this heap takes a median of 64 ms instead of about 32.
 
+A read of a 30 MB row then ended a node with 57 MiB in use, in one of five runs. The failure itself was not captured, but a map from the
+same test showed 14 cached replay batches spread over 75 regions: at 512 KiB, each was a humongous array. Batches now end at 416 KiB.
+Rows of 0.5 to 4 MiB in the caches can still fragment a Java 17 heap in this way.
+
 A temporary file or direct memory for the encoding was not built: it keeps the copy and only moves it outside the limit that operators set.
 The cost of the chosen design is that each HTTP subscriber encodes a large event for itself.
 

@@ -1,34 +1,35 @@
 package io.tidemark.it;
 
-import io.tidemark.protocol.json.Json;
-import io.tidemark.client.TidemarkClient;
-import java.util.Objects;
-import java.io.StringWriter;
-import java.util.Random;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import io.tidemark.protocol.row.Row;
-import io.tidemark.it.support.HttpEventStream;
-import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.Test;
-import io.tidemark.it.support.TestCluster;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Timeout;
-import java.util.Base64;
-import io.tidemark.protocol.StartPosition;
-import io.tidemark.protocol.json.EventJson;
-import io.tidemark.protocol.ChangeEvent;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AfterAll;
-import io.tidemark.protocol.Token;
-import org.junit.jupiter.api.BeforeAll;
-import com.fasterxml.jackson.core.JsonGenerator;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.EventJson;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.Row;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes a row of 32 MiB on nodes with a heap of 256 MiB whose caches are full. */
 @Timeout(300)
@@ -42,9 +43,14 @@ class LargeRowIT {
   static void startCluster() throws Exception {
     cluster = TestCluster.builder().shardCount(2).nodeJavaOptions("-Xmx256m").start();
     client = cluster.connectClient();
-    cluster.executeSql(0, "CREATE DATABASE shop", "CREATE TABLE shop.cached (id INT PRIMARY KEY, data BLOB)");
+    cluster.executeSql(
+        0, "CREATE DATABASE shop", "CREATE TABLE shop.cached (id INT PRIMARY KEY, data BLOB)");
     try (Subscription subscription = subscribe("shop.cached")) {
-      cluster.executeSql(0, IntStream.range(0, 800).mapToObj(id -> "INSERT INTO shop.cached VALUES (" + id + ", REPEAT('c', 50000))").toArray(String[]::new));
+      cluster.executeSql(
+          0,
+          IntStream.range(0, 800)
+              .mapToObj(id -> "INSERT INTO shop.cached VALUES (" + id + ", REPEAT('c', 50000))")
+              .toArray(String[]::new));
       for (int rowCount = 0; rowCount < 800; ) {
         for (ChangeEvent event : subscription.poll(TestCluster.TIMEOUT)) {
           assertThat(client.readRow(event)).isEqualTo(event.after());
@@ -89,12 +95,16 @@ class LargeRowIT {
   }
 
   /** Checks the next event and its read-back in Java, and the event on three HTTP streams. */
-  private static void checkEvent(Subscription subscription, String before, String after) throws Exception {
+  private static void checkEvent(Subscription subscription, String before, String after)
+      throws Exception {
     ChangeEvent event = subscription.poll(TestCluster.TIMEOUT).get(0);
     Token previous = Token.endOf(event.token().historyId(), 0, event.token().position() - 1);
     List<FutureTask<String>> lines = new ArrayList<>();
     for (String nodeId : List.of("s0-b", "s0-c", "s1-b")) {
-      var line = new FutureTask<>(() -> HttpEventStream.readFirstEventLine(cluster, nodeId, "shard=0&from=" + previous));
+      var line =
+          new FutureTask<>(
+              () ->
+                  HttpEventStream.readFirstEventLine(cluster, nodeId, "shard=0&from=" + previous));
       new Thread(line).start();
       lines.add(line);
     }
@@ -125,6 +135,11 @@ class LargeRowIT {
 
   /** Subscribes to the changes after the creation of {@code table}. */
   private static Subscription subscribe(String table) throws Exception {
-    return client.subscribe(SubscriptionRequest.builder().shard(0).table(table).from(StartPosition.after(cluster.getCommitToken(client, 0))).build());
+    return client.subscribe(
+        SubscriptionRequest.builder()
+            .shard(0)
+            .table(table)
+            .from(StartPosition.after(cluster.getCommitToken(client, 0)))
+            .build());
   }
 }

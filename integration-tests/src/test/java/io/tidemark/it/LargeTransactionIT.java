@@ -1,30 +1,24 @@
 package io.tidemark.it;
 
-import io.tidemark.it.support.HttpEventStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.Row;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.supervisor.SupervisedMysql;
 import java.net.http.HttpRequest;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -84,7 +78,13 @@ class LargeTransactionIT {
     try (Subscription subscription = createAndSubscribe(table, type);
         Subscription otherTable = createAndSubscribe(table + "_other", "INT")) {
       Token token = insertRow(table, value);
-      cluster.executeSql(0, "BEGIN", "UPDATE " + table + " SET id = 1", "INSERT INTO " + table + "_other VALUES (0, 0)", "UPDATE " + table + " SET id = 0", "COMMIT");
+      cluster.executeSql(
+          0,
+          "BEGIN",
+          "UPDATE " + table + " SET id = 1",
+          "INSERT INTO " + table + "_other VALUES (0, 0)",
+          "UPDATE " + table + " SET id = 0",
+          "COMMIT");
       assertThat(receiveRows(otherTable, 1).token().index()).isEqualTo(2);
 
       assertThatThrownBy(() -> receiveRows(subscription, 1)).hasMessageContaining("-Xmx");
@@ -204,6 +204,4 @@ class LargeTransactionIT {
     subscription.whenStarted().get();
     return subscription;
   }
-
-  
 }

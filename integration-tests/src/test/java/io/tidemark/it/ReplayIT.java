@@ -22,7 +22,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -112,7 +111,8 @@ class ReplayIT {
       String query = "shard=0&from=" + createTable(cluster);
       List<Long> pids = cluster.getStatuses().stream().map(NodeStatus::pid).toList();
       cluster.executeSql(0, formatInsert(0, LARGE_ROW_BYTES));
-      Callable<Integer> consumer = () -> HttpEventStream.readFirstEventLine(cluster, "s1-b", query).length();
+      Callable<Integer> consumer =
+          () -> HttpEventStream.readFirstEventLine(cluster, "s1-b", query).length();
 
       for (Future<Integer> lineLength : executor.invokeAll(Collections.nCopies(8, consumer))) {
         assertThat(lineLength.get()).isGreaterThan(LARGE_ROW_BYTES / 3 * 4);

@@ -1,6 +1,5 @@
 package io.tidemark.it.support;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +11,7 @@ import java.io.InputStreamReader;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 
 /** An open response of {@code GET /v1/events}. Not thread-safe. */
 public final class HttpEventStream implements AutoCloseable {
@@ -34,11 +34,14 @@ public final class HttpEventStream implements AutoCloseable {
   }
 
   /** Returns the first event of {@code query}, and reconnects after retryable errors. */
-  public static String readFirstEventLine(TestCluster cluster, String nodeId, String query) throws IOException, InterruptedException {
+  public static String readFirstEventLine(TestCluster cluster, String nodeId, String query)
+      throws IOException, InterruptedException {
     HttpRequest request = cluster.newHttpRequest(nodeId, "/v1/events?" + query).build();
     while (true) {
-      try (Stream<String> lines = cluster.getHttpClient().send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
-        String line = lines.filter(text -> !text.contains("\"op\":\"heartbeat\"")).findFirst().orElseThrow();
+      try (Stream<String> lines =
+          cluster.getHttpClient().send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+        String line =
+            lines.filter(text -> !text.contains("\"op\":\"heartbeat\"")).findFirst().orElseThrow();
         if (!line.startsWith("{\"error\"")) {
           return line;
         }

@@ -1,8 +1,7 @@
 package io.tidemark.it.support;
 
-import java.sql.ResultSet;
-import io.tidemark.protocol.Token;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.ProcessIdentity;
@@ -14,6 +13,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.Token;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigValue;
 import java.io.IOException;
@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -101,7 +102,12 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns each node's role, term and process ids, which an election or a restart changes. */
   public List<String> describeNodes() throws IOException, InterruptedException {
-    return getStatuses().stream().map(node -> "%s term %s pids %s %s".formatted(node.role(), node.term(), node.pid(), node.mysqlPid())).toList();
+    return getStatuses().stream()
+        .map(
+            node ->
+                "%s term %s pids %s %s"
+                    .formatted(node.role(), node.term(), node.pid(), node.mysqlPid()))
+        .toList();
   }
 
   public NodeStatus getStatus(String nodeId) {

@@ -1,11 +1,11 @@
 package io.tidemark.mysql.binlog;
 
-import java.util.Objects;
-import java.io.InputStream;
 import com.github.luben.zstd.ZstdIOException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,8 @@
 package io.tidemark.mysql.charset;
 
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.protocol.HeapLimit;
-import java.io.ByteArrayOutputStream;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Locale;
@@ -135,7 +132,8 @@ public enum CharacterSet {
       return length;
     }
     IntSummaryStatistics byteCounts = new IntSummaryStatistics();
-    forEachCodePoint(source, offset, offset + length, codePoint -> byteCounts.accept(countUtf8Bytes(codePoint)));
+    forEachCodePoint(
+        source, offset, offset + length, codePoint -> byteCounts.accept(countUtf8Bytes(codePoint)));
     return byteCounts.getSum();
   }
 

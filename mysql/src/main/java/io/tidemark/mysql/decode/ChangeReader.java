@@ -1,13 +1,13 @@
 package io.tidemark.mysql.decode;
 
-import io.tidemark.protocol.Operation;
-import io.tidemark.protocol.HeapLimit;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.protocol.HeapLimit;
+import io.tidemark.protocol.Operation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,8 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the changes of one transaction in order, holding the changes of one row at a time. Not thread-safe.
+ * Reads the changes of one transaction in order, holding the changes of one row at a time. Not
+ * thread-safe.
  */
 public final class ChangeReader implements AutoCloseable {
   private final BinlogEventReader events;
@@ -56,7 +57,7 @@ public final class ChangeReader implements AutoCloseable {
     try {
       while (pendingChanges.isEmpty()) {
         if (rows != null && rows.nextRow(maxRowBytes)) {
- refusal = rows.decodeChanges(valueDecoder, pendingChanges);
+          refusal = rows.decodeChanges(valueDecoder, pendingChanges);
         } else if (!readEvent()) {
           break;
         }
@@ -95,7 +96,7 @@ public final class ChangeReader implements AutoCloseable {
           if (rows.isSingleChange()) {
             skippedCount++;
           } else {
- refusal = rows.decodeChanges(valueDecoder, pendingChanges);
+            refusal = rows.decodeChanges(valueDecoder, pendingChanges);
           }
         } else if (!readEvent()) {
           break;
@@ -118,7 +119,7 @@ public final class ChangeReader implements AutoCloseable {
     }
     rows = null;
     refusal = null;
- BinlogEvent event = events.nextPrefix();
+    BinlogEvent event = events.nextPrefix();
     if (event == null) {
       return false;
     }
@@ -128,7 +129,8 @@ public final class ChangeReader implements AutoCloseable {
           EventType.UPDATE_ROWS,
           EventType.PARTIAL_UPDATE_ROWS,
           EventType.DELETE_ROWS ->
-          rows = new RowsEventReader(event, events.getUnfinishedEvent(),  statementTableMaps, catalog);
+          rows =
+              new RowsEventReader(event, events.getUnfinishedEvent(), statementTableMaps, catalog);
       case EventType.QUERY ->
           StatementDecoder.decodeChanges(QueryEvent.parse(event), catalog, pendingChanges);
       case EventType.GTID,

@@ -1,11 +1,11 @@
 package io.tidemark.mysql.decode;
 
-import java.util.List;
-import java.util.Objects;
-import java.util.function.IntSupplier;
 import io.tidemark.protocol.row.ColumnType;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The location of each value of one before or after image in a rows event. Not thread-safe. */
@@ -75,18 +75,18 @@ final class RowImage {
       if (isOmittable(index, keyIndexes)) {
         lengths[index] = NULL_LENGTH;
         if (streamedValues != null) {
- streamedValues[index] = null;
- }
-}
-}
-}
+          streamedValues[index] = null;
+        }
+      }
+    }
+  }
 
   /**
    * Consumes the options that precede the after image of a partial update: a bitmap with one bit
    * for each JSON column, set where the value is a list of modifications of the before image.
    */
   void readValueOptions(IntSupplier nextByte) {
- int options = nextByte.getAsInt();
+    int options = nextByte.getAsInt();
     jsonDiffColumns = new BitSet();
     if (options == 0) {
       return;
@@ -113,8 +113,9 @@ final class RowImage {
 
   /** Returns the bytes of a value that is not NULL, without its length prefix. */
   ByteCursor getValue(int index) {
-    return streamedValues == null ? new ByteCursor(body.getArray(), offsets[index], lengths[index])
- : Objects.requireNonNull(streamedValues[index], "the value is released").sliceFrom(0);
+    return streamedValues == null
+        ? new ByteCursor(body.getArray(), offsets[index], lengths[index])
+        : Objects.requireNonNull(streamedValues[index], "the value is released").sliceFrom(0);
   }
 
   /** Compares the stored bytes of column {@code index} with another image of the same event. */
@@ -127,7 +128,13 @@ final class RowImage {
     ByteCursor otherValue = other.getValue(index);
     int offset = value.getPosition();
     int otherOffset = otherValue.getPosition();
-    return Arrays.equals(value.getArray(), offset, offset + length, otherValue.getArray(), otherOffset, otherOffset + length);
+    return Arrays.equals(
+        value.getArray(),
+        offset,
+        offset + length,
+        otherValue.getArray(),
+        otherOffset,
+        otherOffset + length);
   }
 
   private boolean isOmittable(int index, List<Integer> keyIndexes) {
@@ -135,6 +142,8 @@ final class RowImage {
   }
 
   private static long readLength(ColumnLayout layout, ByteCursor input) {
-    return layout.prefixBytes() == 0 ? layout.valueBytes() : input.readLittleEndian(layout.prefixBytes());
+    return layout.prefixBytes() == 0
+        ? layout.valueBytes()
+        : input.readLittleEndian(layout.prefixBytes());
   }
 }

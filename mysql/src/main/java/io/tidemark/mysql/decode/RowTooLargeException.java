@@ -1,7 +1,10 @@
 package io.tidemark.mysql.decode;
 
 import io.tidemark.protocol.row.TableName;
-/** Reports one change whose row exceeds the size limit. Its reader stays usable. Not thread-safe. */
+
+/**
+ * Reports one change whose row exceeds the size limit. Its reader stays usable. Not thread-safe.
+ */
 public final class RowTooLargeException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

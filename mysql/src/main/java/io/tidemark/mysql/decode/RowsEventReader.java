@@ -1,16 +1,16 @@
 package io.tidemark.mysql.decode;
 
-import java.util.Arrays;
-import io.tidemark.mysql.binlog.EventStream;
-import io.tidemark.protocol.HeapLimit;
-import io.tidemark.protocol.TidemarkException;
 import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.EventStream;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,11 @@ final class RowsEventReader {
   private long skippedImageBytes;
 
   /** Creates a reader; {@code remainder} continues the body if {@code event} is only a prefix. */
-  RowsEventReader(BinlogEvent event, @Nullable EventStream remainder, List<TableMap> tableMaps, Catalog catalog) {
+  RowsEventReader(
+      BinlogEvent event,
+      @Nullable EventStream remainder,
+      List<TableMap> tableMaps,
+      Catalog catalog) {
     this.catalog = catalog;
     body = new ByteCursor(event);
     tableMap = findTableMap(tableMaps, body.readLittleEndian(TableMap.ID_BYTES));
@@ -55,7 +59,7 @@ final class RowsEventReader {
             && (flags & NO_FOREIGN_KEY_CHECKS_FLAG) == 0
             && !catalog.getReferencingKeys(getTable()).isEmpty();
     cachePolicy = catalog.isCacheable(getTable()) ? tableMap.keyCachePolicy() : CachePolicy.NONE;
- streamedBody = remainder == null ? null : new StreamedBody(body, remainder);
+    streamedBody = remainder == null ? null : new StreamedBody(body, remainder);
   }
 
   TableName getTable() {
@@ -125,7 +129,8 @@ final class RowsEventReader {
 
   private void readStreamedRow(StreamedBody input, long maxRowBytes) {
     List<Integer> keyIndexes = tableMap.schema().getPrimaryKeyIndexes();
-    long imageBytes = beforeImage == null ? 0 : beforeImage.readImage(input, maxRowBytes, keyIndexes);
+    long imageBytes =
+        beforeImage == null ? 0 : beforeImage.readImage(input, maxRowBytes, keyIndexes);
     if (afterImage != null) {
       if (isPartialUpdate) {
         afterImage.readValueOptions(() -> input.readSlice(1).readByte());

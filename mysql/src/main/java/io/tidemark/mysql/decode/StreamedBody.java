@@ -1,12 +1,13 @@
 package io.tidemark.mysql.decode;
 
-import io.tidemark.mysql.binlog.StreamEventReader;
-import java.io.ByteArrayInputStream;
-import java.io.SequenceInputStream;
-import java.io.InputStream;
-import java.io.IOException;
 import io.tidemark.mysql.binlog.EventStream;
+import io.tidemark.mysql.binlog.StreamEventReader;
 import io.tidemark.protocol.HeapLimit;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+
 /** The rows of an event that is too large to read into one array. Not thread-safe. */
 final class StreamedBody {
   private final InputStream input;
@@ -14,7 +15,8 @@ final class StreamedBody {
 
   /** Continues at the position of {@code prefix}, which ends where {@code event} continues. */
   StreamedBody(ByteCursor prefix, EventStream event) {
-    input = new SequenceInputStream(new ByteArrayInputStream(prefix.toByteArray()), event.getBody());
+    input =
+        new SequenceInputStream(new ByteArrayInputStream(prefix.toByteArray()), event.getBody());
     remainingBytes = (long) prefix.getRemaining() + event.getRemainingBytes();
   }
 

@@ -1,9 +1,8 @@
 package io.tidemark.mysql.decode;
 
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.protocol.HeapLimit;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A reusable buffer in which UTF-8 text is formatted without allocation. Not thread-safe. */
@@ -32,7 +31,7 @@ final class TextBuffer {
   }
 
   /** Returns the length of what {@code formatter} appends, without retaining the text. */
- long measureLength(Runnable formatter) {
+  long measureLength(Runnable formatter) {
     length = 0;
     discardedBytes = 0;
     isMeasuring = true;

@@ -1,8 +1,8 @@
 package io.tidemark.mysql.decode;
 
-import io.tidemark.protocol.HeapLimit;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.protocol.HeapLimit;
 
 /**
  * Decodes the binlog events of a transaction into changes. The changes depend only on the events
@@ -30,7 +30,7 @@ public final class TransactionDecoder {
   public long countChanges(BinlogEventReader events, Catalog catalog) {
     try (ChangeReader reader = openChanges(events, catalog)) {
       reader.setMaxRowBytes(HeapLimit.LARGE_BUFFER_BYTES);
- return reader.skipChanges(Long.MAX_VALUE);
+      return reader.skipChanges(Long.MAX_VALUE);
     }
   }
 }

@@ -20,7 +20,6 @@ final class ValueDecoder {
    * Decodes {@code image}.
    *
    * @param beforeImage the image that partial JSON values in {@code image} modify
-   * 
    */
   Row decodeRow(TableMap tableMap, RowImage image, @Nullable RowImage beforeImage) {
     ColumnFormat[] columns = tableMap.columns();
@@ -79,10 +78,11 @@ final class ValueDecoder {
 
   private void writeCharacters(ColumnFormat format, byte[] array, int offset, int length) {
     CharacterSet encoding = format.characterSet();
- if (encoding.isUnchangedInUtf8(array, offset, length)) {
+    if (encoding.isUnchangedInUtf8(array, offset, length)) {
       writer.writeUtf8(array, offset, length);
     } else {
-      encoding.convertToUtf8(array, offset, length, writer.reserveUtf8(encoding.measureUtf8(array, offset, length)));
+      encoding.convertToUtf8(
+          array, offset, length, writer.reserveUtf8(encoding.measureUtf8(array, offset, length)));
     }
   }
 

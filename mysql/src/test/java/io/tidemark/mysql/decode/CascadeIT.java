@@ -1,7 +1,7 @@
 package io.tidemark.mysql.decode;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.Catalog;
@@ -34,12 +34,18 @@ class CascadeIT extends RecordingTest {
   void refusesOnlyTheChangesOfARowThatIsTooLarge() throws Exception {
     createTable("item (o INT, FOREIGN KEY (o) REFERENCES orders (id) ON UPDATE CASCADE)");
     session.recordChanges("ALTER TABLE orders ADD scan BLOB DEFAULT (REPEAT('x', 30000))");
-    byte[] events = session.recordEvents("BEGIN", "UPDATE orders SET id = 2", "INSERT INTO orders VALUES (3, 'c', NULL)", "COMMIT");
+    byte[] events =
+        session.recordEvents(
+            "BEGIN",
+            "UPDATE orders SET id = 2",
+            "INSERT INTO orders VALUES (3, 'c', NULL)",
+            "COMMIT");
     try (ChangeReader reader = session.openStreamedChanges(events)) {
       reader.setMaxRowBytes(20_000);
       assertThatThrownBy(reader::next).as("delete").isInstanceOf(RowTooLargeException.class);
       assertThatThrownBy(reader::next).as("create").isInstanceOf(RowTooLargeException.class);
-      assertThat(reader.readAll()).map(change -> String.valueOf(change.after()))
+      assertThat(reader.readAll())
+          .map(change -> String.valueOf(change.after()))
           .containsExactly("shop.item{o=2}", "shop.orders{id=3, code=c, scan=null}");
     }
   }

@@ -1,6 +1,5 @@
 package io.tidemark.mysql.decode;
 
-import java.io.ByteArrayInputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
@@ -14,6 +13,7 @@ import io.tidemark.mysql.testing.TestMysqlServer;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

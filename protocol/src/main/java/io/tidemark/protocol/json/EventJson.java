@@ -31,7 +31,12 @@ public final class EventJson {
     writeFieldsAfterRows(generator, event);
   }
 
-  static void writeFieldsBeforeRows(JsonGenerator generator, ChangeEvent event, @Nullable SnapshotProgress snapshot, boolean int64AsString) throws IOException {
+  static void writeFieldsBeforeRows(
+      JsonGenerator generator,
+      ChangeEvent event,
+      @Nullable SnapshotProgress snapshot,
+      boolean int64AsString)
+      throws IOException {
     writeHeader(generator, event.token(), event.operation().getJsonName(), snapshot);
     generator.writeFieldName("key");
     if (event.schema() == null) {

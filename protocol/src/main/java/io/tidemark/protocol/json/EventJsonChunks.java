@@ -1,22 +1,23 @@
 package io.tidemark.protocol.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.util.Deque;
-import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.SnapshotProgress;
-import java.io.Reader;
-import java.io.IOException;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.ValueKind;
 import io.tidemark.protocol.row.ValueReader;
 import java.io.ByteArrayOutputStream;
-import java.util.Arrays;
-import io.tidemark.protocol.row.Column;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
-import java.util.Base64;
-import java.util.Iterator;
-import io.tidemark.protocol.row.ValueKind;
+import java.io.IOException;
+import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Deque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Produces the output of {@link EventJson#writeEvent} in chunks on demand, so that the memory
  * beyond the event's rows is constant. Not thread-safe.
@@ -36,7 +37,8 @@ public final class EventJsonChunks implements Iterator<byte[]> {
   private final boolean int64AsString;
 
   /** Takes the parameters of {@link EventJson#writeEvent}. */
-  public EventJsonChunks(ChangeEvent event, @Nullable SnapshotProgress snapshot, boolean int64AsString) {
+  public EventJsonChunks(
+      ChangeEvent event, @Nullable SnapshotProgress snapshot, boolean int64AsString) {
     this.int64AsString = int64AsString;
     try {
       generator = Json.MAPPER.createGenerator(output);
@@ -83,14 +85,18 @@ public final class EventJsonChunks implements Iterator<byte[]> {
 
   private void writeField(Column column, ValueReader values) throws IOException {
     ValueKind kind = values.next();
-    if ((kind != ValueKind.TEXT && kind != ValueKind.BYTES) || values.getPayloadLength() <= CHUNK_LENGTH) {
+    if ((kind != ValueKind.TEXT && kind != ValueKind.BYTES)
+        || values.getPayloadLength() <= CHUNK_LENGTH) {
       RowJson.writeField(generator, column, values, int64AsString);
       return;
     }
     generator.writeFieldName(column.name());
     generator.writeRawValue("\"");
     steps.addFirst(() -> generator.writeRaw('"'));
-    steps.addFirst(kind == ValueKind.TEXT ? () -> writeText(RowJson.openText(values)) : () -> writeBase64(values, 0));
+    steps.addFirst(
+        kind == ValueKind.TEXT
+            ? () -> writeText(RowJson.openText(values))
+            : () -> writeBase64(values, 0));
   }
 
   private void writeText(Reader text) throws IOException {
@@ -107,7 +113,9 @@ public final class EventJsonChunks implements Iterator<byte[]> {
     int length = Math.min(CHUNK_LENGTH, value.getPayloadLength() - writtenBytes);
     if (length > 0) {
       int offset = value.getPayloadOffset() + writtenBytes;
-      output.writeBytes(Base64.getEncoder().encode(Arrays.copyOfRange(value.getArray(), offset, offset + length)));
+      output.writeBytes(
+          Base64.getEncoder()
+              .encode(Arrays.copyOfRange(value.getArray(), offset, offset + length)));
       steps.addFirst(() -> writeBase64(value, writtenBytes + length));
     }
   }

@@ -1,6 +1,5 @@
 package io.tidemark.protocol.json;
 
-import java.io.Reader;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -17,6 +16,7 @@ import io.tidemark.protocol.row.ValueReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.BitSet;
@@ -108,7 +108,9 @@ public final class RowJson {
   }
 
   /** Writes the current value of {@code reader} as the field of {@code column}. */
-  static void writeField(JsonGenerator generator, Column column, ValueReader reader, boolean int64AsString) throws IOException {
+  static void writeField(
+      JsonGenerator generator, Column column, ValueReader reader, boolean int64AsString)
+      throws IOException {
     generator.writeFieldName(column.name());
     if (reader.getKind() != ValueKind.NULL && int64AsString && isWideInteger(column)) {
       generator.writeString(reader.getString());
@@ -119,7 +121,9 @@ public final class RowJson {
 
   /** Returns a reader of the current text value of {@code value}. */
   static Reader openText(ValueReader value) {
-    var utf8 = new ByteArrayInputStream(value.getArray(), value.getPayloadOffset(), value.getPayloadLength());
+    var utf8 =
+        new ByteArrayInputStream(
+            value.getArray(), value.getPayloadOffset(), value.getPayloadLength());
     return new InputStreamReader(utf8, StandardCharsets.UTF_8);
   }
 

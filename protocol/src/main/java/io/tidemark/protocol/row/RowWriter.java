@@ -1,11 +1,11 @@
 package io.tidemark.protocol.row;
 
-import io.tidemark.protocol.HeapLimit;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.protocol.HeapLimit;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

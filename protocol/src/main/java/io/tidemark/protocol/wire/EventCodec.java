@@ -75,7 +75,7 @@ public final class EventCodec {
     output.writeLong(schema.getFingerprint());
     if (key != null) {
       output.writeInt(key.getLength()).writeBytes(key.getArray(), key.getOffset(), key.getLength());
- }
+    }
   }
 
   /**

@@ -1,13 +1,12 @@
 package io.tidemark.server.http;
 
-import io.tidemark.protocol.json.EventJsonChunks;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.protocol.ChangeEvent;
-import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJson;
+import io.tidemark.protocol.json.EventJsonChunks;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.stream.BatchEncoder;
 import io.tidemark.server.stream.Delivery;
@@ -43,7 +42,9 @@ final class EventLineWriter {
           (token, data, offset, length) -> {
             writePrefix(output, token);
             output.writeShared(data, offset, length);
-            output.write('\n'); }, event -> writeEvent(output, event, null));
+            output.write('\n');
+          },
+          event -> writeEvent(output, event, null));
     } else {
       delivery.forEachRange(output::writeShared, event -> writeEvent(output, event, null));
     }
@@ -52,7 +53,10 @@ final class EventLineWriter {
   void writeEvent(StreamOutput output, ChangeEvent event, @Nullable SnapshotProgress snapshot) {
     Object resumePosition = snapshot == null ? event.token() : snapshot.cursor();
     if (!BatchEncoder.hasLargeRows(event)) {
-      writeLine(output, resumePosition, generator -> EventJson.writeEvent(generator, event, snapshot, isInt64AsString));
+      writeLine(
+          output,
+          resumePosition,
+          generator -> EventJson.writeEvent(generator, event, snapshot, isInt64AsString));
       return;
     }
     if (isServerSent) {

@@ -20,12 +20,18 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one {@link EncodedBatch}. Large rows are copied only if another event follows them. Not thread-safe. */
+/**
+ * Builds one {@link EncodedBatch}. Large rows are copied only if another event follows them. Not
+ * thread-safe.
+ */
 public final class BatchEncoder {
   /**
    * From this size, the buffer grows once and exactly, because growing in steps copies too much.
    */
   private static final int LARGE_EVENT_BYTES = 1 << 20;
+
+  /** The size from which G1 may give an array regions of its own, which Java 17 never moves. */
+  static final int HUMONGOUS_BYTES = 512 << 10;
 
   /** An upper bound of what the binary encoding adds to the values of a row event. */
   private static final int BINARY_ENVELOPE_BYTES = 160;
@@ -34,7 +40,7 @@ public final class BatchEncoder {
   private final ByteBuf buffer;
   private final List<EventHeader> headers = new ArrayList<>();
   private @Nullable JsonGenerator generator;
- private @Nullable LargeEvent largeEvent;
+  private @Nullable LargeEvent largeEvent;
 
   BatchEncoder(EventFormat format, int capacityBytes) {
     this.format = format;
@@ -66,7 +72,8 @@ public final class BatchEncoder {
 
   /** Returns whether the rows of {@code event} are too large for a copy of their encoding. */
   public static boolean hasLargeRows(ChangeEvent event) {
-    return (long) getLength(event.before()) + getLength(event.after()) >= HeapLimit.LARGE_BUFFER_BYTES;
+    return (long) getLength(event.before()) + getLength(event.after())
+        >= HeapLimit.LARGE_BUFFER_BYTES;
   }
 
   private void copyEvent(ChangeEvent event) {
@@ -80,22 +87,23 @@ public final class BatchEncoder {
       addBinary(format == EventFormat.BINARY_KEYS_ONLY ? event.withoutRows() : event);
     }
     addHeader(event, buffer.writerIndex());
- }
+  }
 
- private void addHeader(ChangeEvent event, int endOffset) {
- Token token = event.token();
+  private void addHeader(ChangeEvent event, int endOffset) {
+    Token token = event.token();
 
     headers.add(
         new EventHeader(
             token.position(),
             token.index(),
-            endOffset, event.table(),
+            endOffset,
+            event.table(),
             event.schema(),
             EventScope.of(event)));
   }
 
   int getByteCount() {
- return Math.addExact(buffer.writerIndex(), largeEvent == null ? 0 : largeEvent.getByteCount());
+    return Math.addExact(buffer.writerIndex(), largeEvent == null ? 0 : largeEvent.getByteCount());
   }
 
   EncodedBatch build(Token endToken) {
@@ -107,13 +115,15 @@ public final class BatchEncoder {
       }
     }
     byte[] data = buffer.array();
-    if (buffer.writableBytes() > data.length / 3) {
+    boolean isNeedlesslyHumongous =
+        data.length >= HUMONGOUS_BYTES && buffer.writerIndex() < HUMONGOUS_BYTES;
+    if (isNeedlesslyHumongous || buffer.writableBytes() > data.length / 3) {
       data = Arrays.copyOf(data, buffer.writerIndex());
     }
     if (largeEvent != null) {
- addHeader(largeEvent.getEvent(), getByteCount());
- }
- return new EncodedBatch(data, largeEvent, headers.toArray(EventHeader[]::new), endToken);
+      addHeader(largeEvent.getEvent(), getByteCount());
+    }
+    return new EncodedBatch(data, largeEvent, headers.toArray(EventHeader[]::new), endToken);
   }
 
   static int getLength(@Nullable EncodedValues values) {

@@ -1,6 +1,5 @@
 package io.tidemark.server.stream;
 
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.SnapshotProgress;
@@ -9,6 +8,7 @@ import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +88,8 @@ public final class Delivery {
    *
    * @param largeEventConsumer receives the events that have only a binary encoding, if not null
    */
-  public void forEachRange(BytesConsumer consumer, @Nullable Consumer<ChangeEvent> largeEventConsumer) {
+  public void forEachRange(
+      BytesConsumer consumer, @Nullable Consumer<ChangeEvent> largeEventConsumer) {
     for (int range = 0; range < batches.size(); range++) {
       EncodedBatch batch = batches.get(range);
       int offset = batch.getOffset(bounds[2 * range]);

@@ -1,6 +1,5 @@
 package io.tidemark.server.stream;
 
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ChangeEvent;
@@ -11,11 +10,13 @@ import io.tidemark.protocol.wire.EventCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive encoded events in one array, with what a subscriber needs to filter them. The last event is outside the array if it is a {@link LargeEvent}. Built by
- * {@link BatchEncoder}. Immutable and thread-safe.
+ * Consecutive encoded events in one array, with what a subscriber needs to filter them. The last
+ * event is outside the array if it is a {@link LargeEvent}. Built by {@link BatchEncoder}.
+ * Immutable and thread-safe.
  */
 public final class EncodedBatch {
   private static final int BATCH_OVERHEAD_BYTES = 128;
@@ -31,13 +32,14 @@ public final class EncodedBatch {
       EventScope scope) {}
 
   private final byte[] data;
- private final @Nullable LargeEvent largeEvent;
+  private final @Nullable LargeEvent largeEvent;
   private final EventHeader[] headers;
   private final Token endToken;
 
-  EncodedBatch(byte[] data, @Nullable LargeEvent largeEvent,  EventHeader[] headers, Token endToken) {
+  EncodedBatch(
+      byte[] data, @Nullable LargeEvent largeEvent, EventHeader[] headers, Token endToken) {
     this.data = data;
- this.largeEvent = largeEvent;
+    this.largeEvent = largeEvent;
     this.headers = headers;
     this.endToken = endToken;
   }
@@ -53,7 +55,10 @@ public final class EncodedBatch {
 
   /** Returns an estimate of the heap memory that this batch retains. */
   public long getRetainedBytes() {
-    return BATCH_OVERHEAD_BYTES + (long) EVENT_OVERHEAD_BYTES * headers.length + data.length + (largeEvent == null ? 0 : largeEvent.getByteCount());
+    return BATCH_OVERHEAD_BYTES
+        + (long) EVENT_OVERHEAD_BYTES * headers.length
+        + data.length
+        + (largeEvent == null ? 0 : largeEvent.getByteCount());
   }
 
   /** Returns the same events in {@code format}. This batch must be {@link EventFormat#BINARY}. */
@@ -82,7 +87,7 @@ public final class EncodedBatch {
     ByteBuf input = Unpooled.wrappedBuffer(data).readerIndex(getOffset(fromIndex));
     List<ChangeEvent> events = new ArrayList<>(toIndex - fromIndex);
     int arrayEndIndex = getArrayEndIndex(toIndex);
- for (int index = fromIndex; index < arrayEndIndex; index++) {
+    for (int index = fromIndex; index < arrayEndIndex; index++) {
       TableSchema schema = getSchema(index);
       events.add(
           EventCodec.readEvent(

@@ -1,15 +1,16 @@
 package io.tidemark.server.stream;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.wire.EventCodec;
-import java.util.stream.Stream;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufUtil;
-import io.tidemark.protocol.ChangeEvent;
 import java.nio.ByteBuffer;
-import java.util.Objects;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
 /** An event whose binary encoding references the arrays of its rows. Immutable. */
 final class LargeEvent {
   private final ChangeEvent event;
@@ -34,14 +35,17 @@ final class LargeEvent {
 
   /** Returns the size of the binary encoding. */
   int getByteCount() {
-    return Math.toIntExact(envelope.length + rows.stream().mapToLong(row -> (long) Integer.BYTES + row.getLength()).sum());
+    return Math.toIntExact(
+        envelope.length
+            + rows.stream().mapToLong(row -> (long) Integer.BYTES + row.getLength()).sum());
   }
 
   /** Passes the binary encoding in consecutive ranges. */
   void forEachRange(Delivery.BytesConsumer consumer) {
     consumer.accept(envelope, 0, envelope.length);
     for (Row row : rows) {
-      consumer.accept(ByteBuffer.allocate(Integer.BYTES).putInt(row.getLength()).array(), 0, Integer.BYTES);
+      consumer.accept(
+          ByteBuffer.allocate(Integer.BYTES).putInt(row.getLength()).array(), 0, Integer.BYTES);
       consumer.accept(row.getArray(), row.getOffset(), row.getLength());
     }
   }

@@ -26,7 +26,7 @@ public final class LargeEventLimiter {
   /** The size from which {@link #allocateArray} counts an array against the limit. */
   public static final int LARGE_FRAME_BYTES = 1 << 20;
 
-  private static final long LARGE_BATCH_BYTES = 4L * ReplayDecoder.TARGET_BATCH_BYTES;
+  private static final long LARGE_BATCH_BYTES = 2 << 20;
   private static final Duration COLLECTION_INTERVAL = Duration.ofMillis(500);
 
   private final Lock lock = new ReentrantLock(true);
@@ -87,7 +87,7 @@ public final class LargeEventLimiter {
       throw createOverloadError();
     }
     HeapLimit.FRAME.checkAllocation(length, 1);
- byte[] array = new byte[length];
+    byte[] array = new byte[length];
     addArray(array);
     return array;
   }

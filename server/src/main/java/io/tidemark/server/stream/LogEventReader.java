@@ -1,10 +1,10 @@
 package io.tidemark.server.stream;
 
-import java.util.List;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.watermark.Watermark;
 import java.lang.ref.SoftReference;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

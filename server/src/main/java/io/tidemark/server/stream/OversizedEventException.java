@@ -1,8 +1,9 @@
 package io.tidemark.server.stream;
 
-import io.tidemark.protocol.row.TableName;
 import io.tidemark.mysql.decode.RowTooLargeException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+
 /** Identifies the event that a {@code REQUEST_TOO_LARGE} error is about. Immutable. */
 final class OversizedEventException extends RuntimeException {
   private static final long serialVersionUID = 1L;
@@ -21,6 +22,7 @@ final class OversizedEventException extends RuntimeException {
   }
 
   boolean isRejectedBy(EventFilter filter) {
-    return !filter.accepts(table, EventScope.TABLE) && !filter.accepts(table, EventScope.KEYLESS_ROW);
+    return !filter.accepts(table, EventScope.TABLE)
+        && !filter.accepts(table, EventScope.KEYLESS_ROW);
   }
 }

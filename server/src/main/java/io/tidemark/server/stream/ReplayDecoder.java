@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes one {@link LogRange} into batches. It blocks on disk reads. Not thread-safe. */
 final class ReplayDecoder implements AutoCloseable {
-  static final int TARGET_BATCH_BYTES = 512 << 10;
+  /**
+   * Below {@link BatchEncoder#HUMONGOUS_BYTES}, so that cached batches do not fragment the heap.
+   */
+  static final int TARGET_BATCH_BYTES = 416 << 10;
 
   /** An estimate of the range's log entries and of one buffered transaction or log chunk. */
   private static final long BASE_RETAINED_BYTES = 3 << 20;

@@ -1,12 +1,12 @@
 package io.tidemark.server.stream;
 
-import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.TidemarkException;
-import io.tidemark.mysql.decode.RowTooLargeException;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.RowTooLargeException;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.server.log.LoggedTransaction;
@@ -84,7 +84,7 @@ final class TransactionEventReader implements AutoCloseable {
     long heapBytes = 0;
     try (ChangeReader reader = CommittedChanges.open(transaction, decoder)) {
       reader.setMaxRowBytes(MAX_BUFFERED_HEAP_BYTES);
- for (Change change = reader.next(); change != null; change = reader.next()) {
+      for (Change change = reader.next(); change != null; change = reader.next()) {
         heapBytes += CHANGE_OVERHEAD_BYTES;
         heapBytes += BatchEncoder.getLength(change.before());
         heapBytes += BatchEncoder.getLength(change.after());
@@ -96,8 +96,8 @@ final class TransactionEventReader implements AutoCloseable {
         changes.add(change);
       }
     } catch (RowTooLargeException e) {
- return null;
- }
+      return null;
+    }
     return changes;
   }
 
@@ -107,7 +107,9 @@ final class TransactionEventReader implements AutoCloseable {
 
   ChangeEvent next() {
     Change change =
-        streamedChanges == null ? bufferedChanges.get(nextIndex) : readStreamedChange(streamedChanges);
+        streamedChanges == null
+            ? bufferedChanges.get(nextIndex)
+            : readStreamedChange(streamedChanges);
     if (change == null) {
       throw new IllegalStateException(
           "transaction ended after %d of %d events"
@@ -141,7 +143,10 @@ final class TransactionEventReader implements AutoCloseable {
     try {
       return changes.next();
     } catch (RowTooLargeException e) {
-      throw TidemarkException.of(ErrorCode.REQUEST_TOO_LARGE, String.valueOf(e.getMessage()), new OversizedEventException(takeToken(), e));
+      throw TidemarkException.of(
+          ErrorCode.REQUEST_TOO_LARGE,
+          String.valueOf(e.getMessage()),
+          new OversizedEventException(takeToken(), e));
     }
   }
 

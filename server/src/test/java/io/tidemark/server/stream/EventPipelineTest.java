@@ -302,7 +302,8 @@ class EventPipelineTest {
       if (delivery != null && request.format().isJson()) {
         delivery.forEachEvent(
             (token, data, offset, length) ->
-                checkLine(token, new String(data, offset, length, UTF_8)), this::checkEvent);
+                checkLine(token, new String(data, offset, length, UTF_8)),
+            this::checkEvent);
       } else if (delivery != null) {
         delivery.decodeEvents().forEach(this::checkEvent);
       }

@@ -31,7 +31,8 @@ class LargeEventLimiterTest {
             () ->
                 limiter.trackBatch(
                     new EncodedBatch(
-                        new byte[3 << 20], null,
+                        new byte[3 << 20],
+                        null,
                         new EncodedBatch.EventHeader[0],
                         Token.endOf(1, 0, 1)))));
   }
