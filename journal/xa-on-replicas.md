@@ -29,3 +29,14 @@ because the primary computed no dependencies for those rows at that position. A 
 prepare with `BINLOG` statements inside `XA START`, through its own binlog, so the log gets a second prepare that
 replaces the first. A former primary still holds real prepared transactions; the feed reads `XA RECOVER` when the
 replica connects and sends the original statement for those. `XaTranslatorIT` covers both observations.
+
+## Large prepared transactions
+
+Reading the code for a promotion with a 256 MiB heap showed three faults. The feed and the second prepare loaded whole events, and refused
+one above a sixth of the heap, so no replica could apply the commit and no node could be promoted. (`CREATE TABLE ... SELECT` shared the
+first fault.) Each statement had a timeout of 15 s, which a large `XA PREPARE` can exceed. And the role thread ran the statements itself, so
+it checked neither MySQL nor its leadership meanwhile.
+
+The feed now streams these events. `BinlogStatement` writes base64 to the socket as it reads the log, because Connector/J needs the
+statement as a string. `RestoringPrimaryState` waits for it without a timeout, and kills MySQL if a health check fails or the term ends.
+`EqualCopiesIT` covers an update of a 48 MB row and a transaction of 1 GiB.

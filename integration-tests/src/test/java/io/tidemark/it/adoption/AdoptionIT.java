@@ -118,8 +118,8 @@ class AdoptionIT {
     orderCount = writer.get();
     cluster.start();
 
-    assertAllCopiesReturn(COUNT, Integer.toString(orderCount));
-    assertAllCopiesReturn("SELECT @@gtid_executed", source.queryValue("@@gtid_executed"));
+    cluster.assertAllCopiesReturn(COUNT, Integer.toString(orderCount));
+    cluster.assertAllCopiesReturn("SELECT @@gtid_executed", source.queryValue("@@gtid_executed"));
     assertThatThrownBy(() -> executeOnPrimary("admin", PASSWORD, "SET sql_log_bin = OFF"))
         .hasMessageContaining("Access denied");
     executeOnPrimary("clerk", "clerk-password", INSERT);
@@ -148,7 +148,7 @@ class AdoptionIT {
     runCommand("restore", "--shard", 0, "--backup-dir", backup).assertSuccess();
     cluster.start();
 
-    assertAllCopiesReturn(COUNT + " FOR SHARE NOWAIT", Integer.toString(orderCount));
+    cluster.assertAllCopiesReturn(COUNT + " FOR SHARE NOWAIT", Integer.toString(orderCount));
     try (var client = cluster.connectClient()) {
       assertThatThrownBy(() -> client.waitForToken(oldToken))
           .isInstanceOfSatisfying(
@@ -210,19 +210,7 @@ class AdoptionIT {
     }
   }
 
-  private void assertAllCopiesReturn(String sql, String expected) throws Exception {
-    cluster.waitUntilHealthy();
-    for (NodeStatus node : cluster.getStatuses()) {
-      try (Connection connection = cluster.openConnection(node.mysqlAddress());
-          Statement statement = connection.createStatement();
-          ResultSet result = statement.executeQuery(sql)) {
-        assertThat(result.next()).isTrue();
-        assertThat(result.getString(1)).as(node.id()).isEqualTo(expected);
-      }
-    }
-  }
-
-  private void executeOnPrimary(String user, String password, String sql) throws Exception {
+  private  void executeOnPrimary(String user, String password, String sql) throws Exception {
     int port = getNode(cluster.waitForPrimary(0).id()).ports().mysql();
     try (Connection connection =
             new MysqlEndpoint("127.0.0.1", port, user, password).openConnection();

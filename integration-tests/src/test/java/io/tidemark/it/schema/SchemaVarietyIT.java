@@ -1,5 +1,10 @@
 package io.tidemark.it.schema;
 
+import org.junit.jupiter.api.io.TempDir;
+import io.tidemark.protocol.HostPort;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.it.support.Launcher;
+import io.tidemark.mysql.control.MysqlInstallation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,7 +60,7 @@ class SchemaVarietyIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(1);
+    cluster = TestCluster.builder().mysqlOption("local_infile", "1").start();
     client = cluster.connectClient();
     writerThreads = Executors.newCachedThreadPool();
   }
@@ -100,6 +105,39 @@ class SchemaVarietyIT {
       cluster.executeSql(0, "CREATE TABLE mixed.clears_the_cache (id INT)");
       assertCopiesEqualMirror(consumeToEnd(subscription));
     }
+  }
+
+  @Test
+  void restoredDumpLoadedFileAndOnlineMigrationEqualSelect(@TempDir Path directory) throws Exception {
+    RandomValues random = new RandomValues(2);
+    Path dataFile = Files.writeString(directory.resolve("rows.tsv"), "1\ta\n2\t\\N\n3\tc\n");
+    Path dumpFile = directory.resolve("dump.sql");
+    try (Subscription subscription = subscribeFrom(StartPosition.latest())) {
+      createEndMarkerTable();
+      cluster.executeSql(0, "CREATE DATABASE mixed", "CREATE DATABASE sales");
+      for (int index = 0; index < 8; index++) {
+        RandomTable table = new RandomTable(new TableName("mixed", "t" + index), index % 4, random);
+        cluster.executeSql(0, RandomTable.SESSION_SQL, table.getCreateSql(), table.nextInsert(10));
+      }
+      runMysqlProgram("mysqldump", "--set-gtid-purged=OFF", "--no-tablespaces", "--hex-blob", "--result-file=" + dumpFile, "mixed");
+      runMysqlProgram("mysql", "--execute=source " + dumpFile, "sales");
+      runMysqlProgram("mysql", "--local-infile", "sales", "--execute",
+          """
+          CREATE TABLE live (id INT PRIMARY KEY, v TEXT);
+          LOAD DATA LOCAL INFILE '%s' INTO TABLE live;
+          CREATE TABLE shadow (id INT PRIMARY KEY, v TEXT, added INT DEFAULT 7);
+          CREATE TRIGGER copy AFTER UPDATE ON live FOR EACH ROW REPLACE INTO shadow (id, v) VALUES (NEW.id, NEW.v);
+          UPDATE live SET v = 'b' WHERE id = 1;
+          INSERT IGNORE INTO shadow (id, v) SELECT * FROM live FOR SHARE;
+          LOCK TABLES live WRITE, shadow WRITE;
+          RENAME TABLE sales.live TO sales.old, sales.shadow TO sales.live;
+          UNLOCK TABLES;
+          UPDATE live SET added = 8 WHERE id = 3
+          """.formatted(dataFile));
+      assertCopiesEqualMirror(consumeToEnd(subscription));
+    }
+    assertThat(mirror.getTable(TableName.parse("sales.live")).getRows()).hasSize(3);
+    assertThat(mirror.getTable(TableName.parse("sales.t7")).getRows()).isNotEmpty();
   }
 
   @ParameterizedTest
@@ -244,6 +282,16 @@ class SchemaVarietyIT {
     for (NodeStatus node : cluster.getStatuses()) {
       new CopyVerifier(cluster, node, token).assertEqualTo(mirror);
     }
+  }
+
+  private static void runMysqlProgram(String name, String... arguments) throws Exception {
+    HostPort primary = HostPort.parse(cluster.waitForPrimary(0).mysqlAddress());
+    ClientConfig.MysqlAccount account = cluster.getClientConfig().mysql();
+    Path program = MysqlInstallation.locate().getProgram(name);
+    ProcessBuilder builder = new ProcessBuilder(program.toString(), "--no-defaults", "--host=" + primary.host(), "--port=" + primary.port(), "--user=" + account.user());
+    builder.command().addAll(List.of(arguments));
+    builder.environment().put("MYSQL_PWD", account.password());
+    Launcher.runProcess(builder).assertSuccess();
   }
 
   private static void createEndMarkerTable() throws Exception {

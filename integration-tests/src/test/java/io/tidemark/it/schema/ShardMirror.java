@@ -76,7 +76,12 @@ final class ShardMirror {
       table.removeRows(FIRST_PARTITION);
     } else if (sql.startsWith("DROP TABLE")) {
       table.removeRows(ALL_ROWS);
-    } else if (!sql.startsWith("CREATE ")) {
+    } else if (sql.startsWith("RENAME TABLE ")) {
+      for (String pair : sql.substring("RENAME TABLE ".length()).split(", ", -1)) {
+        String[] names = pair.split(" TO ", -1);
+        tables.put(TableName.parse(names[1]), tables.remove(TableName.parse(names[0])));
+      }
+    } else if (!sql.startsWith("CREATE ") && !sql.endsWith("ABLE KEYS */")) {
       throw new AssertionError("unexpected DDL: " + sql);
     }
   }

@@ -1,5 +1,9 @@
 package io.tidemark.it.support;
 
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.sql.ResultSet;
+import io.tidemark.protocol.Token;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -148,6 +152,12 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Moves the primary of shard 0 to {@code nodeId}, unless it is there. */
+  public void switchOver(String nodeId) throws IOException, InterruptedException {
+    waitUntilHealthy();
+    runCommand("switchover", "--shard", 0, "--to", nodeId).assertSuccess();
+  }
+
   /** Starts the node's process, without waiting for it to serve. */
   public void startNode(String nodeId) throws IOException, InterruptedException {
     cluster.startNode(nodeId);
@@ -210,6 +220,34 @@ public final class TestCluster implements AutoCloseable {
         ResultSet result = connection.createStatement().executeQuery("SELECT @@gtid_executed")) {
       assertThat(result.next()).isTrue();
       return client.waitForGtidAsync(shard, result.getString(1), TIMEOUT).get().token();
+    }
+  }
+
+  /** Returns the rows of {@code query} on {@code node}, each with its values joined by spaces. */
+  public List<String> queryRows(NodeStatus node, String query) throws IOException {
+    try (Connection connection = openConnection(node.mysqlAddress());
+        ResultSet result = connection.createStatement().executeQuery(query)) {
+      List<String> rows = new ArrayList<>();
+      while (result.next()) {
+        StringJoiner row = new StringJoiner(" ");
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(result.getString(column));
+        }
+        rows.add(row.toString());
+      }
+      return rows;
+    } catch (SQLException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /** Asserts the {@link #queryRows} of each copy of a single shard, once it has applied the log. */
+  public void assertAllCopiesReturn(String query, String... expectedRows) throws IOException, InterruptedException {
+    waitUntilHealthy();
+    long position = waitForPrimary(0).durablePosition();
+    for (NodeStatus node : getStatuses()) {
+      waitUntil(node.id() + " has applied the log", () -> Objects.requireNonNullElse(getStatus(node.id()).visiblePosition(), -1L) >= position);
+      assertThat(queryRows(node, query)).as("%s on %s", query, node.id()).containsExactlyInAnyOrder(expectedRows);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.mysql.adoption;
 
+import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlEndpoint;
@@ -166,6 +167,8 @@ public final class Adoption implements AutoCloseable {
       progress.accept("In the copy: " + grant.toRevokeStatement());
       copy.execute(grant.toRevokeStatement());
     }
+    // Replication has disabled the events that were created or altered since the clone.
+    new ScheduledEvents(source.session()).enableEventsOn(staging.getEndpoint());
     GtidSet executed = readExecuted(copy);
     if (!executed.equals(readExecuted(source))) {
       throw new SQLException("the source's gtid_executed differs from the copy's " + executed);

@@ -71,7 +71,7 @@ public final class Backups {
   private static void rollBackPreparedTransactions(StagingServer staging, Consumer<String> progress)
       throws SQLException {
     staging.getSql().execute("SET sql_log_bin = OFF");
-    try (Connection connection = staging.openConnection()) {
+    try (Connection connection = staging.getEndpoint().openConnection()) {
       for (String xid : PreparedXaTransactions.readXids(connection)) {
         progress.accept("Rolling back the prepared XA transaction " + xid);
         staging.getSql().execute("XA ROLLBACK " + xid);

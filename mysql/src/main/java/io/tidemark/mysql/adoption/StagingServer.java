@@ -1,5 +1,6 @@
 package io.tidemark.mysql.adoption;
 
+import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlAccounts;
@@ -55,9 +56,9 @@ final class StagingServer implements AutoCloseable {
     return sql;
   }
 
-  Connection openConnection() throws SQLException {
-    return config.getNodeEndpoint().openConnection();
-  }
+  MysqlEndpoint getEndpoint() {
+ return config.getNodeEndpoint();
+ }
 
   /** Returns the directory, not yet created, for the data that {@link #startOnCopy} opens. */
   Path getCopyDirectory() {
@@ -81,7 +82,7 @@ final class StagingServer implements AutoCloseable {
     Map<String, String> options = config.createServerOptions(getCopyDirectory());
     options.put("init_file", initFile.toString());
     options.put("super_read_only", "0");
-    options.put("event_scheduler", "OFF");
+    
     // Native replication of XA transactions is crash-safe only with this option.
     options.put("log_replica_updates", "1");
     startProcess(getCopyDirectory(), options);

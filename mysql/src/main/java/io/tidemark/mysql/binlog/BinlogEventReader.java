@@ -1,5 +1,6 @@
 package io.tidemark.mysql.binlog;
 
+import java.util.Objects;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,15 @@ public interface BinlogEventReader extends AutoCloseable {
   /** Returns the stream with the rest of the body, if {@link #nextPrefix} has left any unread. */
   default @Nullable EventStream getUnfinishedEvent() {
     return null;
+  }
+
+  /** Skips to the next query event, which must exist, and returns it. */
+  default BinlogEvent readNextQuery() {
+    BinlogEvent event;
+    do {
+      event = Objects.requireNonNull(next(), "the transaction has no query event");
+    } while (event.getType() != EventType.QUERY);
+    return event;
   }
 
   /** Releases the underlying stream and the decompressor's native memory. */

@@ -1,5 +1,6 @@
 package io.tidemark.mysql.binlog;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
@@ -11,19 +12,26 @@ public final class QueryEvent {
   private static final int USES_TEMPORARY_TABLE_FLAG = 4;
   private static final short UTF8MB4_COLLATION_ID = 255;
 
-  // The status variables that MySQL writes up to and including the character set.
+  // The status variables that MySQL writes up to and including the locale.
   private static final int FLAGS2_CODE = 0;
   private static final int SQL_MODE_CODE = 1;
   private static final int AUTO_INCREMENT_CODE = 3;
   private static final int CHARSET_CODE = 4;
+  private static final int TIME_ZONE_CODE = 5;
   private static final int CATALOG_CODE = 6;
+  private static final int LOCALE_CODE = 7;
+
+  private static final int STATUS_LENGTH_OFFSET = 11;
+  private static final int CHARSET_BYTES = 6;
 
   private final String database;
   private final int errorCode;
   private final long sqlMode;
   private final int clientCollationId;
   private final int clientCollationOffset;
-  private final boolean isGeneratedCreateTable;
+  private final @Nullable String timeZone;
+ private final int localeId;
+ private final boolean isGeneratedCreateTable;
   private final ByteBuffer statement;
 
   private QueryEvent(ByteBuffer body, boolean usesTemporaryTable) {
@@ -51,6 +59,9 @@ public final class QueryEvent {
     }
     sqlMode = mode;
     clientCollationOffset = collationOffset;
+    body.position(collationOffset == 0 ? statusEnd : collationOffset + CHARSET_BYTES);
+    timeZone = acceptStatusCode(body, statusEnd, TIME_ZONE_CODE) ? readShortString(body) : null;
+    localeId = acceptStatusCode(body, statusEnd, LOCALE_CODE) ? body.getShort() : 0;
     body.position(statusEnd).get(databaseBytes);
     database = new String(databaseBytes, StandardCharsets.UTF_8);
     statement = body.position(body.position() + 1).slice();
@@ -70,15 +81,36 @@ public final class QueryEvent {
     return event.parseBody(body -> new QueryEvent(body, usesTemporaryTable));
   }
 
-  /** Returns the body of {@code event} with the character set that its statement really has. */
-  public static byte[] correctCharacterSet(BinlogEvent event) {
+  /**
+   * Returns the body of {@code event} with the character set that its statement really has.
+   *
+   * @param defaultTimeZone the time zone to add if the event has none, or null
+   * @param newStatement an ASCII statement that replaces the event's own, or null
+   */
+  public static byte[] rewriteBody(BinlogEvent event, @Nullable String defaultTimeZone, @Nullable String newStatement) {
     QueryEvent query = parse(event);
-    ByteBuffer body = ByteBuffer.allocate(event.getBodyLength());
-    body.order(ByteOrder.LITTLE_ENDIAN).put(event.getBody());
+    byte[] timeZoneVariable = defaultTimeZone == null || query.timeZone != null ? new byte[0] : encodeTimeZone(defaultTimeZone);
+    byte[] statement = newStatement == null ? query.getStatementBytes() : newStatement.getBytes(StandardCharsets.US_ASCII);
+    ByteBuffer original = event.getBody();
+    int insertOffset = query.clientCollationOffset == 0 ? STATUS_LENGTH_OFFSET + Short.BYTES : query.clientCollationOffset + CHARSET_BYTES;
+    int statementOffset = original.limit() - query.statement.limit();
+    ByteBuffer body = ByteBuffer.allocate(statementOffset + timeZoneVariable.length + statement.length).order(ByteOrder.LITTLE_ENDIAN)
+        .put(original.slice(0, insertOffset)).put(timeZoneVariable).put(original.slice(insertOffset, statementOffset - insertOffset)).put(statement)
+        .putShort(STATUS_LENGTH_OFFSET, (short) (original.getShort(STATUS_LENGTH_OFFSET) + timeZoneVariable.length));
     if (query.isGeneratedCreateTable) {
       body.putShort(query.clientCollationOffset, UTF8MB4_COLLATION_ID);
     }
     return body.array();
+  }
+
+  /** Returns the session's {@code time_zone}, or null if the statement did not use it. */
+  public @Nullable String getTimeZone() {
+    return timeZone;
+  }
+
+  /** Returns the number of the session's {@code lc_time_names}. */
+  public int getLocaleId() {
+    return localeId;
   }
 
   /** Returns the session's default database, or the empty string. */
@@ -138,6 +170,25 @@ public final class QueryEvent {
   /** Returns the text after the keywords of a transaction control statement. */
   String getControlArgument() {
     return getStatement(StandardCharsets.UTF_8).substring(getControl().prefix.length());
+  }
+
+  private static boolean acceptStatusCode(ByteBuffer body, int statusEnd, int code) {
+    if (body.position() >= statusEnd || body.get(body.position()) != code) {
+      return false;
+    }
+    body.position(body.position() + 1);
+    return true;
+  }
+
+  private static String readShortString(ByteBuffer body) {
+    byte[] bytes = new byte[Byte.toUnsignedInt(body.get())];
+    body.get(bytes);
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  private static byte[] encodeTimeZone(String timeZone) {
+    byte[] name = timeZone.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(2 + name.length).put((byte) TIME_ZONE_CODE).put((byte) name.length).put(name).array();
   }
 
   private static boolean isGenerated(String createTable, boolean usesTemporaryTable) {

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionScanner {
   private static final int TABLE_ID_AND_FLAGS_BYTES = 8;
   private static final int COLUMN_NAME_METADATA = 4;
+
+  /** The base64 text of a larger event exceeds MySQL's packet limit of 1 GiB. */
+  private static final int MAX_XA_EVENT_BYTES = 750 << 20;
+
   private static final Pattern CREATE_KEYWORD =
       Pattern.compile("CREATE\\b", Pattern.CASE_INSENSITIVE);
   private static final Pattern LABEL_WITH_QUESTION_MARK =
@@ -57,7 +61,7 @@ public final class TransactionScanner {
       if (events.getType() == EventType.TRANSACTION_PAYLOAD) {
         scanPayload(events);
       } else {
-        inspectEvent(events.readPrefix());
+ inspectEvent(events);
       }
       finishEvent(events);
     }
@@ -71,7 +75,7 @@ public final class TransactionScanner {
   private void scanPayload(EventStream events) throws IOException {
     try (EventStream payload = CompressedPayload.open(events.getBody())) {
       while (payload.readHeader()) {
-        inspectEvent(payload.readPrefix());
+        inspectEvent(payload);
         payload.finishEvent();
       }
     }
@@ -82,7 +86,9 @@ public final class TransactionScanner {
     sizeBytes += BinlogEvent.HEADER_BYTES + events.getBodyLength() + BinlogEvent.CHECKSUM_BYTES;
   }
 
-  private void inspectEvent(BinlogEvent event) {
+  private void inspectEvent(EventStream events) throws IOException {
+    checkSupported(xid == null || events.getBodyLength() <= MAX_XA_EVENT_BYTES, "a new primary could not prepare its row change of more than 750 MiB again; do not use XA for it");
+    BinlogEvent event = events.readPrefix();
     switch (event.getType()) {
       case EventType.QUERY -> inspectQuery(QueryEvent.parse(event));
       case EventType.TABLE_MAP -> inspectTableMap(event);

@@ -31,6 +31,7 @@ public final class MysqlProcess {
   private static final Set<Integer> NON_CRASH_EXIT_STATUSES = Set.of(0, 1, 137);
 
   private static final String PAGE_CORRUPTION_ERROR_CODE = "[MY-011906]";
+ private static final String MISSING_TABLESPACE_WARNING_CODE = "[MY-012351]";
 
   private final Process process;
   private final Path dataDirectory;
@@ -167,12 +168,17 @@ public final class MysqlProcess {
 
   /** Returns whether InnoDB has read a page with a wrong checksum in this process. */
   public boolean hasLoggedPageCorruption() throws IOException {
-    return readLoggedErrors().stream().anyMatch(line -> line.contains(PAGE_CORRUPTION_ERROR_CODE));
+    return !readLogLines(PAGE_CORRUPTION_ERROR_CODE).isEmpty();
+  }
+
+  /** Returns whether the file of a table was missing at the start, as after a rewound DISCARD. */
+  public boolean hasLoggedMissingTablespace() throws IOException {
+    return !readLogLines(MISSING_TABLESPACE_WARNING_CODE).isEmpty();
   }
 
   /** Returns the exit status and the first logged errors of a process that has ended. */
   public String describeExit() throws IOException {
-    String errors = readLoggedErrors().stream().limit(3).collect(Collectors.joining(" "));
+    String errors = readLogLines("[ERROR]").stream().limit(3).collect(Collectors.joining(" "));
     return "mysqld exited with status " + process.exitValue() + " (" + logFile + ") " + errors;
   }
 
@@ -196,12 +202,12 @@ public final class MysqlProcess {
     return true;
   }
 
-  private List<String> readLoggedErrors() throws IOException {
+  private List<String> readLogLines(String substring) throws IOException {
     try (InputStream log = Files.newInputStream(logFile)) {
       log.skipNBytes(Math.min(logOffset, Files.size(logFile)));
       return new String(log.readNBytes((int) MAX_LOG_BYTES), UTF_8)
           .lines()
-          .filter(line -> line.contains("[ERROR]"))
+          .filter(line -> line.contains(substring))
           .toList();
     }
   }

@@ -31,6 +31,11 @@ public record MysqlServerConfig(
         MysqlAccounts.LOOPBACK_HOST, port, MysqlAccounts.NODE_USER, accounts.nodePassword());
   }
 
+  /** Returns whether a primary runs scheduled events. Other roles never do. */
+  public boolean runsScheduledEvents() {
+    return MysqlOptions.mergeTuningOptions(userOptions).getOrDefault("event_scheduler", "ON").matches("(?i)ON|TRUE|1");
+  }
+
   /** Returns the options for {@code mysqld --initialize}, as a mutable map. */
   Map<String, String> createInitializationOptions(Path dataDirectory) {
     Map<String, String> options = MysqlOptions.mergeTuningOptions(userOptions);
@@ -52,7 +57,8 @@ public record MysqlServerConfig(
     options.putAll(MysqlOptions.SAFETY_SETTINGS);
     options.putAll(MysqlOptions.REPLICA_SETTINGS);
     options.putAll(MysqlOptions.STARTUP_OPTIONS);
-    options.put("port", Integer.toString(port));
+    options.put("event_scheduler", "OFF");
+ options.put("port", Integer.toString(port));
     options.put("server_id", Long.toString(serverId));
     options.put(
         "bind_address",

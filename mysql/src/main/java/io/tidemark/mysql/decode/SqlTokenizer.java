@@ -1,5 +1,8 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.protocol.row.TableName;
 import java.util.Locale;
 
 /** Splits a statement that MySQL has accepted into tokens, skipping comments. Not thread-safe. */
@@ -21,6 +24,15 @@ final class SqlTokenizer {
     this.sql = sql;
     this.sqlMode = sqlMode;
     skipToken();
+  }
+
+  /** Creates a tokenizer of the statement of {@code event}. */
+  SqlTokenizer(QueryEvent event) {
+    this(decodeStatement(event), event.getSqlMode());
+  }
+
+  static String decodeStatement(QueryEvent event) {
+    return CharacterSet.fromCollationId(event.getClientCollationId()).decodeString(event.getStatementBytes());
   }
 
   boolean isAtEnd() {
@@ -58,6 +70,25 @@ final class SqlTokenizer {
     }
     skipToken();
     return true;
+  }
+
+  /** Consumes {@code name} or {@code database.name}. */
+  TableName readQualifiedName(String defaultDatabase) {
+    String first = readIdentifier();
+    return acceptKeyword(".") ? new TableName(first, readIdentifier()) : new TableName(defaultDatabase, first);
+  }
+
+  /** Consumes {@code IF EXISTS} or {@code IF NOT EXISTS}, if present. */
+  void skipExistenceClause() {
+    if (acceptKeyword("IF")) {
+      skipPastKeyword("EXISTS");
+    }
+  }
+
+  void skipPastKeyword(String expectedKeyword) {
+    while (!isAtEnd && !acceptKeyword(expectedKeyword)) {
+      skipToken();
+    }
   }
 
   void skipToken() {

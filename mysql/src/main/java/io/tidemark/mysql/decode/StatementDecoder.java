@@ -40,8 +40,7 @@ final class StatementDecoder {
       }
       return;
     }
-    CharacterSet characterSet = CharacterSet.fromCollationId(event.getClientCollationId());
-    String sql = characterSet.decodeString(event.getStatementBytes());
+    String sql = SqlTokenizer.decodeStatement(event);
     changes.addAll(decodeStatement(sql, event.getSqlMode(), event.getDatabase(), catalog));
   }
 
@@ -145,7 +144,7 @@ final class StatementDecoder {
   }
 
   private void parseIndex() {
-    skipPastKeyword("ON");
+ tokens.skipPastKeyword("ON");
     addTarget(readQualifiedName());
   }
 
@@ -154,13 +153,13 @@ final class StatementDecoder {
     if (verb.equals("DROP")) {
       addDatabase(database);
     } else {
-      skipPastKeyword("ON");
+ tokens.skipPastKeyword("ON");
       addTarget(new TableName(database, readQualifiedName().table()));
     }
   }
 
   private void parseDatabase(String verb) {
-    skipExistenceClause();
+ tokens.skipExistenceClause();
     String keyword = tokens.peekKeyword();
     String name = tokens.readIdentifier();
     // ALTER DATABASE may omit the name and start with an option.
@@ -171,27 +170,12 @@ final class StatementDecoder {
   }
 
   private TableName readObjectName() {
-    skipExistenceClause();
+    tokens.skipExistenceClause();
     return readQualifiedName();
   }
 
   private TableName readQualifiedName() {
-    String first = tokens.readIdentifier();
-    return tokens.acceptKeyword(".")
-        ? new TableName(first, tokens.readIdentifier())
-        : new TableName(defaultDatabase, first);
-  }
-
-  private void skipExistenceClause() {
-    if (tokens.acceptKeyword("IF")) {
-      skipPastKeyword("EXISTS");
-    }
-  }
-
-  private void skipPastKeyword(String keyword) {
-    while (!tokens.isAtEnd() && !tokens.acceptKeyword(keyword)) {
-      tokens.skipToken();
-    }
+    return tokens.readQualifiedName(defaultDatabase);
   }
 
   private void addDatabase(String database) {

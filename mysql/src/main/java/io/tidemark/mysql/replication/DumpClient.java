@@ -55,11 +55,16 @@ public final class DumpClient implements AutoCloseable {
       throws SQLException, IOException {
     this.connection = connection;
     this.isAcknowledger = isAcknowledger;
-    NativeSession session = (NativeSession) connection.unwrap(JdbcConnection.class).getSession();
-    socket = session.getProtocol().getSocketConnection().getMysqlSocket();
+    socket = getSocket(connection);
     socket.setTcpNoDelay(true);
     reader = new PacketReader(socket.getInputStream());
     writer = new PacketWriter(socket.getOutputStream());
+  }
+
+  /** Returns the socket of {@code connection}, which has neither TLS nor compression. */
+  static Socket getSocket(Connection connection) throws SQLException, IOException {
+    NativeSession session = (NativeSession) connection.unwrap(JdbcConnection.class).getSession();
+    return session.getProtocol().getSocketConnection().getMysqlSocket();
   }
 
   /**

@@ -44,6 +44,7 @@ final class FeedEventWriter {
   private int fileNumber;
   private byte[] fileName = {};
   private long offsetBytes;
+ private int serverId = ReplicaSession.SERVER_ID;
 
   FeedEventWriter(PacketWriter writer) {
     this.writer = writer;
@@ -60,6 +61,11 @@ final class FeedEventWriter {
     ByteBuffer rotate = PacketWriter.allocatePayload(Long.BYTES + fileName.length);
     writeArtificialEvent(EventType.ROTATE, rotate.putLong(offsetBytes).put(fileName).array(), 0);
     writeEvent(createHeader(EventType.FORMAT_DESCRIPTION), encodeFormatDescription());
+  }
+
+  /** Sets the server id of all later events. */
+  void setServerId(int newServerId) {
+    serverId = newServerId;
   }
 
   void writeHeartbeat() throws IOException {
@@ -89,7 +95,7 @@ final class FeedEventWriter {
     int eventLength = HEADER_BYTES + bodyLength + CHECKSUM_BYTES;
     header
         .put(0, originalHeader)
-        .putInt(BinlogEvent.SERVER_ID_OFFSET, ReplicaSession.SERVER_ID)
+        .putInt(BinlogEvent.SERVER_ID_OFFSET, serverId)
         .putInt(BinlogEvent.LENGTH_OFFSET, eventLength)
         .putInt(BinlogEvent.END_OFFSET_OFFSET, (int) endOffset);
     writer.beginPacket(EVENT_MARKER.length + eventLength);

@@ -1,5 +1,10 @@
 package io.tidemark.mysql.replication;
 
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.binlog.QueryEvent;
+import java.sql.PreparedStatement;
+import io.tidemark.mysql.binlog.StreamEventReader;
+import java.io.IOException;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.EventType;
@@ -18,8 +23,7 @@ import java.util.zip.CRC32;
 
 /** Lists and recreates the prepared XA transactions of a server. Stateless. */
 public final class PreparedXaTransactions {
-  private static final int ROWS_FLAGS_OFFSET = BinlogEvent.HEADER_BYTES + 6;
-  private static final byte STATEMENT_END_FLAG = 1;
+  
 
   private PreparedXaTransactions() {}
 
@@ -42,67 +46,45 @@ public final class PreparedXaTransactions {
     return xids;
   }
 
+  /** Opens a connection whose packet limit is MySQL's maximum. The server must be offline. */
+  public static Connection openConnection(MysqlEndpoint endpoint) throws SQLException {
+    try (Connection control = endpoint.openConnection();
+        Statement statement = control.createStatement()) {
+      // A session copies the global value when it connects, and cannot change it.
+      statement.execute("SET @previous = @@global.max_allowed_packet, GLOBAL max_allowed_packet = 1 << 30");
+      try {
+        return endpoint.openConnection();
+      } finally {
+        statement.execute("SET GLOBAL max_allowed_packet = @previous");
+      }
+    }
+  }
+
   /** Applies the row changes in {@code events} and leaves them prepared under {@code xid}. */
-  public static void prepareTransaction(Connection connection, String xid, BinlogEventReader events)
-      throws SQLException {
+  public static void prepareTransaction(Connection connection, String xid, StreamEventReader events)
+      throws SQLException, IOException {
+    BinlogStatement binlogStatement = new BinlogStatement(connection);
+    binlogStatement.executeFormatDescription();
+    restoreSession(connection, QueryEvent.parse(events.readNextQuery()));
     try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      executeEvents(
-          statement,
-          encodeEvent(
-              FeedEventWriter.createHeader(EventType.FORMAT_DESCRIPTION),
-              ByteBuffer.wrap(FeedEventWriter.encodeFormatDescription())));
       // A format description leaves gtid_next undetermined.
       statement.execute("SET gtid_next = AUTOMATIC");
       // Gap locks, which the original may not have taken, could block another prepared transaction.
       statement.execute("SET SESSION transaction_isolation = 'READ-COMMITTED'");
       statement.execute("XA START " + xid);
-      executeRows(statement, events);
+      binlogStatement.executeRows(events);
       statement.execute("XA END " + xid);
       statement.execute("XA PREPARE " + xid);
     }
   }
 
-  /**
-   * Makes each rows event a statement of its own, so that memory does not grow with their count.
-   */
-  private static void executeRows(Statement statement, BinlogEventReader events)
-      throws SQLException {
-    ByteArrayOutputStream tableMaps = new ByteArrayOutputStream();
-    boolean hasRows = false;
-    for (BinlogEvent event = events.next(); event != null; event = events.next()) {
-      if (event.getType() == EventType.TABLE_MAP) {
-        if (hasRows) {
-          tableMaps.reset();
-          hasRows = false;
-        }
-        tableMaps.writeBytes(encodeEvent(event.copyHeader(), event.getBody()));
-      } else if (EventType.isRows(event.getType())) {
-        hasRows = true;
-        executeEvents(
-            statement, tableMaps.toByteArray(), encodeEvent(event.copyHeader(), event.getBody()));
-      }
+  /** Sets the variables on which generated columns and constraints can depend. */
+  private static void restoreSession(Connection connection, QueryEvent start) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement("SET sql_mode = ?, time_zone = COALESCE(?, @@global.time_zone), lc_time_names = ?")) {
+      statement.setLong(1, start.getSqlMode());
+      statement.setString(2, start.getTimeZone());
+      statement.setInt(3, start.getLocaleId());
+      statement.execute();
     }
-  }
-
-  private static byte[] encodeEvent(byte[] header, ByteBuffer body) {
-    ByteBuffer event =
-        PacketWriter.allocatePayload(header.length + body.remaining() + BinlogEvent.CHECKSUM_BYTES);
-    event.put(header).put(body).putInt(BinlogEvent.LENGTH_OFFSET, event.capacity());
-    if (EventType.isRows(header[BinlogEvent.TYPE_OFFSET])) {
-      event.put(ROWS_FLAGS_OFFSET, (byte) (event.get(ROWS_FLAGS_OFFSET) | STATEMENT_END_FLAG));
-    }
-    CRC32 crc = new CRC32();
-    crc.update(event.array(), event.arrayOffset(), event.position());
-    event.putInt((int) crc.getValue());
-    return event.array();
-  }
-
-  private static void executeEvents(Statement statement, byte[]... events) throws SQLException {
-    StringJoiner sql = new StringJoiner("\n", "BINLOG '", "'");
-    for (byte[] event : events) {
-      sql.add(Base64.getEncoder().encodeToString(event));
-    }
-    statement.execute(sql.toString());
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.mysql.replication;
 
+import io.tidemark.mysql.binlog.StreamEventReader;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.EventStream;
@@ -19,7 +21,7 @@ import java.nio.charset.StandardCharsets;
  */
 public final class ReplicaSession implements AutoCloseable {
   /**
-   * The server id of every event sent, 4294967294 when unsigned. No MySQL server may have it,
+   * The server id of the events sent, 4294967294 when unsigned. No MySQL server may have it,
    * because a server silently skips events with its own id.
    */
   public static final int SERVER_ID = 0xFFFF_FFFE;
@@ -34,6 +36,7 @@ public final class ReplicaSession implements AutoCloseable {
   private final FeedEventWriter writer;
   private final GtidSet replicaGtidSet;
   private final DependencyMapper dependencies = new DependencyMapper();
+ private @Nullable String defaultTimeZone;
 
   private ReplicaSession(Socket socket, PacketWriter packets, GtidSet replicaGtidSet) {
     this.socket = socket;
@@ -69,31 +72,40 @@ public final class ReplicaSession implements AutoCloseable {
   }
 
   /**
-   * Sends the transaction whose events are in {@code input}, in constant memory. Its last bytes
+   * Sets the time zone of transactions that log none. The applier recomputes generated columns and
+   * checks constraints, and would otherwise use the zone of another writer's earlier transaction.
+   */
+  public void setDefaultTimeZone(String timeZone) {
+    defaultTimeZone = timeZone;
+  }
+
+  /**
+   * Sends the transaction whose events are in {@code input}, uncompressed and in constant memory. Its last bytes
    * stay buffered until {@link #flush()}.
    *
    * @param position the transaction's log position, higher than in any earlier call
    */
   public void sendTransaction(long position, InputStream input) throws IOException {
-    EventStream events = sendGtidEvent(position, input);
-    while (events.readHeader()) {
-      writer.writeEvent(events.getHeader(), events.getBody(), events.getBodyLength());
-      events.finishEvent();
-    }
-  }
-
-  /** Sends a DDL transaction uncompressed, with its statement's true character set. */
-  public void sendDdl(long position, InputStream input) throws IOException {
     sendGtidEvent(position, input);
-    try (BinlogEventReader events = BinlogEventReader.of(input)) {
-      for (BinlogEvent event = events.next(); event != null; event = events.next()) {
+    try (StreamEventReader events = new StreamEventReader(input)) {
+      String timeZone = defaultTimeZone;
+      for (EventStream event = events.openNextEvent(); event != null; event = events.openNextEvent()) {
         if (event.getType() == EventType.QUERY) {
-          writer.writeEvent(event.copyHeader(), QueryEvent.correctCharacterSet(event));
+          writer.writeEvent(event.getHeader(), QueryEvent.rewriteBody(events.readOpenEvent(), timeZone, null));
+          timeZone = null; // A SAVEPOINT keeps the zone of its BEGIN.
         } else {
           sendEvent(event);
         }
       }
     }
+  }
+
+  /** Like {@link #sendTransaction}, but the events have {@code serverId}. */
+  public void sendTransactionFrom(int serverId, long position, InputStream input) throws IOException {
+    writer.rotateIfNeeded();
+    writer.setServerId(serverId);
+    sendTransaction(position, input);
+    writer.setServerId(SERVER_ID);
   }
 
   /** Sends a transaction without changes under the GTID of the one in {@code input}. */
@@ -104,14 +116,16 @@ public final class ReplicaSession implements AutoCloseable {
   }
 
   /** Sends the row changes in {@code rows} under the GTID of the transaction in {@code input}. */
-  public void sendRowsInstead(long position, InputStream input, BinlogEventReader rows)
+  public void sendRowsInstead(long position, InputStream input, StreamEventReader rows)
       throws IOException {
     // The primary computed no dependencies for these rows at this position.
     dependencies.setBarrier(position - 1);
     byte[] header = sendGtidEvent(position, input).getHeader();
     dependencies.setBarrier(position);
-    sendQuery(header, "BEGIN");
-    for (BinlogEvent event = rows.next(); event != null; event = rows.next()) {
+    // BEGIN gets the session variables of XA START.
+    BinlogEvent start = rows.readNextQuery();
+    writer.writeEvent(start.copyHeader(), QueryEvent.rewriteBody(start, defaultTimeZone, "BEGIN"));
+    for (EventStream event = rows.openNextEvent(); event != null; event = rows.openNextEvent()) {
       if (event.getType() == EventType.TABLE_MAP || EventType.isRows(event.getType())) {
         sendEvent(event);
       }
@@ -148,10 +162,8 @@ public final class ReplicaSession implements AutoCloseable {
     return events;
   }
 
-  private void sendEvent(BinlogEvent event) throws IOException {
-    int length = event.getBodyLength();
-    InputStream body = new ByteArrayInputStream(event.getArray(), event.getBodyOffset(), length);
-    writer.writeEvent(event.copyHeader(), body, length);
+  private void sendEvent(EventStream event) throws IOException {
+    writer.writeEvent(event.getHeader(), event.getBody(), event.getBodyLength());
   }
 
   private void sendQuery(byte[] header, String statement) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.server.replication;
 
+import io.tidemark.mysql.decode.TablespaceTransfers;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -175,6 +176,7 @@ public final class BinlogCapture extends ReplicationTask {
   private void addDdl(BinlogTransaction transaction) throws IOException {
     List<Change> changes = decodeChanges(transaction);
     if (changes != null && !changes.isEmpty()) {
+ TablespaceTransfers.checkDdl(transaction);
       try {
         RowNumberingGuard.checkDdl(transaction, changes.get(0), catalogTracker, log);
       } catch (SQLException e) {

@@ -178,11 +178,7 @@ final class RowNumberingGuard {
 
   private static BinlogEvent readFirstQuery(BinlogEventReader events) {
     try (events) {
-      BinlogEvent event;
-      do {
-        event = Objects.requireNonNull(events.next(), "the transaction has no query event");
-      } while (event.getType() != EventType.QUERY);
-      return event;
+      return events.readNextQuery();
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.server.replication;
 
+import io.tidemark.mysql.binlog.StreamEventReader;
+import java.sql.ResultSet;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.control.MysqlEndpoint;
@@ -27,36 +29,40 @@ import java.util.Set;
  */
 public final class XaTranslator {
   private final ReplicaSession session;
+ private final ScheduledEventMarker eventMarker;
 
   /** What the server prepared while it was the primary. Only an XA statement can resolve these. */
   private final Set<String> localXids;
 
   XaTranslator(MysqlEndpoint endpoint, ReplicaSession session) throws SQLException {
     this.session = session;
-    try (Connection connection = ReplicationTask.openTimedConnection(endpoint)) {
+ eventMarker = new ScheduledEventMarker(endpoint, session);
+    try (Connection connection = ReplicationTask.openTimedConnection(endpoint);
+   Statement statement = connection.createStatement();
+   ResultSet timeZone = statement.executeQuery("SELECT @@global.time_zone")) {
+      timeZone.next();
+      session.setDefaultTimeZone(timeZone.getString(1));
       localXids = PreparedXaTransactions.readXids(connection);
     }
   }
 
   /**
    * Prepares each unresolved transaction of {@code log} that the server lacks, which logs it a
-   * second time. Call this after {@link BinlogCapture#start} and before admitting users. It may
-   * turn {@code super_read_only} off.
+   * second time. Call this after {@link BinlogCapture#start} and before admitting users. It may turn {@code super_read_only} off, and has no timeout.
    */
-  public static void restorePreparedTransactions(MysqlEndpoint endpoint, CommittedLog log)
-      throws SQLException {
+  public static void restorePreparedTransactions(MysqlEndpoint endpoint, CommittedLog log) throws SQLException, IOException {
     List<LoggedTransaction> unresolved = log.listPreparedTransactions();
     if (unresolved.isEmpty()) {
       return;
-    }
-    try (Connection connection = ReplicationTask.openTimedConnection(endpoint);
+ }
+ try (Connection connection = PreparedXaTransactions.openConnection(endpoint);
         Statement statement = connection.createStatement()) {
       statement.execute("SET GLOBAL super_read_only = OFF, SESSION xa_detach_on_prepare = ON");
       Set<String> existingXids = PreparedXaTransactions.readXids(connection);
       for (LoggedTransaction transaction : unresolved) {
         String xid = Objects.requireNonNull(transaction.getInfo().xid());
         if (!existingXids.contains(xid)) {
-          try (BinlogEventReader events = transaction.openEvents()) {
+          try (StreamEventReader events = new StreamEventReader(transaction.openStream())) {
             PreparedXaTransactions.prepareTransaction(connection, xid, events);
           }
         }
@@ -65,7 +71,7 @@ public final class XaTranslator {
   }
 
   /** Sends the next transaction of the log, of any kind, unless the replica has it. */
-  void sendTransaction(LoggedTransaction transaction) throws IOException {
+  void sendTransaction(LoggedTransaction transaction) throws IOException, SQLException {
     String xid = transaction.getInfo().xid();
     boolean isUnchanged =
         xid == null
@@ -75,14 +81,14 @@ public final class XaTranslator {
     }
     try (InputStream events = transaction.openStream()) {
       if (transaction.getKind() == TransactionKind.DDL) {
-        session.sendDdl(transaction.getPosition(), events);
+        session.sendTransactionFrom(eventMarker.chooseServerId(transaction), transaction.getPosition(), events);
       } else if (isUnchanged) {
         session.sendTransaction(transaction.getPosition(), events);
       } else if (transaction.getKind() == TransactionKind.XA_COMMIT) {
         LoggedTransaction prepared =
             Objects.requireNonNull(
                 transaction.getPreparedTransaction(), "The log lacks the XA PREPARE of " + xid);
-        try (BinlogEventReader rows = prepared.openEvents()) {
+        try (StreamEventReader rows = new StreamEventReader(prepared.openStream())) {
           session.sendRowsInstead(transaction.getPosition(), events, rows);
         }
       } else {

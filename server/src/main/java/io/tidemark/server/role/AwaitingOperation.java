@@ -12,6 +12,12 @@ record AwaitingOperation(String name, CompletableFuture<Void> operation, Supplie
     if (!operation.isDone()) {
       return this;
     }
+    checkSucceeded(name, operation);
+    return next.get();
+  }
+
+  /** Throws the failure of the completed {@code operation}, if it has one. */
+  static void checkSucceeded(String name, CompletableFuture<Void> operation) throws DatabaseException {
     try {
       operation.join();
     } catch (CompletionException e) {
@@ -20,7 +26,6 @@ record AwaitingOperation(String name, CompletableFuture<Void> operation, Supplie
           : new DatabaseException(
               DatabaseException.Kind.FAILED, name + " failed: " + e.getMessage(), e);
     }
-    return next.get();
   }
 
   @Override

@@ -59,6 +59,12 @@ public interface Database {
   void attachAcknowledger(LogWriter writer) throws DatabaseException;
 
   /**
+   * Recreates what only a primary has: prepared XA transactions and enabled scheduled events. Call
+   * it between {@link #attachAcknowledger} and {@link #allowWrites}.
+   */
+  CompletableFuture<Void> restorePrimaryState() throws DatabaseException;
+
+  /**
    * Undoes {@link #attachAcknowledger} and makes all commits durable. Safe only after {@link
    * #refuseWrites} has returned.
    */

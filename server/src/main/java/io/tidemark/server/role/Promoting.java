@@ -46,8 +46,7 @@ final class Promoting implements RoleState {
     // Attached before the first write, so that every commit waits for the quorum.
     database.attachAcknowledger(context.consensus().openWriter(term));
     context.watermarks().setPrimary(true);
-    database.allowWrites();
-    return new Primary(context, term);
+    return RestoringPrimaryState.start(context, term);
   }
 
   @Override

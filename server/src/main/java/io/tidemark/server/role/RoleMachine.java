@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * Stopped -> (initialize | rewind) -> start -> Verifying -> CatchingUp -> Replica
- * Replica -> Promoting -> Primary -> SteppingDown -> Replica
+ * Replica -> Promoting -> RestoringPrimaryState -> Primary -> SteppingDown -> Replica
  * Verifying -> Cloning -> Stopped
  * any failure -> (Unresponsive | Draining) -> kill MySQL -> Stopped
  * </pre>

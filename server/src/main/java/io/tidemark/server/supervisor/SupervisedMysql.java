@@ -1,5 +1,6 @@
 package io.tidemark.server.supervisor;
 
+import io.tidemark.mysql.control.ScheduledEvents;
 import static io.tidemark.server.supervisor.DatabaseFailures.call;
 import static io.tidemark.server.supervisor.DatabaseFailures.run;
 
@@ -72,6 +73,7 @@ public final class SupervisedMysql implements Database {
   private final AdminSession session;
   private final MysqlAdmin admin;
   private final ApplierMonitor applier;
+ private final ScheduledEvents scheduledEvents;
   private final HealthCheck healthCheck;
   private Runnable changeListener = () -> {};
   private CompletableFuture<Void> operation = CompletableFuture.completedFuture(null);
@@ -98,6 +100,7 @@ public final class SupervisedMysql implements Database {
     directory = new MysqlDataDirectory(node.self().dataDirectory());
     session = new AdminSession(config.getNodeEndpoint());
     admin = new MysqlAdmin(session);
+ scheduledEvents = new ScheduledEvents(session);
     applier = new ApplierMonitor(session, timeout);
     healthCheck = new HealthCheck(session, applier, directory, watermarks, timeout);
   }
@@ -179,7 +182,9 @@ public final class SupervisedMysql implements Database {
             BinlogRewinder.discardRefusedStatements(directory.getPath());
             hadErrantGtids = false;
           }
-          startProcess(directory.getPath());
+          if (startProcess(directory.getPath()).hasLoggedMissingTablespace()) {
+            throw new DatabaseException(DatabaseException.Kind.DIVERGED, "a tablespace file is missing from " + directory.getPath(), null);
+          }
           directory.removeOrphanSchemaDirectories(admin.readSchemaNames());
         });
   }
@@ -365,8 +370,20 @@ public final class SupervisedMysql implements Database {
           admin.enableSemiSync();
           capture =
               BinlogCapture.start(getEndpoint(), writer, log, watermarks, registry, changeListener);
-          XaTranslator.restorePreparedTransactions(getEndpoint(), log);
-        });
+          });
+  }
+
+  @Override
+  public CompletableFuture<Void> restorePrimaryState() throws DatabaseException {
+    if (log.listPreparedTransactions().isEmpty() && call("listing scheduled events", scheduledEvents::isEmpty)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return runAsync("restoring XA transactions and scheduled events", () -> {
+      XaTranslator.restorePreparedTransactions(getEndpoint(), log);
+      try (AdminSession eventSession = new AdminSession(getEndpoint())) {
+        new ScheduledEvents(eventSession).enableEventsOn(getEndpoint());
+      }
+    });
   }
 
   @Override
@@ -379,7 +396,8 @@ public final class SupervisedMysql implements Database {
     run("disabling semi-sync", admin::disableSemiSync);
     closeTask(attached);
     capture = null;
-    run("ending the primary's sessions", admin::killPrimarySessions);
+    run("stopping the event scheduler", () -> scheduledEvents.setSchedulerRunning(false));
+ run("ending the primary's sessions", admin::killPrimarySessions);
     run("flushing the logs", admin::flushLogs);
   }
 
@@ -390,6 +408,7 @@ public final class SupervisedMysql implements Database {
         () -> {
           watchdog = ShutdownWatchdog.start(config, Objects.requireNonNull(process, "process"));
           admin.allowWrites();
+ scheduledEvents.setSchedulerRunning(config.runsScheduledEvents());
         });
   }
 
@@ -425,9 +444,18 @@ public final class SupervisedMysql implements Database {
             : translated;
       }
     }
-    run(
-        "health check",
-        capture != null ? healthCheck::checkPrimary : () -> healthCheck.checkReplica(feed != null));
+    run("health check", this::checkRole);
+  }
+
+  private void checkRole() throws SQLException, DatabaseException {
+    if (capture == null) {
+      healthCheck.checkReplica(feed != null);
+    } else if (watchdog == null) {
+      healthCheck.checkSettings(SafetySettingsCheck.OFFLINE_PRIMARY);
+      healthCheck.checkFreeSpace();
+    } else {
+      healthCheck.checkPrimary();
+    }
   }
 
   private List<ReplicationTask> listTasks() {

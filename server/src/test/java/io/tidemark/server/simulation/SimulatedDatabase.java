@@ -148,6 +148,12 @@ final class SimulatedDatabase implements Database {
     machine.history.recordPrimaryVisible(getData().getPosition());
   }
 
+  /** Every third term has state to restore, which takes time. */
+  @Override
+  public CompletableFuture<Void> restorePrimaryState() {
+    return node.consensus.getWriterTerm() % 3 == 0 ? startOperation(() -> {}) : CompletableFuture.completedFuture(null);
+  }
+
   @Override
   public void detachAcknowledger() throws DatabaseException {
     MysqlModel mysql = runStatement();

@@ -1,0 +1,42 @@
+package io.tidemark.server.role;
+
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.protocol.NodeRole;
+/**
+ * The last step of a promotion, which lasts as long as it takes to prepare the unresolved XA
+ * transactions again. The node goes on answering reads.
+ */
+record RestoringPrimaryState(RoleContext context, long term, CompletableFuture<Void> operation) implements RoleState {
+  static RoleState start(RoleContext context, long term) throws DatabaseException {
+    var state = new RestoringPrimaryState(context, term, context.database().restorePrimaryState());
+    return state.operation.isDone() ? state.finishPromotion() : state;
+  }
+
+  @Override
+  public RoleState step() throws DatabaseException {
+    if (!context.isLeaderOf(term)) {
+      throw new DatabaseException("lost the leadership of term " + term + " during the promotion");
+    }
+    if (operation.isDone()) {
+      return finishPromotion();
+    }
+    context.database().checkHealth();
+    return this;
+  }
+
+  private RoleState finishPromotion() throws DatabaseException {
+    AwaitingOperation.checkSucceeded(describe(), operation);
+    context.database().allowWrites();
+    return new Primary(context, term);
+  }
+
+  @Override
+  public NodeRole getRole() {
+    return NodeRole.REPLICA;
+  }
+
+  @Override
+  public String describe() {
+    return "promoting: restoring XA transactions and scheduled events in term " + term;
+  }
+}
