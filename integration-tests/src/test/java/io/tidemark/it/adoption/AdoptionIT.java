@@ -12,7 +12,6 @@ import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.config.Credentials;
@@ -20,7 +19,6 @@ import io.tidemark.server.config.NodeSpec;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -210,7 +208,7 @@ class AdoptionIT {
     }
   }
 
-  private  void executeOnPrimary(String user, String password, String sql) throws Exception {
+  private void executeOnPrimary(String user, String password, String sql) throws Exception {
     int port = getNode(cluster.waitForPrimary(0).id()).ports().mysql();
     try (Connection connection =
             new MysqlEndpoint("127.0.0.1", port, user, password).openConnection();

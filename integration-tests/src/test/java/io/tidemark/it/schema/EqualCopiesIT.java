@@ -1,18 +1,19 @@
 package io.tidemark.it.schema;
 
-import java.sql.SQLException;
-import io.tidemark.protocol.NodeStatus;
-import java.nio.file.Path;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
-import io.tidemark.it.support.TestCluster;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.NodeStatus;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Runs statements that replicas or a new primary cannot simply repeat, with a heap of 256 MiB. */
 @Timeout(600)
@@ -32,29 +33,53 @@ class EqualCopiesIT {
 
   @Test
   void generatedColumnsUseTheTimeZoneOfTheirOwnWriter() throws Exception {
-    cluster.executeSql(0, "CREATE TABLE shop.requests (id INT)",
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.requests (id INT)",
         "CREATE TABLE shop.orders (id INT PRIMARY KEY, created TIMESTAMP, day DATE AS (DATE(created)) STORED)");
     String insert = "INSERT INTO shop.orders (id, created) VALUES (?, '2027-01-02 01:00')";
-    cluster.executeSql(0, "SET time_zone = '+09:00'", "XA START 'z'", insert.replace("?", "1"), "XA END 'z'", "XA PREPARE 'z'", "XA COMMIT 'z'");
-    cluster.executeSql(0, "SET time_zone = '+09:00'", "BEGIN", insert.replace("?", "2"), "SAVEPOINT s", insert.replace("?", "3"), "COMMIT");
+    cluster.executeSql(
+        0,
+        "SET time_zone = '+09:00'",
+        "XA START 'z'",
+        insert.replace("?", "1"),
+        "XA END 'z'",
+        "XA PREPARE 'z'",
+        "XA COMMIT 'z'");
+    cluster.executeSql(
+        0,
+        "SET time_zone = '+09:00'",
+        "BEGIN",
+        insert.replace("?", "2"),
+        "SAVEPOINT s",
+        insert.replace("?", "3"),
+        "COMMIT");
     cluster.executeSql(0, "SET time_zone = '-09:00'", insert.replace("?", "4"));
     // MySQL logs no zone for this transaction, because its first statement uses none.
-    cluster.executeSql(0, "BEGIN", "INSERT INTO shop.requests VALUES (1)", insert.replace("?", "5"), "COMMIT");
-    cluster.assertAllCopiesReturn("SELECT day, GROUP_CONCAT(id ORDER BY id) FROM shop.orders GROUP BY day", "2027-01-02 1,2,3,4,5");
+    cluster.executeSql(
+        0, "BEGIN", "INSERT INTO shop.requests VALUES (1)", insert.replace("?", "5"), "COMMIT");
+    cluster.assertAllCopiesReturn(
+        "SELECT day, GROUP_CONCAT(id ORDER BY id) FROM shop.orders GROUP BY day",
+        "2027-01-02 1,2,3,4,5");
   }
 
   @Test
   void refusesToDiscardATablespaceAndKeepsTheRows() throws Exception {
     cluster.executeSql(0, "CREATE TABLE shop.archive (id INT PRIMARY KEY) SELECT 7 id");
     Path logFile = cluster.getLogFile(cluster.waitForPrimary(0).id());
-    assertThatThrownBy(() -> cluster.executeSql(0, "ALTER TABLE shop.archive DISCARD TABLESPACE")).isInstanceOf(SQLException.class);
-    cluster.waitUntil("the former primary logs the cause", () -> Files.readString(logFile).contains("replace rows outside the log"));
+    assertThatThrownBy(() -> cluster.executeSql(0, "ALTER TABLE shop.archive DISCARD TABLESPACE"))
+        .isInstanceOf(SQLException.class);
+    cluster.waitUntil(
+        "the former primary logs the cause",
+        () -> Files.readString(logFile).contains("replace rows outside the log"));
     cluster.assertAllCopiesReturn("SELECT id FROM shop.archive", "7");
   }
 
   @Test
   void replicatesCopiedAndPreparedRowsThatExceedTheHeapLimit() throws Exception {
-    cluster.executeSql(0, "CREATE TABLE shop.files (id INT PRIMARY KEY, data LONGBLOB) SELECT 1 id, REPEAT('a', 48e6) data");
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.files (id INT PRIMARY KEY, data LONGBLOB) SELECT 1 id, REPEAT('a', 48e6) data");
     commitAfterFailover("UPDATE shop.files SET data = REPEAT('b', 48e6)");
     cluster.assertAllCopiesReturn("SELECT data = REPEAT('b', 48e6) FROM shop.files", "1");
   }
@@ -63,11 +88,13 @@ class EqualCopiesIT {
   @Tag("long")
   void promotesWithAPreparedTransactionOfOneGibibyte() throws Exception {
     cluster.executeSql(0, "CREATE TABLE shop.bulk (id INT PRIMARY KEY, data BLOB)");
-    commitAfterFailover("""
+    commitAfterFailover(
+        """
         INSERT INTO shop.bulk WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1 << 20)
         SELECT /*+ SET_VAR(cte_max_recursion_depth = 2M) */ n, REPEAT(MD5(n), 32) FROM s
         """);
-    cluster.assertAllCopiesReturn("SELECT SUM(data = REPEAT(MD5(id), 32)) FROM shop.bulk", "1048576");
+    cluster.assertAllCopiesReturn(
+        "SELECT SUM(data = REPEAT(MD5(id), 32)) FROM shop.bulk", "1048576");
   }
 
   private static void commitAfterFailover(String statement) throws Exception {
@@ -78,6 +105,8 @@ class EqualCopiesIT {
     assertThat(cluster.queryRows(cluster.waitForPrimary(0), "XA RECOVER")).hasSize(1);
     cluster.executeSql(0, "XA COMMIT 'x'");
     cluster.startNode(formerId);
-    assertThat(replicas).hasSize(2).allMatch(node -> node.mysqlPid().equals(cluster.getStatus(node.id()).mysqlPid()));
+    assertThat(replicas)
+        .hasSize(2)
+        .allMatch(node -> node.mysqlPid().equals(cluster.getStatus(node.id()).mysqlPid()));
   }
 }

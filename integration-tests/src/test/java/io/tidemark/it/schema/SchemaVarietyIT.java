@@ -1,21 +1,20 @@
 package io.tidemark.it.schema;
 
-import org.junit.jupiter.api.io.TempDir;
-import io.tidemark.protocol.HostPort;
-import io.tidemark.client.ClientConfig;
-import io.tidemark.it.support.Launcher;
-import io.tidemark.mysql.control.MysqlInstallation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.ClientConfig;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.MysqlInstallation;
 import io.tidemark.mysql.testing.RandomTable;
 import io.tidemark.mysql.testing.RandomValues;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
@@ -40,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -108,7 +108,8 @@ class SchemaVarietyIT {
   }
 
   @Test
-  void restoredDumpLoadedFileAndOnlineMigrationEqualSelect(@TempDir Path directory) throws Exception {
+  void restoredDumpLoadedFileAndOnlineMigrationEqualSelect(@TempDir Path directory)
+      throws Exception {
     RandomValues random = new RandomValues(2);
     Path dataFile = Files.writeString(directory.resolve("rows.tsv"), "1\ta\n2\t\\N\n3\tc\n");
     Path dumpFile = directory.resolve("dump.sql");
@@ -119,9 +120,19 @@ class SchemaVarietyIT {
         RandomTable table = new RandomTable(new TableName("mixed", "t" + index), index % 4, random);
         cluster.executeSql(0, RandomTable.SESSION_SQL, table.getCreateSql(), table.nextInsert(10));
       }
-      runMysqlProgram("mysqldump", "--set-gtid-purged=OFF", "--no-tablespaces", "--hex-blob", "--result-file=" + dumpFile, "mixed");
+      runMysqlProgram(
+          "mysqldump",
+          "--set-gtid-purged=OFF",
+          "--no-tablespaces",
+          "--hex-blob",
+          "--result-file=" + dumpFile,
+          "mixed");
       runMysqlProgram("mysql", "--execute=source " + dumpFile, "sales");
-      runMysqlProgram("mysql", "--local-infile", "sales", "--execute",
+      runMysqlProgram(
+          "mysql",
+          "--local-infile",
+          "sales",
+          "--execute",
           """
           CREATE TABLE live (id INT PRIMARY KEY, v TEXT);
           LOAD DATA LOCAL INFILE '%s' INTO TABLE live;
@@ -133,7 +144,8 @@ class SchemaVarietyIT {
           RENAME TABLE sales.live TO sales.old, sales.shadow TO sales.live;
           UNLOCK TABLES;
           UPDATE live SET added = 8 WHERE id = 3
-          """.formatted(dataFile));
+          """
+              .formatted(dataFile));
       assertCopiesEqualMirror(consumeToEnd(subscription));
     }
     assertThat(mirror.getTable(TableName.parse("sales.live")).getRows()).hasSize(3);
@@ -288,7 +300,13 @@ class SchemaVarietyIT {
     HostPort primary = HostPort.parse(cluster.waitForPrimary(0).mysqlAddress());
     ClientConfig.MysqlAccount account = cluster.getClientConfig().mysql();
     Path program = MysqlInstallation.locate().getProgram(name);
-    ProcessBuilder builder = new ProcessBuilder(program.toString(), "--no-defaults", "--host=" + primary.host(), "--port=" + primary.port(), "--user=" + account.user());
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            program.toString(),
+            "--no-defaults",
+            "--host=" + primary.host(),
+            "--port=" + primary.port(),
+            "--user=" + account.user());
     builder.command().addAll(List.of(arguments));
     builder.environment().put("MYSQL_PWD", account.password());
     Launcher.runProcess(builder).assertSuccess();

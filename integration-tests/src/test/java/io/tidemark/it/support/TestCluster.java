@@ -1,9 +1,5 @@
 package io.tidemark.it.support;
 
-import java.util.Objects;
-import java.util.StringJoiner;
-import java.sql.ResultSet;
-import io.tidemark.protocol.Token;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -37,6 +33,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -242,12 +240,18 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Asserts the {@link #queryRows} of each copy of a single shard, once it has applied the log. */
-  public void assertAllCopiesReturn(String query, String... expectedRows) throws IOException, InterruptedException {
+  public void assertAllCopiesReturn(String query, String... expectedRows)
+      throws IOException, InterruptedException {
     waitUntilHealthy();
     long position = waitForPrimary(0).durablePosition();
     for (NodeStatus node : getStatuses()) {
-      waitUntil(node.id() + " has applied the log", () -> Objects.requireNonNullElse(getStatus(node.id()).visiblePosition(), -1L) >= position);
-      assertThat(queryRows(node, query)).as("%s on %s", query, node.id()).containsExactlyInAnyOrder(expectedRows);
+      waitUntil(
+          node.id() + " has applied the log",
+          () ->
+              Objects.requireNonNullElse(getStatus(node.id()).visiblePosition(), -1L) >= position);
+      assertThat(queryRows(node, query))
+          .as("%s on %s", query, node.id())
+          .containsExactlyInAnyOrder(expectedRows);
     }
   }
 

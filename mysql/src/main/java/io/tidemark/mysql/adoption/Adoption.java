@@ -1,10 +1,10 @@
 package io.tidemark.mysql.adoption;
 
-import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.gtid.GtidSet;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,16 +1,15 @@
 package io.tidemark.mysql.adoption;
 
-import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlProcess;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.PortReservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,8 +56,8 @@ final class StagingServer implements AutoCloseable {
   }
 
   MysqlEndpoint getEndpoint() {
- return config.getNodeEndpoint();
- }
+    return config.getNodeEndpoint();
+  }
 
   /** Returns the directory, not yet created, for the data that {@link #startOnCopy} opens. */
   Path getCopyDirectory() {
@@ -82,7 +81,7 @@ final class StagingServer implements AutoCloseable {
     Map<String, String> options = config.createServerOptions(getCopyDirectory());
     options.put("init_file", initFile.toString());
     options.put("super_read_only", "0");
-    
+
     // Native replication of XA transactions is crash-safe only with this option.
     options.put("log_replica_updates", "1");
     startProcess(getCopyDirectory(), options);

@@ -1,7 +1,7 @@
 package io.tidemark.mysql.binlog;
 
-import java.util.Objects;
 import java.io.InputStream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.tidemark.mysql.binlog;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /** A statement in the binlog: DDL or transaction control. Immutable. */
 public final class QueryEvent {
@@ -30,8 +30,8 @@ public final class QueryEvent {
   private final int clientCollationId;
   private final int clientCollationOffset;
   private final @Nullable String timeZone;
- private final int localeId;
- private final boolean isGeneratedCreateTable;
+  private final int localeId;
+  private final boolean isGeneratedCreateTable;
   private final ByteBuffer statement;
 
   private QueryEvent(ByteBuffer body, boolean usesTemporaryTable) {
@@ -87,16 +87,33 @@ public final class QueryEvent {
    * @param defaultTimeZone the time zone to add if the event has none, or null
    * @param newStatement an ASCII statement that replaces the event's own, or null
    */
-  public static byte[] rewriteBody(BinlogEvent event, @Nullable String defaultTimeZone, @Nullable String newStatement) {
+  public static byte[] rewriteBody(
+      BinlogEvent event, @Nullable String defaultTimeZone, @Nullable String newStatement) {
     QueryEvent query = parse(event);
-    byte[] timeZoneVariable = defaultTimeZone == null || query.timeZone != null ? new byte[0] : encodeTimeZone(defaultTimeZone);
-    byte[] statement = newStatement == null ? query.getStatementBytes() : newStatement.getBytes(StandardCharsets.US_ASCII);
+    byte[] timeZoneVariable =
+        defaultTimeZone == null || query.timeZone != null
+            ? new byte[0]
+            : encodeTimeZone(defaultTimeZone);
+    byte[] statement =
+        newStatement == null
+            ? query.getStatementBytes()
+            : newStatement.getBytes(StandardCharsets.US_ASCII);
     ByteBuffer original = event.getBody();
-    int insertOffset = query.clientCollationOffset == 0 ? STATUS_LENGTH_OFFSET + Short.BYTES : query.clientCollationOffset + CHARSET_BYTES;
+    int insertOffset =
+        query.clientCollationOffset == 0
+            ? STATUS_LENGTH_OFFSET + Short.BYTES
+            : query.clientCollationOffset + CHARSET_BYTES;
     int statementOffset = original.limit() - query.statement.limit();
-    ByteBuffer body = ByteBuffer.allocate(statementOffset + timeZoneVariable.length + statement.length).order(ByteOrder.LITTLE_ENDIAN)
-        .put(original.slice(0, insertOffset)).put(timeZoneVariable).put(original.slice(insertOffset, statementOffset - insertOffset)).put(statement)
-        .putShort(STATUS_LENGTH_OFFSET, (short) (original.getShort(STATUS_LENGTH_OFFSET) + timeZoneVariable.length));
+    ByteBuffer body =
+        ByteBuffer.allocate(statementOffset + timeZoneVariable.length + statement.length)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(original.slice(0, insertOffset))
+            .put(timeZoneVariable)
+            .put(original.slice(insertOffset, statementOffset - insertOffset))
+            .put(statement)
+            .putShort(
+                STATUS_LENGTH_OFFSET,
+                (short) (original.getShort(STATUS_LENGTH_OFFSET) + timeZoneVariable.length));
     if (query.isGeneratedCreateTable) {
       body.putShort(query.clientCollationOffset, UTF8MB4_COLLATION_ID);
     }
@@ -188,7 +205,11 @@ public final class QueryEvent {
 
   private static byte[] encodeTimeZone(String timeZone) {
     byte[] name = timeZone.getBytes(StandardCharsets.UTF_8);
-    return ByteBuffer.allocate(2 + name.length).put((byte) TIME_ZONE_CODE).put((byte) name.length).put(name).array();
+    return ByteBuffer.allocate(2 + name.length)
+        .put((byte) TIME_ZONE_CODE)
+        .put((byte) name.length)
+        .put(name)
+        .array();
   }
 
   private static boolean isGenerated(String createTable, boolean usesTemporaryTable) {

@@ -61,7 +61,7 @@ public final class TransactionScanner {
       if (events.getType() == EventType.TRANSACTION_PAYLOAD) {
         scanPayload(events);
       } else {
- inspectEvent(events);
+        inspectEvent(events);
       }
       finishEvent(events);
     }
@@ -87,7 +87,9 @@ public final class TransactionScanner {
   }
 
   private void inspectEvent(EventStream events) throws IOException {
-    checkSupported(xid == null || events.getBodyLength() <= MAX_XA_EVENT_BYTES, "a new primary could not prepare its row change of more than 750 MiB again; do not use XA for it");
+    checkSupported(
+        xid == null || events.getBodyLength() <= MAX_XA_EVENT_BYTES,
+        "a new primary could not prepare its row change of more than 750 MiB again; do not use XA for it");
     BinlogEvent event = events.readPrefix();
     switch (event.getType()) {
       case EventType.QUERY -> inspectQuery(QueryEvent.parse(event));

@@ -31,7 +31,7 @@ public final class MysqlProcess {
   private static final Set<Integer> NON_CRASH_EXIT_STATUSES = Set.of(0, 1, 137);
 
   private static final String PAGE_CORRUPTION_ERROR_CODE = "[MY-011906]";
- private static final String MISSING_TABLESPACE_WARNING_CODE = "[MY-012351]";
+  private static final String MISSING_TABLESPACE_WARNING_CODE = "[MY-012351]";
 
   private final Process process;
   private final Path dataDirectory;

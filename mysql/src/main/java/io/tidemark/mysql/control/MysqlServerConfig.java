@@ -33,7 +33,9 @@ public record MysqlServerConfig(
 
   /** Returns whether a primary runs scheduled events. Other roles never do. */
   public boolean runsScheduledEvents() {
-    return MysqlOptions.mergeTuningOptions(userOptions).getOrDefault("event_scheduler", "ON").matches("(?i)ON|TRUE|1");
+    return MysqlOptions.mergeTuningOptions(userOptions)
+        .getOrDefault("event_scheduler", "ON")
+        .matches("(?i)ON|TRUE|1");
   }
 
   /** Returns the options for {@code mysqld --initialize}, as a mutable map. */
@@ -58,7 +60,7 @@ public record MysqlServerConfig(
     options.putAll(MysqlOptions.REPLICA_SETTINGS);
     options.putAll(MysqlOptions.STARTUP_OPTIONS);
     options.put("event_scheduler", "OFF");
- options.put("port", Integer.toString(port));
+    options.put("port", Integer.toString(port));
     options.put("server_id", Long.toString(serverId));
     options.put(
         "bind_address",

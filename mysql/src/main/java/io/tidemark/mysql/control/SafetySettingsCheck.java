@@ -16,8 +16,9 @@ import java.util.stream.Collectors;
 public final class SafetySettingsCheck {
   public static final SafetySettingsCheck PRIMARY =
       new SafetySettingsCheck(MysqlOptions.PRIMARY_SETTINGS);
-  public static final SafetySettingsCheck OFFLINE_PRIMARY = new SafetySettingsCheck(Map.of("rpl_semi_sync_source_enabled", "1", "offline_mode", "1"));
- public static final SafetySettingsCheck REPLICA =
+  public static final SafetySettingsCheck OFFLINE_PRIMARY =
+      new SafetySettingsCheck(Map.of("rpl_semi_sync_source_enabled", "1", "offline_mode", "1"));
+  public static final SafetySettingsCheck REPLICA =
       new SafetySettingsCheck(MysqlOptions.REPLICA_SETTINGS);
 
   private static final String COMMIT_GATE_QUERY =

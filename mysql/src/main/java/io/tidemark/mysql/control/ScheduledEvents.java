@@ -1,18 +1,18 @@
 package io.tidemark.mysql.control;
 
-import java.util.Properties;
-import java.sql.Connection;
+import io.tidemark.protocol.row.TableName;
 import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
-import java.sql.Statement;
+import java.sql.Connection;
 import java.sql.DriverManager;
-import org.slf4j.LoggerFactory;
 import java.sql.SQLException;
+import java.sql.SQLRecoverableException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
+import java.util.Properties;
 import org.slf4j.Logger;
-import io.tidemark.protocol.row.TableName;
-import java.sql.SQLRecoverableException;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves scheduled events ({@code CREATE EVENT}) to a new primary. An applier gives enabled and
@@ -33,7 +33,8 @@ public final class ScheduledEvents {
         COALESCE(EXECUTE_AT, ENDS) <= CONVERT_TZ(FROM_UNIXTIME(?), @@time_zone, TIME_ZONE) AS IS_EXPIRED
       FROM information_schema.EVENTS
       WHERE (STATUS = 'ENABLED' OR STATUS = 'REPLICA_SIDE_DISABLED' AND ORIGINATOR = %s)
-      """.formatted(Integer.toUnsignedString(ENABLED_ORIGINATOR));
+      """
+          .formatted(Integer.toUnsignedString(ENABLED_ORIGINATOR));
 
   private final AdminSession session;
 
@@ -49,7 +50,8 @@ public final class ScheduledEvents {
   /** Returns whether the primary has the event {@code name} enabled at {@code epochSeconds}. */
   public boolean isEnabled(TableName name, long epochSeconds) throws SQLException {
     String sql = ENABLED_EVENTS_SQL + " AND EVENT_SCHEMA = ? AND EVENT_NAME = ?";
-    return session.execute(TIMEOUT, sql, epochSeconds, name.database(), name.table()).stream().anyMatch(event -> !isExpired(event));
+    return session.execute(TIMEOUT, sql, epochSeconds, name.database(), name.table()).stream()
+        .anyMatch(event -> !isExpired(event));
   }
 
   /**
@@ -58,16 +60,21 @@ public final class ScheduledEvents {
    * super_read_only} off.
    */
   public void enableEventsOn(MysqlEndpoint target) throws SQLException {
-    // MySQL runs an event that is enabled in the second of its STARTS, even if it has run elsewhere.
-    session.execute(TIMEOUT, "SELECT SLEEP(COUNT(*) > 0) AS result FROM information_schema.EVENTS WHERE STARTS = CONVERT_TZ(NOW(), @@time_zone, TIME_ZONE)");
+    // MySQL runs an event that is enabled in the second of its STARTS, even if it has run
+    // elsewhere.
+    session.execute(
+        TIMEOUT,
+        "SELECT SLEEP(COUNT(*) > 0) AS result FROM information_schema.EVENTS WHERE STARTS = CONVERT_TZ(NOW(), @@time_zone, TIME_ZONE)");
     Properties properties = target.createProperties();
     // The driver sends each character of a statement as the byte with the same value.
     properties.setProperty("characterEncoding", StandardCharsets.ISO_8859_1.name());
     try (Connection connection = DriverManager.getConnection(target.getJdbcUrl(), properties);
         Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      statement.execute("SET GLOBAL super_read_only = OFF, SESSION sql_log_bin = OFF, lock_wait_timeout = 5");
-      for (AdminSession.ResultRow event : session.execute(TIMEOUT, ENABLED_EVENTS_SQL, Instant.now().getEpochSecond())) {
+      statement.execute(
+          "SET GLOBAL super_read_only = OFF, SESSION sql_log_bin = OFF, lock_wait_timeout = 5");
+      for (AdminSession.ResultRow event :
+          session.execute(TIMEOUT, ENABLED_EVENTS_SQL, Instant.now().getEpochSecond())) {
         alterStatus(event, statement);
       }
     }
@@ -84,10 +91,21 @@ public final class ScheduledEvents {
     if (isExpired(event)) {
       LOG.warn("Disabling scheduled event {}, whose last execution time has passed", name);
     }
-    String sql = "ALTER DEFINER = %s EVENT %s %s".formatted(quoteDefiner(event.get("DEFINER")), name.toSql(), isExpired(event) ? "DISABLE" : "ENABLE");
+    String sql =
+        "ALTER DEFINER = %s EVENT %s %s"
+            .formatted(
+                quoteDefiner(event.get("DEFINER")),
+                name.toSql(),
+                isExpired(event) ? "DISABLE" : "ENABLE");
     String characterSet = event.get("CHARACTER_SET_CLIENT");
-    String encodedSql = session.execute(TIMEOUT, "SELECT HEX(CONVERT(? USING " + characterSet + ")) AS hex", sql).get(0).get("hex");
-    target.execute("SET NAMES '%s', collation_connection = '%s'".formatted(characterSet, event.get("COLLATION_CONNECTION")));
+    String encodedSql =
+        session
+            .execute(TIMEOUT, "SELECT HEX(CONVERT(? USING " + characterSet + ")) AS hex", sql)
+            .get(0)
+            .get("hex");
+    target.execute(
+        "SET NAMES '%s', collation_connection = '%s'"
+            .formatted(characterSet, event.get("COLLATION_CONNECTION")));
     try {
       target.execute(new String(HexFormat.of().parseHex(encodedSql), StandardCharsets.ISO_8859_1));
     } catch (SQLRecoverableException e) {
@@ -100,7 +118,9 @@ public final class ScheduledEvents {
 
   private static String quoteDefiner(String definer) {
     int separatorIndex = definer.lastIndexOf('@');
-    return TableName.quoteIdentifier(definer.substring(0, separatorIndex)) + "@" + TableName.quoteIdentifier(definer.substring(separatorIndex + 1));
+    return TableName.quoteIdentifier(definer.substring(0, separatorIndex))
+        + "@"
+        + TableName.quoteIdentifier(definer.substring(separatorIndex + 1));
   }
 
   private static boolean isExpired(AdminSession.ResultRow event) {

@@ -1,9 +1,10 @@
 package io.tidemark.mysql.decode;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.protocol.row.TableName;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a {@code CREATE EVENT} or {@code ALTER EVENT} does to the event's status. Immutable.
  *

@@ -1,7 +1,7 @@
 package io.tidemark.mysql.decode;
 
-import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.protocol.row.TableName;
 import java.util.Locale;
 
@@ -32,7 +32,8 @@ final class SqlTokenizer {
   }
 
   static String decodeStatement(QueryEvent event) {
-    return CharacterSet.fromCollationId(event.getClientCollationId()).decodeString(event.getStatementBytes());
+    return CharacterSet.fromCollationId(event.getClientCollationId())
+        .decodeString(event.getStatementBytes());
   }
 
   boolean isAtEnd() {
@@ -75,7 +76,9 @@ final class SqlTokenizer {
   /** Consumes {@code name} or {@code database.name}. */
   TableName readQualifiedName(String defaultDatabase) {
     String first = readIdentifier();
-    return acceptKeyword(".") ? new TableName(first, readIdentifier()) : new TableName(defaultDatabase, first);
+    return acceptKeyword(".")
+        ? new TableName(first, readIdentifier())
+        : new TableName(defaultDatabase, first);
   }
 
   /** Consumes {@code IF EXISTS} or {@code IF NOT EXISTS}, if present. */

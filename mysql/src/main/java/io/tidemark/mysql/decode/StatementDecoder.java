@@ -4,7 +4,6 @@ import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.SystemDatabases;
-import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -144,7 +143,7 @@ final class StatementDecoder {
   }
 
   private void parseIndex() {
- tokens.skipPastKeyword("ON");
+    tokens.skipPastKeyword("ON");
     addTarget(readQualifiedName());
   }
 
@@ -153,13 +152,13 @@ final class StatementDecoder {
     if (verb.equals("DROP")) {
       addDatabase(database);
     } else {
- tokens.skipPastKeyword("ON");
+      tokens.skipPastKeyword("ON");
       addTarget(new TableName(database, readQualifiedName().table()));
     }
   }
 
   private void parseDatabase(String verb) {
- tokens.skipExistenceClause();
+    tokens.skipExistenceClause();
     String keyword = tokens.peekKeyword();
     String name = tokens.readIdentifier();
     // ALTER DATABASE may omit the name and start with an option.

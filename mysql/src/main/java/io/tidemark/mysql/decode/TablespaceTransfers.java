@@ -1,9 +1,10 @@
 package io.tidemark.mysql.decode;
 
-import io.tidemark.mysql.binlog.UnsupportedTransactionException;
-import io.tidemark.mysql.binlog.QueryEvent;
-import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+
 /** Recognizes the statements that replace a table's file outside the binlog. Stateless. */
 public final class TablespaceTransfers {
   private TablespaceTransfers() {}
@@ -16,7 +17,8 @@ public final class TablespaceTransfers {
   public static void checkDdl(BinlogTransaction transaction) {
     try (BinlogEventReader events = BinlogEventReader.of(transaction.bytes())) {
       if (isTransfer(new SqlTokenizer(QueryEvent.parse(events.readNextQuery())))) {
-        throw new UnsupportedTransactionException(transaction.info().gtid(),
+        throw new UnsupportedTransactionException(
+            transaction.info().gtid(),
             "DISCARD TABLESPACE and IMPORT TABLESPACE replace rows outside the log; load the rows with INSERT or LOAD DATA");
       }
     }

@@ -1,22 +1,22 @@
 package io.tidemark.mysql.replication;
 
-import java.net.Socket;
-import java.io.SequenceInputStream;
-import io.tidemark.mysql.binlog.StreamEventReader;
-import io.tidemark.mysql.binlog.EventType;
-import java.io.ByteArrayOutputStream;
-import java.io.InputStream;
-import java.util.Base64;
-import java.io.IOException;
-import java.io.ByteArrayInputStream;
-import java.io.OutputStream;
 import io.tidemark.mysql.binlog.BinlogEvent;
-import java.sql.SQLException;
-import java.sql.Connection;
-import java.nio.ByteOrder;
 import io.tidemark.mysql.binlog.EventStream;
-import java.nio.charset.StandardCharsets;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.StreamEventReader;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
+import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Base64;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
 
@@ -47,14 +47,20 @@ final class BinlogStatement {
   /** Declares the format of the events that follow on this connection. */
   void executeFormatDescription() throws SQLException, IOException {
     byte[] body = FeedEventWriter.encodeFormatDescription();
-    executeEvent(new byte[0], FeedEventWriter.createHeader(EventType.FORMAT_DESCRIPTION), new ByteArrayInputStream(body), body.length);
+    executeEvent(
+        new byte[0],
+        FeedEventWriter.createHeader(EventType.FORMAT_DESCRIPTION),
+        new ByteArrayInputStream(body),
+        body.length);
   }
 
   /** Executes each rows event of {@code events} as a statement of its own. */
   void executeRows(StreamEventReader events) throws SQLException, IOException {
     ByteArrayOutputStream tableMaps = new ByteArrayOutputStream();
     boolean hasRows = false;
-    for (EventStream event = events.openNextEvent(); event != null; event = events.openNextEvent()) {
+    for (EventStream event = events.openNextEvent();
+        event != null;
+        event = events.openNextEvent()) {
       if (event.getType() == EventType.TABLE_MAP) {
         if (hasRows) {
           tableMaps.reset();
@@ -66,13 +72,16 @@ final class BinlogStatement {
         hasRows = true;
         byte[] start = event.getBody().readNBytes(ROWS_FLAGS_OFFSET + 1);
         start[ROWS_FLAGS_OFFSET] |= STATEMENT_END_FLAG;
-        InputStream body = new SequenceInputStream(new ByteArrayInputStream(start), event.getBody());
+        InputStream body =
+            new SequenceInputStream(new ByteArrayInputStream(start), event.getBody());
         executeEvent(tableMaps.toByteArray(), event.getHeader(), body, event.getBodyLength());
       }
     }
   }
 
-  private void executeEvent(byte[] encodedTableMaps, byte[] header, InputStream body, int bodyLength) throws SQLException, IOException {
+  private void executeEvent(
+      byte[] encodedTableMaps, byte[] header, InputStream body, int bodyLength)
+      throws SQLException, IOException {
     int encodedLength = (getEventLength(bodyLength) + 2) / 3 * 4;
     writer.setSequenceId(0);
     writer.beginPacket(PREFIX.length + encodedTableMaps.length + encodedLength + SUFFIX.length);
@@ -89,23 +98,27 @@ final class BinlogStatement {
     reader.beginPacket();
     if (reader.read() != OK_MARKER) {
       reader.skipNBytes(ERROR_CODE_AND_STATE_BYTES);
-      throw new SQLException("BINLOG statement failed: " + new String(reader.readAllBytes(), StandardCharsets.UTF_8));
+      throw new SQLException(
+          "BINLOG statement failed: " + new String(reader.readAllBytes(), StandardCharsets.UTF_8));
     }
     reader.transferTo(OutputStream.nullOutputStream());
   }
 
-  private static void writeBase64(OutputStream target, byte[] header, InputStream body, int bodyLength) throws IOException {
+  private static void writeBase64(
+      OutputStream target, byte[] header, InputStream body, int bodyLength) throws IOException {
     try (var event = new CheckedOutputStream(Base64.getEncoder().wrap(target), new CRC32())) {
       event.write(header, 0, BinlogEvent.LENGTH_OFFSET);
       writeInt(event, getEventLength(bodyLength));
-      event.write(header, BinlogEvent.END_OFFSET_OFFSET, header.length - BinlogEvent.END_OFFSET_OFFSET);
+      event.write(
+          header, BinlogEvent.END_OFFSET_OFFSET, header.length - BinlogEvent.END_OFFSET_OFFSET);
       body.transferTo(event);
       writeInt(event, (int) event.getChecksum().getValue());
     }
   }
 
   private static void writeInt(OutputStream target, int value) throws IOException {
-    target.write(ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(value).array());
+    target.write(
+        ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt(value).array());
   }
 
   private static int getEventLength(int bodyLength) {

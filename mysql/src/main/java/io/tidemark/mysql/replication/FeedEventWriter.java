@@ -44,7 +44,7 @@ final class FeedEventWriter {
   private int fileNumber;
   private byte[] fileName = {};
   private long offsetBytes;
- private int serverId = ReplicaSession.SERVER_ID;
+  private int serverId = ReplicaSession.SERVER_ID;
 
   FeedEventWriter(PacketWriter writer) {
     this.writer = writer;

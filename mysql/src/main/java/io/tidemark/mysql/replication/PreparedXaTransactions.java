@@ -1,29 +1,20 @@
 package io.tidemark.mysql.replication;
 
-import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.binlog.QueryEvent;
-import java.sql.PreparedStatement;
 import io.tidemark.mysql.binlog.StreamEventReader;
+import io.tidemark.mysql.control.MysqlEndpoint;
 import java.io.IOException;
-import io.tidemark.mysql.binlog.BinlogEvent;
-import io.tidemark.mysql.binlog.BinlogEventReader;
-import io.tidemark.mysql.binlog.EventType;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
-import java.util.StringJoiner;
-import java.util.zip.CRC32;
 
 /** Lists and recreates the prepared XA transactions of a server. Stateless. */
 public final class PreparedXaTransactions {
-  
 
   private PreparedXaTransactions() {}
 
@@ -51,7 +42,8 @@ public final class PreparedXaTransactions {
     try (Connection control = endpoint.openConnection();
         Statement statement = control.createStatement()) {
       // A session copies the global value when it connects, and cannot change it.
-      statement.execute("SET @previous = @@global.max_allowed_packet, GLOBAL max_allowed_packet = 1 << 30");
+      statement.execute(
+          "SET @previous = @@global.max_allowed_packet, GLOBAL max_allowed_packet = 1 << 30");
       try {
         return endpoint.openConnection();
       } finally {
@@ -80,7 +72,9 @@ public final class PreparedXaTransactions {
 
   /** Sets the variables on which generated columns and constraints can depend. */
   private static void restoreSession(Connection connection, QueryEvent start) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement("SET sql_mode = ?, time_zone = COALESCE(?, @@global.time_zone), lc_time_names = ?")) {
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            "SET sql_mode = ?, time_zone = COALESCE(?, @@global.time_zone), lc_time_names = ?")) {
       statement.setLong(1, start.getSqlMode());
       statement.setString(2, start.getTimeZone());
       statement.setInt(3, start.getLocaleId());

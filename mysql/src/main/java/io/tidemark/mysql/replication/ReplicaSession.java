@@ -1,19 +1,17 @@
 package io.tidemark.mysql.replication;
 
-import io.tidemark.mysql.binlog.StreamEventReader;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.mysql.binlog.BinlogEvent;
-import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.EventStream;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.GtidEvent;
 import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.StreamEventReader;
 import io.tidemark.mysql.gtid.GtidSet;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Acts as the replication source of an unmodified MySQL replica on one accepted connection. Not
@@ -36,7 +34,7 @@ public final class ReplicaSession implements AutoCloseable {
   private final FeedEventWriter writer;
   private final GtidSet replicaGtidSet;
   private final DependencyMapper dependencies = new DependencyMapper();
- private @Nullable String defaultTimeZone;
+  private @Nullable String defaultTimeZone;
 
   private ReplicaSession(Socket socket, PacketWriter packets, GtidSet replicaGtidSet) {
     this.socket = socket;
@@ -80,8 +78,8 @@ public final class ReplicaSession implements AutoCloseable {
   }
 
   /**
-   * Sends the transaction whose events are in {@code input}, uncompressed and in constant memory. Its last bytes
-   * stay buffered until {@link #flush()}.
+   * Sends the transaction whose events are in {@code input}, uncompressed and in constant memory.
+   * Its last bytes stay buffered until {@link #flush()}.
    *
    * @param position the transaction's log position, higher than in any earlier call
    */
@@ -89,9 +87,12 @@ public final class ReplicaSession implements AutoCloseable {
     sendGtidEvent(position, input);
     try (StreamEventReader events = new StreamEventReader(input)) {
       String timeZone = defaultTimeZone;
-      for (EventStream event = events.openNextEvent(); event != null; event = events.openNextEvent()) {
+      for (EventStream event = events.openNextEvent();
+          event != null;
+          event = events.openNextEvent()) {
         if (event.getType() == EventType.QUERY) {
-          writer.writeEvent(event.getHeader(), QueryEvent.rewriteBody(events.readOpenEvent(), timeZone, null));
+          writer.writeEvent(
+              event.getHeader(), QueryEvent.rewriteBody(events.readOpenEvent(), timeZone, null));
           timeZone = null; // A SAVEPOINT keeps the zone of its BEGIN.
         } else {
           sendEvent(event);
@@ -101,7 +102,8 @@ public final class ReplicaSession implements AutoCloseable {
   }
 
   /** Like {@link #sendTransaction}, but the events have {@code serverId}. */
-  public void sendTransactionFrom(int serverId, long position, InputStream input) throws IOException {
+  public void sendTransactionFrom(int serverId, long position, InputStream input)
+      throws IOException {
     writer.rotateIfNeeded();
     writer.setServerId(serverId);
     sendTransaction(position, input);

@@ -1,11 +1,16 @@
 package io.tidemark.mysql.decode;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class DdlRecognitionTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock =
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
           """
           CREATE DEFINER=`a`@`%` EVENT IF NOT EXISTS x.e ON SCHEDULE EVERY 1 DAY DO DO 1 | x.e ENABLED
           CREATE EVENT disable ON SCHEDULE AT NOW() DO ALTER TABLE t DISABLE KEYS | d.disable ENABLED
@@ -22,7 +27,10 @@ class DdlRecognitionTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock =
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
           """
           ALTER TABLE d.t DISCARD TABLESPACE | true
           alter table import /* from a backup */ import tablespace | true

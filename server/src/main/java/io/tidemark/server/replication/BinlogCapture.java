@@ -1,6 +1,5 @@
 package io.tidemark.server.replication;
 
-import io.tidemark.mysql.decode.TablespaceTransfers;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -14,6 +13,7 @@ import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.TablespaceTransfers;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.mysql.replication.BinlogOffset;
 import io.tidemark.mysql.replication.DumpClient;
@@ -176,7 +176,7 @@ public final class BinlogCapture extends ReplicationTask {
   private void addDdl(BinlogTransaction transaction) throws IOException {
     List<Change> changes = decodeChanges(transaction);
     if (changes != null && !changes.isEmpty()) {
- TablespaceTransfers.checkDdl(transaction);
+      TablespaceTransfers.checkDdl(transaction);
       try {
         RowNumberingGuard.checkDdl(transaction, changes.get(0), catalogTracker, log);
       } catch (SQLException e) {

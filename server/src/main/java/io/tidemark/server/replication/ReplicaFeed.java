@@ -117,7 +117,8 @@ public final class ReplicaFeed extends ReplicationTask {
     }
   }
 
-  private void sendCommitted(XaTranslator translator, LogCursor cursor) throws IOException, SQLException {
+  private void sendCommitted(XaTranslator translator, LogCursor cursor)
+      throws IOException, SQLException {
     for (LoggedTransaction next = cursor.poll(); next != null; next = cursor.poll()) {
       watermarks.fed().advance(next.getPosition());
       translator.sendTransaction(next);

@@ -3,7 +3,6 @@ package io.tidemark.server.replication;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.catalog.ColumnDefinition;

@@ -1,21 +1,22 @@
 package io.tidemark.server.replication;
 
-import io.tidemark.mysql.control.ScheduledEvents;
-import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.BinlogEvent;
-import io.tidemark.mysql.replication.ReplicaSession;
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.decode.ScheduledEventChange;
-import java.sql.SQLException;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.mysql.replication.ExecutedGtidReader;
+import io.tidemark.mysql.replication.ReplicaSession;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.LoggedTransaction;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
-import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.protocol.row.TableName;
-import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.mysql.binlog.BinlogEventReader;
-import io.tidemark.mysql.replication.ExecutedGtidReader;
-import io.tidemark.mysql.control.AdminSession;
+
 /**
  * Chooses the server id of each DDL transaction of one feed session, so that the replica records
  * which {@link ScheduledEvents} are enabled. Not thread-safe.
@@ -40,11 +41,13 @@ final class ScheduledEventMarker {
     try (BinlogEventReader events = ddl.openEvents()) {
       BinlogEvent statement = events.readNextQuery();
       ScheduledEventChange change = ScheduledEventChange.parse(QueryEvent.parse(statement));
-      boolean isEnabled = change != null && switch (change.status()) {
-        case ENABLED -> true;
-        case DISABLED -> false;
-        case UNCHANGED -> wasEnabled(change.name(), statement.getStatementStartSeconds());
-      };
+      boolean isEnabled =
+          change != null
+              && switch (change.status()) {
+                case ENABLED -> true;
+                case DISABLED -> false;
+                case UNCHANGED -> wasEnabled(change.name(), statement.getStatementStartSeconds());
+              };
       receivedDdl = GtidSet.EMPTY.with(ddl.getGtid());
       return isEnabled ? ScheduledEvents.ENABLED_ORIGINATOR : ReplicaSession.SERVER_ID;
     }

@@ -1,8 +1,6 @@
 package io.tidemark.server.replication;
 
 import io.tidemark.mysql.binlog.StreamEventReader;
-import java.sql.ResultSet;
-import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.replication.PreparedXaTransactions;
@@ -12,6 +10,7 @@ import io.tidemark.server.log.LoggedTransaction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -29,17 +28,17 @@ import java.util.Set;
  */
 public final class XaTranslator {
   private final ReplicaSession session;
- private final ScheduledEventMarker eventMarker;
+  private final ScheduledEventMarker eventMarker;
 
   /** What the server prepared while it was the primary. Only an XA statement can resolve these. */
   private final Set<String> localXids;
 
   XaTranslator(MysqlEndpoint endpoint, ReplicaSession session) throws SQLException {
     this.session = session;
- eventMarker = new ScheduledEventMarker(endpoint, session);
+    eventMarker = new ScheduledEventMarker(endpoint, session);
     try (Connection connection = ReplicationTask.openTimedConnection(endpoint);
-   Statement statement = connection.createStatement();
-   ResultSet timeZone = statement.executeQuery("SELECT @@global.time_zone")) {
+        Statement statement = connection.createStatement();
+        ResultSet timeZone = statement.executeQuery("SELECT @@global.time_zone")) {
       timeZone.next();
       session.setDefaultTimeZone(timeZone.getString(1));
       localXids = PreparedXaTransactions.readXids(connection);
@@ -48,14 +47,16 @@ public final class XaTranslator {
 
   /**
    * Prepares each unresolved transaction of {@code log} that the server lacks, which logs it a
-   * second time. Call this after {@link BinlogCapture#start} and before admitting users. It may turn {@code super_read_only} off, and has no timeout.
+   * second time. Call this after {@link BinlogCapture#start} and before admitting users. It may
+   * turn {@code super_read_only} off, and has no timeout.
    */
-  public static void restorePreparedTransactions(MysqlEndpoint endpoint, CommittedLog log) throws SQLException, IOException {
+  public static void restorePreparedTransactions(MysqlEndpoint endpoint, CommittedLog log)
+      throws SQLException, IOException {
     List<LoggedTransaction> unresolved = log.listPreparedTransactions();
     if (unresolved.isEmpty()) {
       return;
- }
- try (Connection connection = PreparedXaTransactions.openConnection(endpoint);
+    }
+    try (Connection connection = PreparedXaTransactions.openConnection(endpoint);
         Statement statement = connection.createStatement()) {
       statement.execute("SET GLOBAL super_read_only = OFF, SESSION xa_detach_on_prepare = ON");
       Set<String> existingXids = PreparedXaTransactions.readXids(connection);
@@ -81,7 +82,8 @@ public final class XaTranslator {
     }
     try (InputStream events = transaction.openStream()) {
       if (transaction.getKind() == TransactionKind.DDL) {
-        session.sendTransactionFrom(eventMarker.chooseServerId(transaction), transaction.getPosition(), events);
+        session.sendTransactionFrom(
+            eventMarker.chooseServerId(transaction), transaction.getPosition(), events);
       } else if (isUnchanged) {
         session.sendTransaction(transaction.getPosition(), events);
       } else if (transaction.getKind() == TransactionKind.XA_COMMIT) {

@@ -17,7 +17,8 @@ record AwaitingOperation(String name, CompletableFuture<Void> operation, Supplie
   }
 
   /** Throws the failure of the completed {@code operation}, if it has one. */
-  static void checkSucceeded(String name, CompletableFuture<Void> operation) throws DatabaseException {
+  static void checkSucceeded(String name, CompletableFuture<Void> operation)
+      throws DatabaseException {
     try {
       operation.join();
     } catch (CompletionException e) {

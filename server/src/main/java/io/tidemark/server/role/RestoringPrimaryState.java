@@ -1,12 +1,14 @@
 package io.tidemark.server.role;
 
-import java.util.concurrent.CompletableFuture;
 import io.tidemark.protocol.NodeRole;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * The last step of a promotion, which lasts as long as it takes to prepare the unresolved XA
  * transactions again. The node goes on answering reads.
  */
-record RestoringPrimaryState(RoleContext context, long term, CompletableFuture<Void> operation) implements RoleState {
+record RestoringPrimaryState(RoleContext context, long term, CompletableFuture<Void> operation)
+    implements RoleState {
   static RoleState start(RoleContext context, long term) throws DatabaseException {
     var state = new RestoringPrimaryState(context, term, context.database().restorePrimaryState());
     return state.operation.isDone() ? state.finishPromotion() : state;

@@ -1,6 +1,5 @@
 package io.tidemark.server.supervisor;
 
-import io.tidemark.mysql.control.ScheduledEvents;
 import static io.tidemark.server.supervisor.DatabaseFailures.call;
 import static io.tidemark.server.supervisor.DatabaseFailures.run;
 
@@ -16,6 +15,7 @@ import io.tidemark.mysql.control.MysqlInstallation;
 import io.tidemark.mysql.control.MysqlProcess;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.SafetySettingsCheck;
+import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.HostPort;
@@ -73,7 +73,7 @@ public final class SupervisedMysql implements Database {
   private final AdminSession session;
   private final MysqlAdmin admin;
   private final ApplierMonitor applier;
- private final ScheduledEvents scheduledEvents;
+  private final ScheduledEvents scheduledEvents;
   private final HealthCheck healthCheck;
   private Runnable changeListener = () -> {};
   private CompletableFuture<Void> operation = CompletableFuture.completedFuture(null);
@@ -100,7 +100,7 @@ public final class SupervisedMysql implements Database {
     directory = new MysqlDataDirectory(node.self().dataDirectory());
     session = new AdminSession(config.getNodeEndpoint());
     admin = new MysqlAdmin(session);
- scheduledEvents = new ScheduledEvents(session);
+    scheduledEvents = new ScheduledEvents(session);
     applier = new ApplierMonitor(session, timeout);
     healthCheck = new HealthCheck(session, applier, directory, watermarks, timeout);
   }
@@ -183,7 +183,10 @@ public final class SupervisedMysql implements Database {
             hadErrantGtids = false;
           }
           if (startProcess(directory.getPath()).hasLoggedMissingTablespace()) {
-            throw new DatabaseException(DatabaseException.Kind.DIVERGED, "a tablespace file is missing from " + directory.getPath(), null);
+            throw new DatabaseException(
+                DatabaseException.Kind.DIVERGED,
+                "a tablespace file is missing from " + directory.getPath(),
+                null);
           }
           directory.removeOrphanSchemaDirectories(admin.readSchemaNames());
         });
@@ -370,20 +373,23 @@ public final class SupervisedMysql implements Database {
           admin.enableSemiSync();
           capture =
               BinlogCapture.start(getEndpoint(), writer, log, watermarks, registry, changeListener);
-          });
+        });
   }
 
   @Override
   public CompletableFuture<Void> restorePrimaryState() throws DatabaseException {
-    if (log.listPreparedTransactions().isEmpty() && call("listing scheduled events", scheduledEvents::isEmpty)) {
+    if (log.listPreparedTransactions().isEmpty()
+        && call("listing scheduled events", scheduledEvents::isEmpty)) {
       return CompletableFuture.completedFuture(null);
     }
-    return runAsync("restoring XA transactions and scheduled events", () -> {
-      XaTranslator.restorePreparedTransactions(getEndpoint(), log);
-      try (AdminSession eventSession = new AdminSession(getEndpoint())) {
-        new ScheduledEvents(eventSession).enableEventsOn(getEndpoint());
-      }
-    });
+    return runAsync(
+        "restoring XA transactions and scheduled events",
+        () -> {
+          XaTranslator.restorePreparedTransactions(getEndpoint(), log);
+          try (AdminSession eventSession = new AdminSession(getEndpoint())) {
+            new ScheduledEvents(eventSession).enableEventsOn(getEndpoint());
+          }
+        });
   }
 
   @Override
@@ -397,7 +403,7 @@ public final class SupervisedMysql implements Database {
     closeTask(attached);
     capture = null;
     run("stopping the event scheduler", () -> scheduledEvents.setSchedulerRunning(false));
- run("ending the primary's sessions", admin::killPrimarySessions);
+    run("ending the primary's sessions", admin::killPrimarySessions);
     run("flushing the logs", admin::flushLogs);
   }
 
@@ -408,7 +414,7 @@ public final class SupervisedMysql implements Database {
         () -> {
           watchdog = ShutdownWatchdog.start(config, Objects.requireNonNull(process, "process"));
           admin.allowWrites();
- scheduledEvents.setSchedulerRunning(config.runsScheduledEvents());
+          scheduledEvents.setSchedulerRunning(config.runsScheduledEvents());
         });
   }
 

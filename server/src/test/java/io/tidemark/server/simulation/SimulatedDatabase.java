@@ -151,7 +151,9 @@ final class SimulatedDatabase implements Database {
   /** Every third term has state to restore, which takes time. */
   @Override
   public CompletableFuture<Void> restorePrimaryState() {
-    return node.consensus.getWriterTerm() % 3 == 0 ? startOperation(() -> {}) : CompletableFuture.completedFuture(null);
+    return node.consensus.getWriterTerm() % 3 == 0
+        ? startOperation(() -> {})
+        : CompletableFuture.completedFuture(null);
   }
 
   @Override
