@@ -75,7 +75,7 @@ def measure_cluster() -> None:
     for name in "commit_ms", "read_back_ms":
         seconds = report["details"][name + "_by_second"]
         print_p99(name + " p99 per second, before", seconds[:BEFORE_S])
-        print_p99(name + " p99 per second, during", seconds[BEFORE_S : BEFORE_S + elapsed_s + 1])
+        print_p99(name + " p99 per second, during", seconds[BEFORE_S:][:elapsed_s + 1])
     for name in "term", "pid", "mysql_pid":
         is_unchanged = [node[name] for node in nodes] == [node[name] for node in read_nodes()]
         print(f"{name} unchanged: {is_unchanged}")
