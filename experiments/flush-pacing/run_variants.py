@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Runs one `bench` and switches the pacing variant every few seconds. Needs variants.patch.
+"""Runs one `bench` and switches the pacing variant every few seconds.
 
 Usage: run_variants.py NODE_JAVA_OPTIONS BENCH_JAVA_OPTIONS PHASE_SECONDS VARIANT...
-A variant is INTERVAL_US,ALIGNMENT_SLACK_US,SLICE_COUNT,SPREAD_SLICES.
+Apply variants.patch (to 7a94ff1) or slices.patch first. Each describes the numbers of a VARIANT.
 """
 
 import collections

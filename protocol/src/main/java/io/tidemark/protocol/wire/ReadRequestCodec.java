@@ -7,6 +7,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes READ frames and reads their fields in place, without allocation. Call {@link #checkFrame}
@@ -117,6 +118,20 @@ public final class ReadRequestCodec {
   /** Returns the length of the key whose header is at {@code keyIndex}. */
   public static int getKeyBytes(ByteBuf input, int keyIndex) {
     return input.getUnsignedShort(keyIndex);
+  }
+
+  /**
+   * Returns the frame's key, backed by {@code array}, or null unless the frame has exactly one key
+   * and it fits. Its contents are untrusted and not validated.
+   */
+  public static @Nullable Key copyOnlyKey(ByteBuf input, int frameIndex, byte[] array) {
+    int keyIndex = frameIndex + FIRST_KEY_OFFSET;
+    if (getKeyCount(input, frameIndex) != 1 || getKeyBytes(input, keyIndex) > array.length) {
+      return null;
+    }
+    int keyBytes = getKeyBytes(input, keyIndex);
+    input.getBytes(keyIndex + KEY_HEADER_BYTES, array, 0, keyBytes);
+    return Key.wrap(array, 0, keyBytes);
   }
 
   /** Copies the keys out of the frame. Their contents are untrusted and not validated. */

@@ -11,6 +11,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.server.read.CachedRow;
 import io.tidemark.server.read.RowSet;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Delivery;
@@ -147,18 +148,29 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
 
   /** Writes a result, or throws {@code OVERLOADED} if there is no memory to hold it. */
   void sendRows(int requestId, RowSet rows) {
-    if (isClosed) {
-      return;
+    if (!isClosed) {
+      admitResult(rows.countBytes());
+      writer.writeRows(requestId, rows);
     }
+  }
+
+  /** Like {@link #sendRows}. */
+  void sendRow(int requestId, CachedRow row) {
+    if (!isClosed) {
+      admitResult(row.getLength());
+      writer.writeRow(requestId, row);
+    }
+  }
+
+  private void admitResult(long resultBytes) {
     long pendingBytes = output.getPendingBytes();
     if (pendingBytes > MAX_PENDING_RESULT_BYTES
         || (resources.buffers.isExhausted()
-            && pendingBytes + rows.countBytes() > OutputQueue.CHUNK_BYTES)) {
+            && pendingBytes + resultBytes > OutputQueue.CHUNK_BYTES)) {
       throw TidemarkException.of(
           ErrorCode.OVERLOADED, "the buffers for unsent results are full; the client is too slow");
     }
     markUnflushed();
-    writer.writeRows(requestId, rows);
   }
 
   void sendMessage(Message message) {

@@ -91,6 +91,11 @@ final class ConnectionReads {
       reader.checkToken(ReadRequestCodec.getHistoryId(input, frameIndex), shard);
       reader.admitRead(ReadRequestCodec.getKeyCount(input, frameIndex));
       long position = ReadRequestCodec.getPosition(input, frameIndex);
+      Key key = ReadRequestCodec.copyOnlyKey(input, frameIndex, group.keyArray);
+      if (key != null && reader.tryReadRow(position, table, key, group.cachedRow)) {
+        connection.sendRow(id, group.cachedRow);
+        return;
+      }
       List<Key> keys = ReadRequestCodec.copyKeys(input, frameIndex);
       RowSet rows = reader.tryRead(position, table, keys);
       if (rows != null) {

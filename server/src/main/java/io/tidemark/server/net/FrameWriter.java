@@ -11,9 +11,11 @@ import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
+import io.tidemark.server.read.CachedRow;
 import io.tidemark.server.read.RowSet;
 import io.tidemark.server.stream.Delivery;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one connection's responses, each schema before its first use. Not thread-safe. */
 final class FrameWriter {
@@ -34,22 +36,23 @@ final class FrameWriter {
   }
 
   void writeRows(int requestId, RowSet rows) {
-    writeSchemaOnce(rows.schema());
     long payloadBytes =
         rows.countBytes() + (long) rows.rows().length * ReadResultCodec.ROW_HEADER_BYTES;
-    ByteBuf buffer = output.getBuffer();
-    int frameIndex =
-        ReadResultCodec.beginResult(
-            buffer, requestId, rows.position(), rows.schema().getFingerprint(), rows.isCacheable());
-    endHeader(buffer, frameIndex, payloadBytes);
+    writeResultHeader(requestId, rows.schema(), rows.position(), rows.isCacheable(), payloadBytes);
     for (Row row : rows.rows()) {
       if (row == null) {
-        ReadResultCodec.writeRow(output.getBuffer(), null);
+        appendRow(null, 0, 0);
       } else {
-        output.getBuffer().writeInt(row.getLength());
-        output.appendShared(row.getArray(), row.getOffset(), row.getLength());
+        appendRow(row.getArray(), row.getOffset(), row.getLength());
       }
     }
+  }
+
+  void writeRow(int requestId, CachedRow row) {
+    int payloadBytes = row.getLength() + ReadResultCodec.ROW_HEADER_BYTES;
+    writeResultHeader(
+        requestId, row.getSchema(), row.getPosition(), row.isCacheable(), payloadBytes);
+    appendRow(row.getArray(), row.getOffset(), row.getLength());
   }
 
   /** Writes one EVENTS frame and returns its length. */
@@ -66,6 +69,26 @@ final class FrameWriter {
     int frameBytes = buffer.writerIndex() - frameIndex + delivery.getByteCount();
     delivery.forEachRange(appendShared);
     return frameBytes;
+  }
+
+  private void writeResultHeader(
+      int requestId, TableSchema schema, long position, boolean isCacheable, long payloadBytes) {
+    writeSchemaOnce(schema);
+    ByteBuf buffer = output.getBuffer();
+    int frameIndex =
+        ReadResultCodec.beginResult(
+            buffer, requestId, position, schema.getFingerprint(), isCacheable);
+    endHeader(buffer, frameIndex, payloadBytes);
+  }
+
+  /** Appends a row, or the marker of an absent row if {@code array} is null. */
+  private void appendRow(byte @Nullable [] array, int offset, int length) {
+    if (array == null) {
+      ReadResultCodec.writeRow(output.getBuffer(), null);
+    } else {
+      output.getBuffer().writeInt(length);
+      output.appendShared(array, offset, length);
+    }
   }
 
   /** Sets the frame's length, or removes its header and throws if the frame is too large. */

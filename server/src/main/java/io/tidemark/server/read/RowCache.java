@@ -62,6 +62,15 @@ public final class RowCache implements VisibilityObserver {
     }
   }
 
+  /** Like {@link #findRows} for one key, but returns false during a concurrent update too. */
+  boolean findRow(TableName table, Key key, long minPosition, CachedRow result) {
+    long stamp = positionLock.tryOptimisticRead();
+    result.position = position;
+    return result.position >= minPosition
+        && store.findRow(table, key, result)
+        && positionLock.validate(stamp);
+  }
+
   private @Nullable RowSet findRowsUnlocked(TableName table, List<Key> keys, long minPosition) {
     long currentPosition = position;
     return currentPosition < minPosition ? null : store.findRows(table, keys, currentPosition);

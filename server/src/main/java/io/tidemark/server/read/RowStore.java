@@ -72,12 +72,20 @@ final class RowStore {
       return null;
     }
     @Nullable Row[] rows = new Row[keys.size()];
+    var result = new CachedRow();
     for (int rowIndex = 0; rowIndex < rows.length; rowIndex++) {
-      if (!findRow(table, keys.get(rowIndex), rows, rowIndex)) {
+      if (!findRecord(table, keys.get(rowIndex), result)) {
         return null;
       }
+      rows[rowIndex] = result.getRow();
     }
     return new RowSet(table.schema(), table.policy(), rows, position);
+  }
+
+  /** Stores the state of {@code key} in {@code result}, or returns false if it is not cached. */
+  boolean findRow(TableName name, Key key, CachedRow result) {
+    CachedTable table = tables.get(name);
+    return table != null && findRecord(table, key, result);
   }
 
   /** Records the table unless it is known, and returns whether it now has this definition. */
@@ -129,8 +137,7 @@ final class RowStore {
     return (long) index.length() * Long.BYTES;
   }
 
-  /** Sets {@code rows[rowIndex]} to the state of {@code key}, or returns false if it is unknown. */
-  private boolean findRow(CachedTable table, Key key, @Nullable Row[] rows, int rowIndex) {
+  private boolean findRecord(CachedTable table, Key key, CachedRow result) {
     long hash = computeHash(table, key);
     int firstSlot = getFirstSlot(hash);
     for (int slot = firstSlot; slot < firstSlot + BUCKET_SIZE; slot++) {
@@ -138,11 +145,11 @@ final class RowStore {
       byte[] segment = findMatchingSegment(entry, table, key, hash);
       if (segment != null) {
         int offset = records.getOffset(entry >>> TAG_BITS);
-        int rowLength = (int) INT.get(segment, offset + ROW_LENGTH_OFFSET);
-        if (rowLength != ABSENT_ROW_LENGTH) {
-          int rowOffset = offset + HEADER_BYTES + key.getLength();
-          rows[rowIndex] = Row.wrap(table.schema(), segment, rowOffset, rowLength);
-        }
+        result.schema = table.schema();
+        result.isCacheable = table.policy() != CachePolicy.NONE;
+        result.length = (int) INT.get(segment, offset + ROW_LENGTH_OFFSET);
+        result.array = result.length == ABSENT_ROW_LENGTH ? null : segment;
+        result.offset = offset + HEADER_BYTES + key.getLength();
         return true;
       }
     }

@@ -25,6 +25,8 @@ public final class ShardReader {
   /** On a primary, a key that needs a query counts as this many cached keys. */
   private static final int UNCACHED_KEY_WEIGHT = 10;
 
+  private static final long NOT_SAMPLED = Long.MIN_VALUE;
+
   final ReadSettings settings;
   final LongSupplier clockNs;
   final Watermarks watermarks;
@@ -119,13 +121,33 @@ public final class ShardReader {
    * ReadDispatcher}, because the cache is behind {@code position} or lacks a key.
    */
   public @Nullable RowSet tryRead(long position, TableName table, List<Key> keys) {
-    boolean isSampled = ReadMetrics.drawSample();
-    long startTimeNs = isSampled ? clockNs.getAsLong() : 0;
+    long startTimeNs = startLatencySample();
     RowSet rows = findCachedRows(position, table, keys);
-    if (isSampled && rows != null) {
-      metrics.recordLatency(clockNs.getAsLong() - startTimeNs);
+    if (rows != null) {
+      endLatencySample(startTimeNs);
     }
     return rows;
+  }
+
+  /** The fast path of {@link #tryRead} for one key. Call that method if this one returns false. */
+  public boolean tryReadRow(long position, TableName table, Key key, CachedRow result) {
+    long startTimeNs = startLatencySample();
+    if (!cache.findRow(table, key, position, result)) {
+      return false;
+    }
+    metrics.recordHit();
+    endLatencySample(startTimeNs);
+    return true;
+  }
+
+  private long startLatencySample() {
+    return ReadMetrics.drawSample() ? clockNs.getAsLong() : NOT_SAMPLED;
+  }
+
+  private void endLatencySample(long startTimeNs) {
+    if (startTimeNs != NOT_SAMPLED) {
+      metrics.recordLatency(clockNs.getAsLong() - startTimeNs);
+    }
   }
 
   @Nullable RowSet findCachedRows(long position, TableName table, List<Key> keys) {

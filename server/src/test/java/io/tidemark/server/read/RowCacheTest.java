@@ -74,11 +74,16 @@ class RowCacheTest {
   // Deferred, because a future would swallow an assertion error in its callback.
   private final List<Runnable> answerChecks = new ArrayList<>();
 
+  private final CachedRow cachedRow = new CachedRow();
+
   private void startRandomRead(TestShard shard, Random random) {
     long visible = shard.watermarks().visible().get();
     List<Key> keys = createKeys(drawIds(random));
     long readable = Math.max(visible, shard.watermarks().emittable().get());
     assertThat(shard.reader.tryRead(readable + 1, TABLE, keys)).isNull();
+    for (long position : new long[] {0, Math.max(0, readable), readable + 1}) {
+      assertFastPathAgrees(shard.reader, position, keys.get(0));
+    }
     if (visible == Watermark.VOID) {
       assertThat(shard.reader.tryRead(0, TABLE, keys)).isNull();
       return;
@@ -104,6 +109,16 @@ class RowCacheTest {
     }
   }
 
+  private void assertFastPathAgrees(ShardReader reader, long position, Key key) {
+    RowSet expected = reader.tryRead(position, TABLE, List.of(key));
+    assertThat(reader.tryReadRow(position, TABLE, key, cachedRow)).isEqualTo(expected != null);
+    if (expected != null) {
+      assertThat(cachedRow.getRow()).isEqualTo(expected.rows()[0]);
+      assertThat(cachedRow.getPosition()).isEqualTo(expected.position());
+      assertThat(cachedRow.isCacheable()).isEqualTo(expected.isCacheable());
+    }
+  }
+
   private static long drawRecentPosition(Watermarks watermarks, Random random) {
     return watermarks.durable().get() - random.nextInt(4);
   }
@@ -122,6 +137,10 @@ class RowCacheTest {
     do {
       Row[] rows = shard.reader.tryRead(1, TABLE, createKeys(3, 1)).rows();
       assertThat(rows[0].getString("value")).isEqualTo(rows[1].getString("value"));
+      if (shard.reader.tryReadRow(2, TABLE, Key.of(1), cachedRow)) {
+        assertThat(cachedRow.getRow().getString("value"))
+            .isEqualTo("v" + (cachedRow.getPosition() - 2));
+      }
     } while (!writer.isDone());
     writer.join();
   }
