@@ -9,8 +9,12 @@ queue entry, a lock and a second flush each, and the latency forbade feeding MyS
 ## Design
 
 The cache's position is C = max(event gate, `visible`), and void while `visible` is. The thread that opens the event gate applies the
-transactions first, so a read-back on the node that sent the event never waits. It decodes nothing that a subscriber or the tracker would not have
+transactions first, so a read-back on the node that sent the event does not wait. It decodes nothing that a subscriber or the tracker would not have
 decoded a moment later, and at most 1 MiB per transaction. A read that misses waits for `visible` within the same timeout.
+
+The first version took the cache's lock unconditionally. That put a follower's Raft thread, and so every commit, behind the admission of
+512-row query results. It now only tries the lock, and a holder applies the transactions when it unlocks. Only in that case can a read-back
+arrive before its row and queue for a moment. This was changed on inspection and not measured by itself.
 
 Not built: applying lazily on the listener threads, which would contend for the cache's lock after each commit; and applying at `durable`,
 which is safe too but helps no read, because no event exists yet.

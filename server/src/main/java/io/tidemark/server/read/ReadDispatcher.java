@@ -92,7 +92,7 @@ public final class ReadDispatcher implements AutoCloseable {
     resultBudget = new ResultBudget(reader.settings.maxWaitingBytes() / 2);
     visible = reader.watermarks.visible();
     visible.addListener(watermarkListener);
-    reader.watermarks.emittable().addListener(watermarkListener);
+    reader.cache.addListener(watermarkListener);
   }
 
   public ShardReader getReader() {
@@ -132,7 +132,7 @@ public final class ReadDispatcher implements AutoCloseable {
   @Override
   public void close() {
     visible.removeListener(watermarkListener);
-    reader.watermarks.emittable().removeListener(watermarkListener);
+    reader.cache.removeListener(watermarkListener);
     failAll(createShutdownError());
   }
 

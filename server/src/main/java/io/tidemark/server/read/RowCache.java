@@ -8,6 +8,10 @@ import io.tidemark.server.watermark.VisibilityObserver;
 import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * visible}, whichever is higher. It can therefore be ahead of the MySQL server that fills it;
  * journal/cache-ahead-of-mysql.md has the correctness argument. Thread-safe; it starts no thread.
  *
- * <p>Writers exclude each other with the monitor. Only a change of position also takes {@code
- * positionLock}, against which readers validate: admitting a row adds to the same state, so readers
- * need not wait for it.
+ * <p>Writers exclude each other with {@code writerLock}. Only a change of position also takes
+ * {@code positionLock}, against which readers validate: admitting a row adds to the same state, so
+ * readers need not wait for it.
  */
 public final class RowCache implements VisibilityObserver {
   /** Bounds the query results that wait for a lagging applier before admission. */
@@ -29,14 +33,16 @@ public final class RowCache implements VisibilityObserver {
 
   private final long capacityBytes;
   private final DecodedTransactionSource transactions;
+  private final Lock writerLock = new ReentrantLock();
   private final StampedLock positionLock = new StampedLock();
   private final List<CacheFill> fills = new ArrayList<>();
   private final RowStore store;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicLong emittablePosition = new AtomicLong();
   private volatile long position = Watermark.VOID;
   private volatile long visiblePosition = Watermark.VOID;
-  private long emittablePosition;
   private long lastClearPosition = Watermark.VOID;
-  private long clearCount;
+  private final AtomicLong clearCount = new AtomicLong();
   private long schemaEpoch;
   private long serverEpoch;
 
@@ -77,57 +83,90 @@ public final class RowCache implements VisibilityObserver {
   }
 
   @Override
-  public synchronized void prepareVisible(long newPosition) {
-    if (visiblePosition < lastClearPosition) {
-      // MySQL may only now have executed a DDL that the cache passed earlier.
-      schemaEpoch++;
-    }
-    visiblePosition = newPosition;
-    applyTransactions();
-  }
-
-  @Override
-  public synchronized void prepareEmittable(long newPosition) {
-    emittablePosition = Math.max(emittablePosition, newPosition);
-    if (visiblePosition != Watermark.VOID) {
+  public void prepareVisible(long newPosition) {
+    writerLock.lock();
+    try {
+      if (visiblePosition < lastClearPosition) {
+        // MySQL may only now have executed a DDL that the cache passed earlier.
+        schemaEpoch++;
+      }
+      visiblePosition = newPosition;
       applyTransactions();
+    } finally {
+      unlockWriter();
     }
   }
 
   @Override
-  public synchronized void handleVoid() {
-    serverEpoch++;
-    visiblePosition = Watermark.VOID;
-    clearAt(Watermark.VOID);
+  public void prepareEmittable(long newPosition) {
+    emittablePosition.accumulateAndGet(newPosition, Math::max);
+    followEventGate();
+  }
+
+  @Override
+  public void handleVoid() {
+    writerLock.lock();
+    try {
+      serverEpoch++;
+      visiblePosition = Watermark.VOID;
+      clearAt(Watermark.VOID);
+    } finally {
+      unlockWriter();
+    }
   }
 
   /** Registers a query, which must start after this call. */
-  synchronized CacheFill beginFill(TableName table, List<Key> keys) {
-    CacheFill fill = new CacheFill(table, keys, getQueryStartPosition(), schemaEpoch, serverEpoch);
-    if (fills.size() < MAX_FILL_COUNT && tryRecordAppliedChanges(fill)) {
-      fills.add(fill);
+  CacheFill beginFill(TableName table, List<Key> keys) {
+    writerLock.lock();
+    try {
+      CacheFill fill =
+          new CacheFill(table, keys, getQueryStartPosition(), schemaEpoch, serverEpoch);
+      if (fills.size() < MAX_FILL_COUNT && tryRecordAppliedChanges(fill)) {
+        fills.add(fill);
+      }
+      return fill;
+    } finally {
+      unlockWriter();
     }
-    return fill;
   }
 
   /**
    * Offers a query's result for admission. Returns false if {@code visible} was void during the
    * query, which may then have run on a restarted server with an older state.
    */
-  synchronized boolean completeFill(CacheFill fill, RowSet result) {
-    if (fills.contains(fill)) {
-      fill.setResult(result);
-      if (fill.tryAdmit(store, position) || !fitsRetentionLimit(result)) {
-        fills.remove(fill);
+  boolean completeFill(CacheFill fill, RowSet result) {
+    writerLock.lock();
+    try {
+      if (fills.contains(fill)) {
+        fill.setResult(result);
+        if (fill.tryAdmit(store, position) || !fitsRetentionLimit(result)) {
+          fills.remove(fill);
+        }
       }
+      return fill.serverEpoch == serverEpoch;
+    } finally {
+      unlockWriter();
     }
-    return fill.serverEpoch == serverEpoch;
   }
 
   /** Ends a failed query. Returns false in the same case as {@link #completeFill}. */
-  synchronized boolean abandonFill(CacheFill fill) {
-    fills.remove(fill);
-    return fill.serverEpoch == serverEpoch;
+  boolean abandonFill(CacheFill fill) {
+    writerLock.lock();
+    try {
+      fills.remove(fill);
+      return fill.serverEpoch == serverEpoch;
+    } finally {
+      unlockWriter();
+    }
+  }
+
+  /** Runs {@code listener}, which must not block, after the cache has followed the event gate. */
+  void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  void removeListener(Runnable listener) {
+    listeners.remove(listener);
   }
 
   long getPosition() {
@@ -143,8 +182,8 @@ public final class RowCache implements VisibilityObserver {
     return store.getSizeBytes();
   }
 
-  synchronized long getClearCount() {
-    return clearCount;
+  long getClearCount() {
+    return clearCount.get();
   }
 
   /** Limits the results that wait for admission to a quarter of the capacity in all. */
@@ -175,8 +214,29 @@ public final class RowCache implements VisibilityObserver {
     return true;
   }
 
+  private void unlockWriter() {
+    writerLock.unlock();
+    followEventGate();
+  }
+
+  /** Leaves the work to the lock's holder, because a consensus thread must not wait for a fill. */
+  private void followEventGate() {
+    while (visiblePosition != Watermark.VOID
+        && position < emittablePosition.get()
+        && writerLock.tryLock()) {
+      try {
+        if (visiblePosition != Watermark.VOID) {
+          applyTransactions();
+        }
+      } finally {
+        writerLock.unlock();
+      }
+      listeners.forEach(Runnable::run);
+    }
+  }
+
   private void applyTransactions() {
-    long targetPosition = Math.max(visiblePosition, emittablePosition);
+    long targetPosition = Math.max(visiblePosition, emittablePosition.get());
     if (position == Watermark.VOID) {
       clearAt(targetPosition);
     }
@@ -216,7 +276,7 @@ public final class RowCache implements VisibilityObserver {
     positionLock.unlockWrite(stamp);
     fills.clear();
     lastClearPosition = newPosition;
-    clearCount++;
+    clearCount.incrementAndGet();
     schemaEpoch++;
   }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.server.stream.DecodedTransaction;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -173,6 +175,35 @@ class RowCacheTest {
 
     assertThat(results.get(0).rows()).containsExactly(Row.of(SCHEMA, 1, "new"));
     assertThat(shard.watermarks().visible().get()).isZero();
+  }
+
+  @Test
+  void eventGateLeavesItsTransactionsToTheThreadThatHoldsTheLock() {
+    CompletableFuture<Void> lockHeld = new CompletableFuture<>();
+    CompletableFuture<Void> gateOpened = new CompletableFuture<>();
+    Thread testThread = Thread.currentThread();
+    RowCache cache =
+        new RowCache(
+            1 << 20,
+            position -> {
+              if (!Thread.currentThread().equals(testThread)) {
+                lockHeld.complete(null);
+                gateOpened.orTimeout(1, TimeUnit.MINUTES).join();
+              }
+              return new DecodedTransaction(position, List.of());
+            });
+    cache.prepareVisible(0);
+    cache.prepareEmittable(1);
+    List<Long> notifiedPositions = new ArrayList<>();
+    cache.addListener(() -> notifiedPositions.add(cache.getPosition()));
+    var fill = CompletableFuture.supplyAsync(() -> cache.beginFill(TABLE, createKeys(1)));
+    lockHeld.orTimeout(1, TimeUnit.MINUTES).join();
+
+    cache.prepareEmittable(2);
+    gateOpened.complete(null);
+    fill.join();
+
+    assertThat(notifiedPositions).containsExactly(2L);
   }
 
   @Test
