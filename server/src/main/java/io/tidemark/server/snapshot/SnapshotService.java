@@ -22,6 +22,7 @@ import io.tidemark.server.read.RowSizeGuard;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.snapshot.SnapshotReader.EncodedChunk;
 import io.tidemark.server.stream.BatchEncoder;
+import io.tidemark.server.stream.BatchPacer;
 import io.tidemark.server.stream.EventFilter;
 import io.tidemark.server.stream.EventFormat;
 import io.tidemark.server.stream.EventReader;
@@ -53,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotService implements SnapshotSource, AutoCloseable {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
   private static final long CONFLICT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+  private static final int PACED_ROW_BYTES = 320;
 
   /** The scanner of one snapshot, how its rows are encoded, and the size of its last chunk. */
   private static final class Scan {
@@ -75,7 +77,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
   private final HikariDataSource connections;
   // Its queue holds at most one task per snapshot.
   private final ScheduledExecutorService executor;
-  private final ScanPacer pacer;
+  private final BatchPacer pacer;
   private final List<Principal> activePrincipals = new ArrayList<>();
   private final Counter scannedRows;
 
@@ -94,7 +96,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     this.executor =
         Executors.newScheduledThreadPool(
             settings.scanThreads(), new DefaultThreadFactory("tidemark-snapshot", true));
-    this.pacer = new ScanPacer(settings.rowsPerSecond(), System.nanoTime());
+    this.pacer = new BatchPacer(settings.rowsPerSecond(), PACED_ROW_BYTES, System::nanoTime);
     this.scannedRows =
         Counter.builder("tidemark.snapshot.rows")
             .description("Rows read for snapshots")
@@ -132,12 +134,12 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
         () -> {
           var result = new CompletableFuture<EncodedChunk>();
           result.whenComplete((chunk, failure) -> onReadable.run());
-          long nowNs = System.nanoTime();
+
           long delayNs =
               subscriptionCount.getAsLong() > getActiveCount()
-                  ? pacer.reserveDelayNs(scan.lastRowCount, scan.lastByteCount, nowNs)
+                  ? pacer.reserveDelayNs(scan.lastRowCount, scan.lastByteCount)
                   : 0;
-          submitScan(scan, result, nowNs + delayNs);
+          submitScan(scan, result, System.nanoTime() + delayNs);
           return result;
         },
         () -> removeSnapshot(request.principal()));

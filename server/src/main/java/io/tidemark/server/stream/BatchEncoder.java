@@ -36,15 +36,28 @@ public final class BatchEncoder {
   /** An upper bound of what the binary encoding adds to the values of a row event. */
   private static final int BINARY_ENVELOPE_BYTES = 160;
 
+  private static final ThreadLocal<ByteBuf> THREAD_BUFFER =
+      ThreadLocal.withInitial(Unpooled::buffer);
+
   private final EventFormat format;
   private final ByteBuf buffer;
+  private final boolean usesThreadBuffer;
   private final List<EventHeader> headers = new ArrayList<>();
   private @Nullable JsonGenerator generator;
   private @Nullable LargeEvent largeEvent;
 
-  BatchEncoder(EventFormat format, int capacityBytes) {
+  private BatchEncoder(EventFormat format, ByteBuf buffer, boolean usesThreadBuffer) {
     this.format = format;
-    this.buffer = Unpooled.buffer(capacityBytes);
+    this.buffer = buffer;
+    this.usesThreadBuffer = usesThreadBuffer;
+  }
+
+  /** Creates an encoder for a batch of unknown size. A thread can use one at a time. */
+  static BatchEncoder createWithThreadBuffer(EventFormat format) {
+    ByteBuf buffer = THREAD_BUFFER.get();
+    // Only build returns the buffer, so that a thread never keeps one that has grown large.
+    THREAD_BUFFER.remove();
+    return new BatchEncoder(format, buffer.clear(), true);
   }
 
   /** Encodes {@code events} as a batch that ends at {@code endToken}. */
@@ -53,7 +66,9 @@ public final class BatchEncoder {
     for (ChangeEvent event : events) {
       capacityBytes += BINARY_ENVELOPE_BYTES + countValueBytes(event);
     }
-    var encoder = new BatchEncoder(format, (int) Math.min(capacityBytes, LARGE_EVENT_BYTES));
+    var encoder =
+        new BatchEncoder(
+            format, Unpooled.buffer((int) Math.min(capacityBytes, LARGE_EVENT_BYTES)), false);
     events.forEach(encoder::addEvent);
     return encoder.build(endToken);
   }
@@ -117,7 +132,11 @@ public final class BatchEncoder {
     byte[] data = buffer.array();
     boolean isNeedlesslyHumongous =
         data.length >= HUMONGOUS_BYTES && buffer.writerIndex() < HUMONGOUS_BYTES;
-    if (isNeedlesslyHumongous || buffer.writableBytes() > data.length / 3) {
+    boolean isBufferReused = usesThreadBuffer && data.length <= LARGE_EVENT_BYTES;
+    if (isBufferReused) {
+      THREAD_BUFFER.set(buffer);
+    }
+    if (isBufferReused || isNeedlesslyHumongous || buffer.writableBytes() > data.length / 3) {
       data = Arrays.copyOf(data, buffer.writerIndex());
     }
     if (largeEvent != null) {

@@ -11,9 +11,7 @@ import io.tidemark.server.log.Genesis;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +61,7 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
       SnapshotSource snapshots,
       StreamSettings settings,
       MeterRegistry registry,
-      Executor replayExecutor,
+      ReplayExecutor replayExecutor,
       LongSupplier clockNs) {
     this.shard = shard;
     this.log = log;
@@ -75,7 +73,14 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     this.tail = new EventTail(shard, log, failures, settings.tailBytes());
     this.replayCache =
         new ReplayCache(
-            log, failures, watermarks.emittable(), tail::isRecent, replayExecutor, settings);
+            log,
+            failures,
+            watermarks.emittable(),
+            tail::isRecent,
+            this::hasSeveralSubscriptions,
+            replayExecutor,
+            settings,
+            clockNs);
     this.metrics = StreamMetrics.register(registry, tail, replayCache);
   }
 
@@ -154,17 +159,17 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     return emittable > 0 ? emittable : watermarks.visible().get();
   }
 
-  private static Executor createReplayExecutor(int threadCount) {
+  private boolean hasSeveralSubscriptions() {
+    return metrics.subscriptionCount().sum() > 1;
+  }
+
+  private static ReplayExecutor createReplayExecutor(int threadCount) {
     // ReplayCache bounds the queue.
     var executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("tidemark-replay", true));
+        new ScheduledThreadPoolExecutor(
+            threadCount, new DefaultThreadFactory("tidemark-replay", true));
+    executor.setKeepAliveTime(30, TimeUnit.SECONDS);
     executor.allowCoreThreadTimeOut(true);
-    return executor;
+    return (task, delayNs) -> executor.schedule(task, delayNs, TimeUnit.NANOSECONDS);
   }
 }

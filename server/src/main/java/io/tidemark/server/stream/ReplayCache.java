@@ -10,8 +10,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplayCache {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final int PACED_EVENT_BYTES = 1024;
 
   /** A pending or cached batch. The cache's lock guards the mutable fields. */
   private static final class Load {
@@ -33,6 +35,7 @@ final class ReplayCache {
     int prefetchCount;
     long retainedBytes;
     boolean isRequested;
+    boolean isPaced;
 
     Load(BatchKey key) {
       this.key = key;
@@ -42,7 +45,9 @@ final class ReplayCache {
   private final DecodeFailures failures;
   private final Watermark emittable;
   private final LongPredicate isInTail;
-  private final Executor executor;
+  private final BooleanSupplier hasSeveralSubscriptions;
+  private final ReplayExecutor executor;
+  private final BatchPacer pacer;
   private final StreamSettings settings;
   private final SuspendedReaders readers;
 
@@ -59,18 +64,25 @@ final class ReplayCache {
   private @Nullable BatchKey nextSequentialKey;
   // The size of the batches that were requested in sequence, with no other request between them.
   private long sequentialBytes;
+  // The last paced batch, which predicts the size of the next one.
+  private int pacedEventCount;
+  private long pacedBytes;
 
   ReplayCache(
       CommittedLog log,
       DecodeFailures failures,
       Watermark emittable,
       LongPredicate isInTail,
-      Executor executor,
-      StreamSettings settings) {
+      BooleanSupplier hasSeveralSubscriptions,
+      ReplayExecutor executor,
+      StreamSettings settings,
+      LongSupplier clockNs) {
     this.failures = failures;
     this.emittable = emittable;
     this.isInTail = isInTail;
+    this.hasSeveralSubscriptions = hasSeveralSubscriptions;
     this.executor = executor;
+    this.pacer = new BatchPacer(settings.prefetchEventsPerSecond(), PACED_EVENT_BYTES, clockNs);
     this.settings = settings;
     this.readers = new SuspendedReaders(log, HEAP_BYTES / 8);
   }
@@ -84,7 +96,7 @@ final class ReplayCache {
     }
     Load load = loads.get(key);
     if (load == null) {
-      load = startLoad(key, 0);
+      load = startLoad(key, 0, false);
     }
     load.isRequested = true;
     return load.result;
@@ -146,7 +158,11 @@ final class ReplayCache {
     Load load = loads.get(key);
     if (load == null) {
       if (loads.size() - completedLoads.size() < getMaxPrefetchCount()) {
-        startLoad(key, rangeCount - 1);
+        // Live subscribers wait for the batches within a large transaction.
+        startLoad(
+            key,
+            rangeCount - 1,
+            key.afterToken().isEndOfPosition() && hasSeveralSubscriptions.getAsBoolean());
       }
     } else if (load.nextRangeKey != null) {
       prefetchRanges(load.nextRangeKey, rangeCount - 1);
@@ -155,11 +171,13 @@ final class ReplayCache {
     }
   }
 
-  private Load startLoad(BatchKey key, int prefetchCount) {
+  private Load startLoad(BatchKey key, int prefetchCount, boolean isPaced) {
     Load load = new Load(key);
     load.prefetchCount = prefetchCount;
     loads.put(key, load);
-    executor.execute(() -> runLoad(load));
+    load.isPaced = isPaced;
+    executor.scheduleTask(
+        () -> runLoad(load), isPaced ? pacer.reserveDelayNs(pacedEventCount, pacedBytes) : 0);
     return load;
   }
 
@@ -203,6 +221,10 @@ final class ReplayCache {
     loadedBytes += load.retainedBytes;
     retainedBytes += load.retainedBytes;
     decodedEventCount += batch.getEventCount();
+    if (load.isPaced) {
+      pacedEventCount = batch.getEventCount();
+      pacedBytes = load.retainedBytes;
+    }
     while (retainedBytes > settings.replayCacheBytes()) {
       evictLoad(completedLoads.remove());
     }

@@ -43,10 +43,7 @@ final class ReplayDecoder implements AutoCloseable {
    * no batch with another one, so all of its subscribers request the same batches.
    */
   EncodedBatch readBatch(LargeEventLimiter limiter) {
-    // The last event of a full batch exceeds the target.
-    var encoder =
-        new BatchEncoder(
-            format, isAtLargeTransaction ? TARGET_BATCH_BYTES * 17 / 16 : TARGET_BATCH_BYTES / 4);
+    BatchEncoder encoder = BatchEncoder.createWithThreadBuffer(format);
     Token startToken = resumeToken;
     try {
       readSmallTransactions(encoder);

@@ -44,6 +44,7 @@ class EventPipelineTest {
   private static final Principal ORDERS_ONLY =
       new Principal("orders", List.of("shop.orders"), false);
   private static final long HISTORY_ID = TestTransactions.GENESIS.historyId();
+  private static final int EVENTS_PER_SECOND = 100;
 
   private record LoggedEvent(Token token, Insert insert, int eventCount) {}
 
@@ -55,6 +56,7 @@ class EventPipelineTest {
   private TestLog log;
   private EventPipeline pipeline;
   private long nowNs;
+  private long maxReplayDelayNs;
 
   @BeforeEach
   void openLog(@TempDir Path directory) throws IOException {
@@ -127,7 +129,7 @@ class EventPipelineTest {
 
   @Test
   void evictsTheBatchesOfASoleSubscriberOnceItHasReadThem() {
-    createPipeline(new StreamSettings(1000, 4 << 20, 1));
+    createPipeline(new StreamSettings(1000, 4 << 20, 1, EVENTS_PER_SECOND));
     for (int count = 0; count < 40; count++) {
       commitInserts(ORDERS, 1, 300_000);
     }
@@ -143,8 +145,27 @@ class EventPipelineTest {
   }
 
   @Test
+  void pacesOnlyAReplayBesideAnotherSubscription() {
+    createPipeline(new StreamSettings(1000, 4 << 20, 1, EVENTS_PER_SECOND));
+    for (int count = 0; count < 40; count++) {
+      commitInserts(ORDERS, 1, 300_000);
+    }
+    openGate();
+    Subscriber soleSubscriber = subscribe(StartPosition.earliest());
+    soleSubscriber.drainEvents();
+    Subscriber liveSubscriber = subscribe(StartPosition.after(Token.endOf(HISTORY_ID, 0, 40)));
+    commitInserts(ORDERS, 500, 8000);
+    openGate();
+    assertThat(liveSubscriber.drainEvents()).isEqualTo(500);
+    assertThat(maxReplayDelayNs).isZero();
+
+    assertThat(subscribe(StartPosition.earliest()).drainEvents()).isEqualTo(540);
+    assertThat(maxReplayDelayNs).isPositive();
+  }
+
+  @Test
   void deliversARowThatExceedsEveryCache() {
-    createPipeline(new StreamSettings(1000, 1000, 1));
+    createPipeline(new StreamSettings(1000, 1000, 1, EVENTS_PER_SECOND));
     commitInserts(ORDERS, 2, 5 << 20);
     openGate();
     for (EventFormat format : EventFormat.values()) {
@@ -194,7 +215,8 @@ class EventPipelineTest {
   void deliversEachEventOnceInOrderUnderARandomSchedule(RepetitionInfo repetition) {
     Random random = new Random(repetition.getCurrentRepetition());
     createPipeline(
-        new StreamSettings(1L << random.nextInt(10, 25), 1L << random.nextInt(10, 25), 2));
+        new StreamSettings(
+            1L << random.nextInt(10, 25), 1L << random.nextInt(10, 25), 2, EVENTS_PER_SECOND));
     List<Subscriber> subscribers = new ArrayList<>(List.of(subscribe(StartPosition.earliest())));
     commitInserts(ORDERS, 1, 1);
     for (int step = 0; step < 4000; step++) {
@@ -237,7 +259,10 @@ class EventPipelineTest {
             null,
             settings,
             registry,
-            replayTasks::add,
+            (task, delayNs) -> {
+              replayTasks.add(task);
+              maxReplayDelayNs = Math.max(maxReplayDelayNs, delayNs);
+            },
             () -> nowNs);
   }
 

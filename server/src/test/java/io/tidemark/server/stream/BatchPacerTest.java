@@ -1,4 +1,4 @@
-package io.tidemark.server.snapshot;
+package io.tidemark.server.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -10,30 +10,32 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
-class ScanPacerTest {
+class BatchPacerTest {
   private static final int ROWS_PER_SECOND = 100_000;
   private static final long DURATION_S = 60;
+  private static final int ROW_BYTES = 320;
+
+  private long nowNs = -TimeUnit.HOURS.toNanos(1);
 
   @RepeatedTest(20)
   void holdsAnyNumberOfSnapshotsAtTheRateAfterAnIdlePeriod(RepetitionInfo repetition) {
     Random random = new Random(repetition.getCurrentRepetition());
-    int rowBytes = random.nextInt(1, 3 * ScanPacer.ROW_BYTES);
-    var pacer = new ScanPacer(ROWS_PER_SECOND, -TimeUnit.HOURS.toNanos(1));
+    int rowBytes = random.nextInt(1, 3 * ROW_BYTES);
+    var pacer = new BatchPacer(ROWS_PER_SECOND, ROW_BYTES, () -> nowNs);
     Queue<Long> chunkEndTimesNs = new PriorityQueue<>();
     random.longs(random.nextInt(1, 10), 0, 1000).forEach(chunkEndTimesNs::add);
 
     long totalRowCount = 0;
     while (chunkEndTimesNs.element() < TimeUnit.SECONDS.toNanos(DURATION_S)) {
-      long nowNs = chunkEndTimesNs.remove();
-      int rowCount = random.nextInt(RowChunk.MAX_ROWS);
-      long delayNs = pacer.reserveDelayNs(rowCount, (long) rowCount * rowBytes, nowNs);
-      long queryNs = random.nextLong(ScanPacer.BURST_NS / 2);
+      nowNs = chunkEndTimesNs.remove();
+      int rowCount = random.nextInt(4096);
+      long delayNs = pacer.reserveDelayNs(rowCount, (long) rowCount * rowBytes);
+      long queryNs = random.nextLong(BatchPacer.BURST_NS / 2);
       chunkEndTimesNs.add(nowNs + delayNs + queryNs);
       totalRowCount += rowCount;
     }
 
-    long expectedRate =
-        ROWS_PER_SECOND * (long) ScanPacer.ROW_BYTES / Math.max(rowBytes, ScanPacer.ROW_BYTES);
+    long expectedRate = ROWS_PER_SECOND * (long) ROW_BYTES / Math.max(rowBytes, ROW_BYTES);
     assertThat(totalRowCount / DURATION_S).isCloseTo(expectedRate, withinPercentage(2));
   }
 }
