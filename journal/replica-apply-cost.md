@@ -65,6 +65,27 @@ the same time and swapped them; three samples of 4 s each.
 The applier's own work is about 0.06 ms per transaction, so 0.09 cores is its floor. A miss after a quiet period waits for up to one batch to be
 applied, about 3 ms at 25 ms; 50 ms would double that to save 0.05 cores.
 
+## The applier's maximum rate
+
+Catch-up from a relay log on the same machine, in samples of 1.2 to 1.4 s. Page flushes make single samples vary widely.
+
+| Applier | tx/s | MySQL cores |
+| --- | --- | --- |
+| One thread, the tracker waits for each transaction (as before) | 6,700 to 16,500, mean 11,500 of six | 1.1 to 1.6 |
+| One thread, the tracker reads once per batch | 8,100 to 15,700, mean 13,000 of six | 0.9 to 1.3 |
+| 4 workers, the same | 9,700 to 16,400, mean 12,900 of six | 2.8 to 3.5 |
+| `GTID_ONLY`, 1 worker (a separate series) | 12,600, 18,000 | 2.0, 2.3 |
+| `GTID_ONLY`, 1 worker, `replica_parallel_type=DATABASE` | 15,600, 17,500 | 1.8 |
+| `GTID_ONLY`, 4 workers | 7,800, 12,600 | 2.6, 3.0 |
+
+`DATABASE` lets the coordinator queue work instead of spinning, but it is deprecated and was run with `replica_preserve_commit_order` off. One thread
+already has nearly twice the needed rate for the least CPU, so the modes stay. Merging a batch into one MySQL transaction would save the commit and the
+position table, a third of the applier's samples, but MySQL records one GTID per transaction, and crash recovery, clones and backups rely on that. It was not built.
+
+The single thread was off the CPU for about 30% of a catch-up. I guessed the extension of undo tablespaces, and `innodb_extend_and_initialize=OFF`
+changed nothing. Off-CPU stacks showed waits of up to 150 ms for page latches, as held during page flushes: 3.4 s of 15 s at 9,000 offered tx/s, and 1.0 s
+with the redo and dirty-page settings of [commit-stalls.md](commit-stalls.md) (one run, side by side).
+
 ## Pacing log entries
 
 A log entry costs wake-ups and fsyncs on three nodes whatever its size. `experiments/replica-apply-cost/entry-pacing.patch` proposes at most one entry

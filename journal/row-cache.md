@@ -5,7 +5,7 @@ even in large batches. So reads come from a cache, which must never be older tha
 
 ## Consistency
 
-The cache is a subset of the state at exactly one position, `visible`. A reader validates against a
+The cache is a subset of the state at exactly one position, at first `visible` and now [the event gate](cache-ahead-of-mysql.md). A reader validates against a
 `StampedLock` that only a change of position takes, so it writes no shared memory.
 
 A query's result belongs to some state between the cache's position at its start and `fed` at its
@@ -67,5 +67,16 @@ The same load then ran at 469,000 misses a second instead of 199,000, with no fa
 868,000, and a backlog from the warm-up that was shrinking (11 to 7.5 s). The machine's other load
 differed between the two runs.
 
-Not done: with 12 connections, 196,000 misses a second ran as 16,000 queries of 12 keys, and the replicas'
-MySQL servers used 6.7 cores. Using more than four connections only when a large batch is waiting should be cheaper.
+## Pacing queries
+
+With 12 connections, 196,000 misses a second ran as 16,000 queries of 12 keys, and the replicas' MySQL servers used 6.7 cores. Using further
+connections only for large batches would hurt a disk-bound server, which needs them for small ones. So beyond a few running queries, starts are
+spaced in time. Cores per replica, node plus MySQL, at 219,000 random reads a second and 12 connections; one run on a busy machine that
+rotated through the settings every 5 s. The first round still drained a backlog, so its batches were full under every setting.
+
+| Unpaced queries, then interval | Rounds 1, 2, 3 |
+| --- | --- |
+| No pacing | 4.9, 5.2, 5.5 |
+| 4, 0.5 ms | 4.7, 5.0, 4.9 |
+| 2, 0.5 ms | 4.7, 4.5, 4.5 |
+| 2, 1 ms (chosen) | 4.9, 4.2, 4.3 |

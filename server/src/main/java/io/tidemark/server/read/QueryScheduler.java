@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,16 +36,32 @@ public final class QueryScheduler {
     void cancel();
   }
 
+  /**
+   * Beyond this many running queries, further ones start at least {@link #MIN_START_INTERVAL_NS}
+   * apart. Slow queries still get every connection, and fast ones get larger batches instead. See
+   * journal/row-cache.md.
+   */
+  private static final int UNPACED_CONCURRENCY = 2;
+
+  private static final long MIN_START_INTERVAL_NS = 1_000_000;
+
   private final RowCache cache;
+  private final LongSupplier clockNs;
   private final RowLoader loader;
   private final IntSupplier maxConcurrency;
   private final QueryQueue queue;
   private int runningCount;
   private long batchCount;
+  private long lastStartTimeNs;
 
   /** Creates a scheduler that runs at most {@code maxConcurrency} loads at a time. */
   public QueryScheduler(
-      RowCache cache, RowLoader loader, IntSupplier maxConcurrency, int maxQueuedKeys) {
+      RowCache cache,
+      RowLoader loader,
+      IntSupplier maxConcurrency,
+      int maxQueuedKeys,
+      LongSupplier clockNs) {
+    this.clockNs = clockNs;
     this.cache = cache;
     this.loader = loader;
     this.maxConcurrency = maxConcurrency;
@@ -71,7 +88,7 @@ public final class QueryScheduler {
                 + "' exceed what query_concurrency and max_queued_keys allow");
       }
       query.callbacks.add(callback);
-      canStartBatch = runningCount < concurrency;
+      canStartBatch = canStartBatch();
     }
     if (canStartBatch) {
       startBatches();
@@ -93,18 +110,26 @@ public final class QueryScheduler {
     }
   }
 
-  private void startBatches() {
+  private boolean canStartBatch() {
+    return runningCount < maxConcurrency.getAsInt()
+        && (runningCount < UNPACED_CONCURRENCY
+            || clockNs.getAsLong() - lastStartTimeNs >= MIN_START_INTERVAL_NS);
+  }
+
+  /** Starts the queries that may run now. Call it periodically while a request waits. */
+  void startBatches() {
     for (List<Query> batch = takeBatch(); batch != null; batch = takeBatch()) {
       startBatch(batch);
     }
   }
 
   private synchronized @Nullable List<Query> takeBatch() {
-    while (queue.hasQueuedQuery() && runningCount < maxConcurrency.getAsInt()) {
+    while (queue.hasQueuedQuery() && canStartBatch()) {
       List<Query> batch = queue.takeBatch(cache.getQueryStartPosition());
       if (!batch.isEmpty()) {
         runningCount++;
         batchCount++;
+        lastStartTimeNs = clockNs.getAsLong();
         return batch;
       }
     }

@@ -287,6 +287,7 @@ public final class ReadDispatcher implements AutoCloseable {
   private void checkDeadlines() {
     isDeadlineCheckScheduled = false;
     drainReadyRequests();
+    reader.scheduler.startBatches();
     try {
       reader.checkServing();
     } catch (TidemarkException e) {

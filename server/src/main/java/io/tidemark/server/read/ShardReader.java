@@ -54,7 +54,7 @@ public final class ShardReader {
             copy.getRole() == NodeRole.PRIMARY
                 ? settings.primaryQueryConcurrency()
                 : settings.queryConcurrency();
-    scheduler = new QueryScheduler(cache, loader, concurrency, settings.maxQueuedKeys());
+    scheduler = new QueryScheduler(cache, loader, concurrency, settings.maxQueuedKeys(), clockNs);
     primaryLimiter = new RateLimiter(settings.primaryKeysPerSecond(), clockNs);
     metrics = new ReadMetrics(registry, copy.shard(), cache, scheduler);
     watermarks.addObserver(cache);

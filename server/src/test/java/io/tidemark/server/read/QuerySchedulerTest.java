@@ -15,6 +15,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class QuerySchedulerTest {
@@ -55,6 +56,18 @@ class QuerySchedulerTest {
     assertThat(completeNextLoad()).isEqualTo(createKeys(2, 3, 4));
     Row row = Row.of(SCHEMA, 3, "a");
     assertThat(results.get(2).rows()).containsExactly(row, null, row);
+  }
+
+  @Test
+  void usesFurtherConnectionsOnlyWhileQueriesAreSlow() {
+    AtomicLong clockNs = new AtomicLong();
+    var scheduler = new QueryScheduler(shard.reader.cache, shard, () -> 4, 1_000, clockNs::get);
+    for (long id = 0; id < 40; id++) {
+      scheduler.submitQuery(PRINCIPAL, TABLE, createKeys(id), 0, (rows, error) -> {});
+      clockNs.addAndGet(200_000);
+    }
+
+    assertThat(shard.loads).map(load -> load.keys().size()).containsExactly(1, 1, 5, 5);
   }
 
   @Test
