@@ -21,7 +21,7 @@ A promotion enables the events without logging that. Three things went wrong on 
 
 ## The writer's time zone
 
-A script ran 39 groups of unusual statements and compared dumps, events and reads on all copies. The assumption that a replica stores the
+A script ran about 40 groups of unusual statements and compared dumps, events and reads on all copies. The assumption that a replica stores the
 logged value of a stored generated column was wrong: it computes the value again, in the session that `BEGIN` describes. `BEGIN` has a time
 zone only if the first changing statement used one. Otherwise the applier kept the zone of an earlier transaction, so one session with its
 own zone gave other writers' rows different values on the replicas. The `BEGIN` that the feed made for an XA commit had no variables at all.
@@ -35,9 +35,14 @@ are exact. A writer with its own zone still is not, if MySQL does not log that z
 | Remember each connection's last logged zone | A guess: connection ids repeat, and a session can change its zone back |
 | Read the waiting session's zone from `performance_schema.variables_by_thread` | The likeliest full fix. It needs the performance schema, which nodes turn off, and a query in the commit path |
 
+A second set of statements found that MySQL escapes backslashes in the `CREATE TABLE` that it generates for `CREATE TABLE ... SELECT`, but logs
+the session's `NO_BACKSLASH_ESCAPES`. Replicas got other `ENUM` labels and defaults. The feed clears that mode for generated statements.
+
 ## Tablespace files
 
 `DISCARD TABLESPACE` deletes the file before it logs the statement, and needs only `ALTER`. Replicated, it removed the table's rows from all
 three copies. The capture now refuses it. A rewind cannot restore the file, so a node whose MySQL reports a missing tablespace at its start
 clones a peer. That check needs no marker, and so also covers a crash before the refusal. `innodb_file_per_table=OFF` would let MySQL refuse
 the statement without a failover, but no dropped table would return its disk space.
+
+DDL above 256 KiB is logged in chunks, and bypassed this check and the one for `AUTO_INCREMENT`. The capture now keeps the first 8 MiB for them.

@@ -62,6 +62,7 @@ def measure_cluster() -> None:
     pin_processes(nodes)
     arguments = ["--shards=1", "--consumers=10", "--orders=20000", "--json"]
     arguments += [f"--warmup={WARMUP_S}s", f"--duration={DURATION_S}s"]
+    arguments += ["--client-config", os.environ["TIDEMARK_CLIENT_CONFIG"]]
     command = format_command(CORES[12:16], "bench", *arguments)
     bench = subprocess.Popen(command, stdout=subprocess.PIPE)
     while read_nodes()[0]["durable_position"] < 1000:

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs statements that replicas or a new primary cannot simply repeat, with a heap of 256 MiB. */
 @Timeout(600)
@@ -63,16 +65,19 @@ class EqualCopiesIT {
         "2027-01-02 1,2,3,4,5");
   }
 
-  @Test
-  void refusesToDiscardATablespaceAndKeepsTheRows() throws Exception {
-    cluster.executeSql(0, "CREATE TABLE shop.archive (id INT PRIMARY KEY) SELECT 7 id");
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300_000})
+  void refusesToDiscardATablespaceAndKeepsTheRows(int paddingLength) throws Exception {
+    String table = "shop.archive_" + paddingLength;
+    cluster.executeSql(0, "CREATE TABLE " + table + " (id INT PRIMARY KEY) SELECT 7 id");
     Path logFile = cluster.getLogFile(cluster.waitForPrimary(0).id());
-    assertThatThrownBy(() -> cluster.executeSql(0, "ALTER TABLE shop.archive DISCARD TABLESPACE"))
-        .isInstanceOf(SQLException.class);
+    int logOffset = Files.readString(logFile).length();
+    String discard = "ALTER TABLE " + table + " ".repeat(paddingLength) + " DISCARD TABLESPACE";
+    assertThatThrownBy(() -> cluster.executeSql(0, discard)).isInstanceOf(SQLException.class);
     cluster.waitUntil(
         "the former primary logs the cause",
-        () -> Files.readString(logFile).contains("replace rows outside the log"));
-    cluster.assertAllCopiesReturn("SELECT id FROM shop.archive", "7");
+        () -> Files.readString(logFile).indexOf("replace rows outside the log", logOffset) >= 0);
+    cluster.assertAllCopiesReturn("SELECT id FROM " + table, "7");
   }
 
   @Test

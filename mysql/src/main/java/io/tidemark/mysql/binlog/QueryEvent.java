@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement in the binlog: DDL or transaction control. Immutable. */
 public final class QueryEvent {
+  /** The {@code sql_mode} bit that makes a backslash an ordinary character in strings. */
+  public static final long NO_BACKSLASH_ESCAPES_MODE = 1L << 20;
+
   private static final int THREAD_ID_AND_DURATION_BYTES = 8;
   private static final int USES_TEMPORARY_TABLE_FLAG = 4;
   private static final short UTF8MB4_COLLATION_ID = 255;
@@ -27,6 +30,7 @@ public final class QueryEvent {
   private final String database;
   private final int errorCode;
   private final long sqlMode;
+  private final int sqlModeOffset;
   private final int clientCollationId;
   private final int clientCollationOffset;
   private final @Nullable String timeZone;
@@ -40,13 +44,17 @@ public final class QueryEvent {
     errorCode = Short.toUnsignedInt(body.getShort());
     int statusEnd = Short.toUnsignedInt(body.getShort()) + body.position();
     long mode = 0;
+    int modeOffset = 0;
     int collationId = 0;
     int collationOffset = 0;
     while (collationId == 0 && body.position() < statusEnd) {
       int code = Byte.toUnsignedInt(body.get());
       switch (code) {
         case FLAGS2_CODE, AUTO_INCREMENT_CODE -> body.position(body.position() + Integer.BYTES);
-        case SQL_MODE_CODE -> mode = body.getLong();
+        case SQL_MODE_CODE -> {
+          modeOffset = body.position();
+          mode = body.getLong();
+        }
         case CATALOG_CODE -> body.position(Byte.toUnsignedInt(body.get()) + body.position());
         case CHARSET_CODE -> {
           collationOffset = body.position();
@@ -57,7 +65,7 @@ public final class QueryEvent {
                 "Query event has status variable " + code + " before its character set");
       }
     }
-    sqlMode = mode;
+    sqlModeOffset = modeOffset;
     clientCollationOffset = collationOffset;
     body.position(collationOffset == 0 ? statusEnd : collationOffset + CHARSET_BYTES);
     timeZone = acceptStatusCode(body, statusEnd, TIME_ZONE_CODE) ? readShortString(body) : null;
@@ -69,6 +77,7 @@ public final class QueryEvent {
         startsWith("CREATE TABLE ")
             && isGenerated(getStatement(StandardCharsets.UTF_8), usesTemporaryTable);
     clientCollationId = isGeneratedCreateTable ? UTF8MB4_COLLATION_ID : collationId;
+    sqlMode = isGeneratedCreateTable ? mode & ~NO_BACKSLASH_ESCAPES_MODE : mode;
   }
 
   /**
@@ -82,7 +91,8 @@ public final class QueryEvent {
   }
 
   /**
-   * Returns the body of {@code event} with the character set that its statement really has.
+   * Returns the body of {@code event} with the character set and mode that its statement really
+   * has.
    *
    * @param defaultTimeZone the time zone to add if the event has none, or null
    * @param newStatement an ASCII statement that replaces the event's own, or null
@@ -116,6 +126,7 @@ public final class QueryEvent {
                 (short) (original.getShort(STATUS_LENGTH_OFFSET) + timeZoneVariable.length));
     if (query.isGeneratedCreateTable) {
       body.putShort(query.clientCollationOffset, UTF8MB4_COLLATION_ID);
+      body.putLong(query.sqlModeOffset, query.sqlMode);
     }
     return body.array();
   }
@@ -169,7 +180,8 @@ public final class QueryEvent {
 
   /**
    * Returns whether MySQL generated the statement, for {@code CREATE TABLE ... SELECT} or for
-   * {@code LIKE} a temporary table. It then writes UTF-8, but logs the client's character set.
+   * {@code LIKE} a temporary table. It then writes UTF-8 with backslash escapes, but logs the
+   * client's character set and {@code sql_mode}.
    */
   boolean isGeneratedCreateTable() {
     return isGeneratedCreateTable;

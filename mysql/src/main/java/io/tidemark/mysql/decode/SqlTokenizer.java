@@ -8,7 +8,6 @@ import java.util.Locale;
 /** Splits a statement that MySQL has accepted into tokens, skipping comments. Not thread-safe. */
 final class SqlTokenizer {
   private static final long ANSI_QUOTES_MODE = 1L << 2;
-  private static final long NO_BACKSLASH_ESCAPES_MODE = 1L << 20;
   private static final int VERSION_DIGITS = 5;
 
   private final String sql;
@@ -119,7 +118,7 @@ final class SqlTokenizer {
 
   private String readQuoted(char quote) {
     boolean isIdentifier = quote == '`' || (quote == '"' && (sqlMode & ANSI_QUOTES_MODE) != 0);
-    boolean hasEscapes = !isIdentifier && (sqlMode & NO_BACKSLASH_ESCAPES_MODE) == 0;
+    boolean hasEscapes = !isIdentifier && (sqlMode & QueryEvent.NO_BACKSLASH_ESCAPES_MODE) == 0;
     StringBuilder content = new StringBuilder();
     while (position < sql.length()) {
       char character = sql.charAt(position++);

@@ -35,6 +35,10 @@ final class BinlogStatement {
   private static final int ROWS_FLAGS_OFFSET = 6;
   private static final byte STATEMENT_END_FLAG = 1;
 
+  /** Smaller events share statements of about this size, which saves round trips. */
+  private static final int BATCH_BYTES = 128 << 10;
+
+  private final ByteArrayOutputStream batch = new ByteArrayOutputStream();
   private final PacketReader reader;
   private final PacketWriter writer;
 
@@ -47,14 +51,15 @@ final class BinlogStatement {
   /** Declares the format of the events that follow on this connection. */
   void executeFormatDescription() throws SQLException, IOException {
     byte[] body = FeedEventWriter.encodeFormatDescription();
-    executeEvent(
-        new byte[0],
+    writeBase64Line(
+        batch,
         FeedEventWriter.createHeader(EventType.FORMAT_DESCRIPTION),
         new ByteArrayInputStream(body),
         body.length);
+    finishStatement(beginStatement(0));
   }
 
-  /** Executes each rows event of {@code events} as a statement of its own. */
+  /** Executes each rows event of {@code events} after the table maps of its statement. */
   void executeRows(StreamEventReader events) throws SQLException, IOException {
     ByteArrayOutputStream tableMaps = new ByteArrayOutputStream();
     boolean hasRows = false;
@@ -66,35 +71,49 @@ final class BinlogStatement {
           tableMaps.reset();
           hasRows = false;
         }
-        writeBase64(tableMaps, event.getHeader(), event.getBody(), event.getBodyLength());
-        tableMaps.write('\n');
+        writeBase64Line(tableMaps, event.getHeader(), event.getBody(), event.getBodyLength());
+
       } else if (EventType.isRows(event.getType())) {
         hasRows = true;
         byte[] start = event.getBody().readNBytes(ROWS_FLAGS_OFFSET + 1);
         start[ROWS_FLAGS_OFFSET] |= STATEMENT_END_FLAG;
         InputStream body =
             new SequenceInputStream(new ByteArrayInputStream(start), event.getBody());
-        executeEvent(tableMaps.toByteArray(), event.getHeader(), body, event.getBodyLength());
+        tableMaps.writeTo(batch);
+        addEvent(event.getHeader(), body, event.getBodyLength());
       }
+    }
+    if (batch.size() > 0) {
+      finishStatement(beginStatement(0));
     }
   }
 
-  private void executeEvent(
-      byte[] encodedTableMaps, byte[] header, InputStream body, int bodyLength)
+  private void addEvent(byte[] header, InputStream body, int bodyLength)
       throws SQLException, IOException {
-    int encodedLength = (getEventLength(bodyLength) + 2) / 3 * 4;
-    writer.setSequenceId(0);
-    writer.beginPacket(PREFIX.length + encodedTableMaps.length + encodedLength + SUFFIX.length);
-    OutputStream payload = new PayloadStream();
-    payload.write(PREFIX);
-    payload.write(encodedTableMaps);
-    writeBase64(payload, header, body, bodyLength);
-    payload.write(SUFFIX);
-    writer.flush();
-    readResponse();
+    int lineLength = (getEventLength(bodyLength) + 2) / 3 * 4 + 1;
+    if (batch.size() + lineLength < BATCH_BYTES) {
+      writeBase64Line(batch, header, body, bodyLength);
+    } else {
+      OutputStream payload = beginStatement(lineLength);
+      writeBase64Line(payload, header, body, bodyLength);
+      finishStatement(payload);
+    }
   }
 
-  private void readResponse() throws SQLException, IOException {
+  /** Starts a statement with the batch. The caller adds {@code furtherBytes} of base64 lines. */
+  private OutputStream beginStatement(int furtherBytes) throws IOException {
+    writer.setSequenceId(0);
+    writer.beginPacket(PREFIX.length + batch.size() + furtherBytes + SUFFIX.length);
+    OutputStream payload = new PayloadStream();
+    payload.write(PREFIX);
+    batch.writeTo(payload);
+    batch.reset();
+    return payload;
+  }
+
+  private void finishStatement(OutputStream payload) throws SQLException, IOException {
+    payload.write(SUFFIX);
+    writer.flush();
     reader.beginPacket();
     if (reader.read() != OK_MARKER) {
       reader.skipNBytes(ERROR_CODE_AND_STATE_BYTES);
@@ -104,7 +123,7 @@ final class BinlogStatement {
     reader.transferTo(OutputStream.nullOutputStream());
   }
 
-  private static void writeBase64(
+  private static void writeBase64Line(
       OutputStream target, byte[] header, InputStream body, int bodyLength) throws IOException {
     try (var event = new CheckedOutputStream(Base64.getEncoder().wrap(target), new CRC32())) {
       event.write(header, 0, BinlogEvent.LENGTH_OFFSET);
@@ -114,6 +133,7 @@ final class BinlogStatement {
       body.transferTo(event);
       writeInt(event, (int) event.getChecksum().getValue());
     }
+    target.write('\n');
   }
 
   private static void writeInt(OutputStream target, int value) throws IOException {

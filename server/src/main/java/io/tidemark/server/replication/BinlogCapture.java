@@ -3,12 +3,15 @@ package io.tidemark.server.replication;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.tidemark.mysql.binlog.AccountStatements;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.decode.Change;
@@ -139,7 +142,9 @@ public final class BinlogCapture extends ReplicationTask {
   private void addTransaction(TransactionInfo info, byte[] bytes) throws IOException {
     capturedBytes.increment((double) info.sizeBytes());
     if (bytes.length < info.sizeBytes()) {
+      ByteBuf leadingBytes = buffer.takeLeadingBytes();
       if (info.kind() == TransactionKind.DDL) {
+        checkLargeDdl(new BinlogTransaction(info, ByteBufUtil.getBytes(leadingBytes)));
         catalogTracker.addDdl(info.gtid(), null);
       }
       proposeAndAcknowledge(
@@ -176,22 +181,44 @@ public final class BinlogCapture extends ReplicationTask {
   private void addDdl(BinlogTransaction transaction) throws IOException {
     List<Change> changes = decodeChanges(transaction);
     if (changes != null && !changes.isEmpty()) {
-      TablespaceTransfers.checkDdl(transaction);
-      try {
-        RowNumberingGuard.checkDdl(transaction, changes.get(0), catalogTracker, log);
-      } catch (SQLException e) {
-        throw new IOException("Cannot read the definition of " + changes.get(0).table(), e);
-      }
+      checkDdl(transaction, changes.get(0));
     }
     catalogTracker.addDdl(transaction.info().gtid(), changes);
   }
 
+  /** Checks the statement in {@code start}, which has only the first bytes of its transaction. */
+  private void checkLargeDdl(BinlogTransaction start) throws IOException {
+    try (ChangeReader reader = openChanges(start)) {
+      Change firstChange = reader.next();
+      if (firstChange != null) {
+        checkDdl(start, firstChange);
+      }
+    } catch (BinlogFormatException e) {
+      throw new UnsupportedTransactionException(
+          start.info().gtid(),
+          "its statement exceeds %d bytes or is malformed: %s"
+              .formatted(ChunkBuffer.MAX_LEADING_BYTES, e.getMessage()));
+    }
+  }
+
+  private void checkDdl(BinlogTransaction transaction, Change firstChange) throws IOException {
+    TablespaceTransfers.checkDdl(transaction);
+    try {
+      RowNumberingGuard.checkDdl(transaction, firstChange, catalogTracker, log);
+    } catch (SQLException e) {
+      throw new IOException("Cannot read the definition of " + firstChange.table(), e);
+    }
+  }
+
+  private ChangeReader openChanges(BinlogTransaction transaction) {
+    return new TransactionDecoder()
+        .openChanges(
+            BinlogEventReader.of(transaction.bytes()), Objects.requireNonNull(loggedCatalog));
+  }
+
   /** Returns null on a decode error, which stops events but not commits. */
   private @Nullable List<Change> decodeChanges(BinlogTransaction transaction) {
-    try (ChangeReader reader =
-        new TransactionDecoder()
-            .openChanges(
-                BinlogEventReader.of(transaction.bytes()), Objects.requireNonNull(loggedCatalog))) {
+    try (ChangeReader reader = openChanges(transaction)) {
       return reader.readAll();
     } catch (BinlogFormatException e) {
       return null;

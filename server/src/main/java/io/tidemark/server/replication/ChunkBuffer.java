@@ -1,8 +1,12 @@
 package io.tidemark.server.replication;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Collects one transaction's bytes, and passes on full chunks if it has more. Not thread-safe. */
 final class ChunkBuffer extends OutputStream {
@@ -11,6 +15,10 @@ final class ChunkBuffer extends OutputStream {
     void handleChunk(boolean isFirst, byte[] chunk) throws IOException;
   }
 
+  /** How much of a large transaction {@link #takeLeadingBytes} returns. */
+  static final int MAX_LEADING_BYTES = 8 << 20;
+
+  private final List<byte[]> leadingChunks = new ArrayList<>();
   private final byte[] buffer;
   private final ChunkHandler handler;
   private int length;
@@ -31,7 +39,9 @@ final class ChunkBuffer extends OutputStream {
     int copiedCount = 0;
     while (copiedCount < byteCount) {
       if (length == buffer.length) {
-        handler.handleChunk(isFirstChunk, buffer.clone());
+        byte[] chunk = buffer.clone();
+        retainIfLeading(chunk);
+        handler.handleChunk(isFirstChunk, chunk);
         isFirstChunk = false;
         length = 0;
       }
@@ -45,8 +55,24 @@ final class ChunkBuffer extends OutputStream {
   /** Returns the bytes that the handler has not received, and starts the next transaction. */
   byte[] takeRemainder() {
     byte[] remainder = Arrays.copyOf(buffer, length);
+    if (!isFirstChunk) {
+      retainIfLeading(remainder);
+    }
     length = 0;
     isFirstChunk = true;
     return remainder;
+  }
+
+  /** Returns and releases the first chunks of the large transaction that has just ended. */
+  ByteBuf takeLeadingBytes() {
+    ByteBuf bytes = Unpooled.wrappedBuffer(leadingChunks.toArray(byte[][]::new));
+    leadingChunks.clear();
+    return bytes;
+  }
+
+  private void retainIfLeading(byte[] chunk) {
+    if (leadingChunks.size() * buffer.length < MAX_LEADING_BYTES) {
+      leadingChunks.add(chunk);
+    }
   }
 }

@@ -94,6 +94,15 @@ class ReplicaFeedIT extends ReplicationFixture {
   }
 
   @Test
+  void copiedTableKeepsItsBackslashesWithoutBackslashEscapes() throws Exception {
+    write(
+        "SET sql_mode = 'NO_BACKSLASH_ESCAPES'",
+        "CREATE TABLE shop.paths (label ENUM('a\\b')) SELECT 'a\\b' label");
+    assertCopiesEqual();
+    assertThat(replica.queryValue("SELECT label FROM shop.paths")).isEqualTo("a\\b");
+  }
+
+  @Test
   void killedReplicaAppliesEachTransactionExactlyOnce() throws Exception {
     write("CREATE TABLE shop.keyless (amount INT)");
     String cycle =
