@@ -21,9 +21,9 @@ public record ClientOptions(
     int maxPendingRequests,
     @Nullable EventLoops eventLoops) {
 
-  /** A 30 s request timeout, a 20 ms hedge delay and 65,536 pending requests per shard. */
+  /** A 30 s request timeout, a 100 ms hedge delay and 65,536 pending requests per shard. */
   public static final ClientOptions DEFAULTS =
-      new ClientOptions("java", Duration.ofSeconds(30), Duration.ofMillis(20), 65_536, null);
+      new ClientOptions("java", Duration.ofSeconds(30), Duration.ofMillis(100), 65_536, null);
 
   private static final int MAX_CLIENT_NAME_LENGTH = 200;
 

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -24,11 +23,6 @@ final class Connector {
   /** A DNS lookup blocks, so it must not run on the event loop that other shards use. */
   private static final Executor RESOLVER =
       new ThreadPerTaskExecutor(new DefaultThreadFactory("tidemark-resolver", true));
-
-  /** Fixed, because an adaptive size shrinks to the results and then splits the events. */
-  private static final int RECEIVE_BUFFER_BYTES = 64 << 10;
-
-  private static final int MAX_READS_PER_ITERATION = 16;
 
   /** A listener of the binary protocol. */
   record Endpoint(String address, boolean usesTls) {}
@@ -101,10 +95,6 @@ final class Connector {
         .group(eventLoop)
         .channel(EventLoops.getChannelClass())
         .option(ChannelOption.TCP_NODELAY, true)
-        .option(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new FixedRecvByteBufAllocator(RECEIVE_BUFFER_BYTES)
-                .maxMessagesPerRead(MAX_READS_PER_ITERATION))
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 3000)
         .handler(initializer)
         .connect(address)

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** The client of a real cluster: one {@link Router} per shard on one event loop. Thread-safe. */
 final class NetworkClient extends TidemarkClient {
   private static final long MIN_TICK_MS = 1;
-  private static final long MAX_TICK_MS = 25;
+  private static final long MAX_TICK_MS = 10;
+  private static final long MAX_CLOCK_STEP_MS = 50;
   private static final int GATEWAYS_PER_CLIENT = 3;
 
   /** Text up to this length fits in a frame at three UTF-8 bytes per character. */
@@ -56,7 +57,7 @@ final class NetworkClient extends TidemarkClient {
     eventLoop = eventLoops.selectEventLoop();
     long tickMs = Math.max(MIN_TICK_MS, Math.min(MAX_TICK_MS, options.hedgeDelay().toMillis() / 2));
     tickNs = MILLISECONDS.toNanos(tickMs);
-    clock = new TickClock(MILLISECONDS.toNanos(2 * MAX_TICK_MS), System.nanoTime());
+    clock = new TickClock(MILLISECONDS.toNanos(MAX_CLOCK_STEP_MS), System.nanoTime());
     Connector connector = new Connector(eventLoops, eventLoop, config, options.clientName());
     for (ClientConfig.Shard shard : config.shards()) {
       pendingRequests.add(new PendingRequests(options.maxPendingRequests()));

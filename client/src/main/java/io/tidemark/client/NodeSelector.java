@@ -22,6 +22,12 @@ final class NodeSelector {
 
   static final long MAX_REBALANCE_DELAY_NS = TimeUnit.SECONDS.toNanos(30);
 
+  // After a short outage a replica is still warm, and its peer may be saturated, so its clients
+  // return sooner. A replica whose outages repeat gets the full delay.
+  private static final long SHORT_OUTAGE_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long REPEATED_OUTAGE_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final int SHORT_OUTAGE_DELAY_DIVISOR = 10;
+
   /** How long a node's first connection may take after another node is ready to serve. */
   static final long FIRST_CONNECT_GRACE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -36,7 +42,11 @@ final class NodeSelector {
   private final int[] preferenceOrder;
   private final NodeState[] states;
   private final long[] changeTimesNs;
+  private final long[] outageStartTimesNs;
+  private final long[] outageEndTimesNs;
+  private final long[] rebalanceTimesNs;
   private final long rebalanceDelayNs;
+  private int previousReplicaMask;
   private int laggingMask;
   private int activeNode = NO_NODE;
   private int primaryNode = NO_NODE;
@@ -48,6 +58,10 @@ final class NodeSelector {
     states = new NodeState[nodeCount];
     Arrays.fill(states, NodeState.FIRST_CONNECT);
     changeTimesNs = new long[nodeCount];
+    outageStartTimesNs = new long[nodeCount];
+    outageEndTimesNs = new long[nodeCount];
+    Arrays.fill(outageEndTimesNs, -REPEATED_OUTAGE_NS);
+    rebalanceTimesNs = new long[nodeCount];
     rebalanceDelayNs = random.nextLong(MIN_REBALANCE_DELAY_NS, MAX_REBALANCE_DELAY_NS);
   }
 
@@ -105,7 +119,6 @@ final class NodeSelector {
 
   void clearLagging(int node, long nowNs) {
     laggingMask &= ~(1 << node);
-    changeTimesNs[node] = nowNs;
     updateActiveNode(nowNs);
   }
 
@@ -113,13 +126,14 @@ final class NodeSelector {
   void updateActiveNode(long nowNs) {
     expireFirstConnects(nowNs);
     int replicaMask = getMask(NodeState.REPLICA) & ~laggingMask;
+    recordOutages(replicaMask, nowNs);
     int preferredNode = findPreferred(replicaMask | getMask(NodeState.FIRST_CONNECT));
     boolean isOnHealthyReplica = activeNode != NO_NODE && (replicaMask & (1 << activeNode)) != 0;
     if (preferredNode == NO_NODE) {
       activeNode = selectFallback(0, 0, true);
     } else if (states[preferredNode] == NodeState.FIRST_CONNECT) {
       activeNode = isOnHealthyReplica ? activeNode : NO_NODE;
-    } else if (!isOnHealthyReplica || nowNs - changeTimesNs[preferredNode] >= rebalanceDelayNs) {
+    } else if (!isOnHealthyReplica || nowNs >= rebalanceTimesNs[preferredNode]) {
       activeNode = preferredNode;
     }
   }
@@ -151,6 +165,24 @@ final class NodeSelector {
       node = findPreferred(getMask(NodeState.REPLICA) & candidateMask);
     }
     return node != NO_NODE ? node : findPreferred(primaryMask);
+  }
+
+  /** Sets the rebalance time of each node that has entered {@code replicaMask}. */
+  private void recordOutages(int replicaMask, long nowNs) {
+    for (int mask = replicaMask ^ previousReplicaMask; mask != 0; mask &= mask - 1) {
+      int node = Integer.numberOfTrailingZeros(mask);
+      if ((replicaMask & (1 << node)) == 0) {
+        outageStartTimesNs[node] = nowNs;
+        continue;
+      }
+      boolean isShort =
+          nowNs - outageStartTimesNs[node] < SHORT_OUTAGE_NS
+              && nowNs - outageEndTimesNs[node] >= REPEATED_OUTAGE_NS;
+      outageEndTimesNs[node] = nowNs;
+      rebalanceTimesNs[node] =
+          nowNs + rebalanceDelayNs / (isShort ? SHORT_OUTAGE_DELAY_DIVISOR : 1);
+    }
+    previousReplicaMask = replicaMask;
   }
 
   private void expireFirstConnects(long nowNs) {

@@ -10,6 +10,7 @@ import io.tidemark.protocol.Token;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,16 +21,20 @@ final class RequestDispatcher {
   /** How long one node may wait for visibility before it must answer NOT_VISIBLE_YET. */
   private static final int ATTEMPT_TIMEOUT_MS = 700;
 
-  /** A node lags if it has not answered this long after another node answered the same request. */
-  private static final long LAG_THRESHOLD_NS = MILLISECONDS.toNanos(250);
+  // A node lags if it has not answered this long after another node answered the same request. Each
+  // client draws its own threshold, so that a short stall moves only some of a replica's clients.
+  private static final long MIN_LAG_THRESHOLD_NS = MILLISECONDS.toNanos(250);
+  private static final long MAX_LAG_THRESHOLD_NS = MILLISECONDS.toNanos(500);
 
-  // Each request earns one unit and each hedge costs ten, so that hedges add at most 10% of load to
-  // a shard whose replicas are both slow.
-  private static final int HEDGE_COST = 10;
+  // Each request earns one unit and each hedge costs twenty, so that hedges add at most 5% of load
+  // to a shard whose replicas are both slow.
+  private static final int HEDGE_COST = 20;
   private static final int MAX_HEDGE_BUDGET = 256 * HEDGE_COST;
 
   private final NodeSet nodes;
   private final long hedgeDelayNs;
+  private final long lagThresholdNs =
+      ThreadLocalRandom.current().nextLong(MIN_LAG_THRESHOLD_NS, MAX_LAG_THRESHOLD_NS);
   private final Queue<Call<?>> calls = new ArrayDeque<>();
 
   /** Shared by the calls that have had no failure, and never modified. */
@@ -160,7 +165,7 @@ final class RequestDispatcher {
         nodes.markLagging(retryState.getFailedMask(), servingNode);
       }
       if (inFlightMask != 0) {
-        nextActionNs = System.nanoTime() + LAG_THRESHOLD_NS;
+        nextActionNs = System.nanoTime() + lagThresholdNs;
         if (servingNode == lastAttemptNode && getStalledMask() == 0) {
           lastHedgedCall = this;
         }
@@ -219,7 +224,7 @@ final class RequestDispatcher {
       if (inFlightMask == 0 || servingNode == NodeSelector.NO_NODE) {
         return false;
       }
-      if (nowNs - nextActionNs < 0 || !isDelayedByNode(LAG_THRESHOLD_NS)) {
+      if (nowNs - nextActionNs < 0 || !isDelayedByNode(lagThresholdNs)) {
         return true;
       }
       nodes.markLagging(inFlightMask, servingNode);

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import static io.tidemark.client.NodeSelector.NO_NODE;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.NodeSelector.NodeState;
@@ -29,6 +30,13 @@ class NodeSelectorTest {
     clients.forEach(client -> client.updateActiveNode(NodeSelector.MAX_REBALANCE_DELAY_NS));
     assertThat(countClients(clients, 0)).isBetween(450L, 550L);
     assertThat(countClients(clients, 1)).isZero();
+  }
+
+  @Example
+  void clientsReturnEarlyOnlyAfterAShortIsolatedOutage() {
+    assertThat(countEarlyReturns(1, 1)).isBetween(450L, 550L);
+    assertThat(countEarlyReturns(1, 3)).isZero();
+    assertThat(countEarlyReturns(2, 1)).isZero();
   }
 
   @Example
@@ -73,6 +81,23 @@ class NodeSelectorTest {
       assertThat(selector.getActiveNode())
           .isIn(healthyReplicas.isEmpty() ? fallback : healthyReplicas);
     }
+  }
+
+  /** Returns how many of 1,000 clients use replica 1, 3 s after the last of its outages. */
+  private static long countEarlyReturns(int outageCount, long outageSeconds) {
+    Random random = new Random(1);
+    List<NodeSelector> clients = Stream.generate(() -> createSelector(random)).limit(1000).toList();
+    for (NodeSelector client : clients) {
+      long nowNs = NodeSelector.MAX_REBALANCE_DELAY_NS;
+      for (int index = 0; index < outageCount; index++) {
+        client.markLagging(1 << 1, 2, nowNs);
+        nowNs += SECONDS.toNanos(outageSeconds);
+        client.clearLagging(1, nowNs);
+        nowNs += SECONDS.toNanos(3);
+        client.updateActiveNode(nowNs);
+      }
+    }
+    return countClients(clients, 1);
   }
 
   private static NodeSelector createSelector(Random random) {
