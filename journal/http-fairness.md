@@ -48,3 +48,17 @@ Wrong guess: uncached reads were a suspect, but queries already took turns betwe
 
 Consumer groups had two queues that one key could fill: list and reset requests, and commands for the log. One key now
 gets half of each. This was found by reading, and not timed.
+
+## Floods above the connection limit
+
+A 128 MiB heap allows 512 connections. The node survived every flood, but some reads of the other key failed under the two that
+exceed that limit. One run each:
+
+| At the limit, the listener | 3,000 connections | 1,000 that reconnect |
+| --- | --- | --- |
+| Closes the connection that was idle longest | 1 of 175 failed; median 10 ms, slowest 345 | 3 of 280 failed; 6 and 44 ms |
+| Closes refused connections first (two runs, on busy cores) | 2 of 84 failed | 40 of 161 failed |
+| Also gives a new connection 250 ms, and stops accepting until it can close one (chosen) | 0 of 56 failed; 73 and 202 ms | 0 of 197 failed; 16 and 38 ms |
+
+A new connection has no key yet, so above the limit it waits in the kernel's backlog among the flood's. With the default
+heap, one more run of this version gave slowest reads of 18 to 114 ms under four of the floods, and 462,000 pipelined reads.

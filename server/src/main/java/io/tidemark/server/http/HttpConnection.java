@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpExchange.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final long MIN_FIRST_REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final HttpExchange.Services services;
   private final Channel channel;
@@ -29,6 +30,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
   private @Nullable HttpExchange exchange;
   private @Nullable ScheduledFuture<?> idleTimer;
   private volatile boolean isIdle = true;
+  private volatile boolean hasResponded;
+  private volatile boolean wasRefused;
   private volatile long idleStartTimeNs = System.nanoTime();
 
   HttpConnection(HttpExchange.Services services, Channel channel, Schedulers schedulers) {
@@ -37,9 +40,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
     this.schedulers = schedulers;
   }
 
-  /** Returns how long the connection has waited for its client, or -1. Thread-safe. */
-  long getIdleDurationNs() {
-    return isIdle ? System.nanoTime() - idleStartTimeNs : -1;
+  /**
+   * Returns a positive priority if the connection may be closed for a new one. A refused client has
+   * the highest, so that a flood displaces its own connections. Thread-safe.
+   */
+  long getEvictionPriority(long nowNs) {
+    long idleDurationNs = getIdleDurationNs(nowNs);
+    if (idleDurationNs < (hasResponded ? 0 : MIN_FIRST_REQUEST_TIMEOUT_NS)) {
+      return 0;
+    }
+    return wasRefused ? Long.MAX_VALUE : idleDurationNs;
   }
 
   boolean hasQueuedRequests() {
@@ -97,7 +107,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
   }
 
   @Override
-  public void handleResponseStarted() {
+  public void handleResponseStarted(boolean isRefused) {
+    wasRefused = isRefused;
+    hasResponded = true;
     idleStartTimeNs = System.nanoTime();
     isIdle = true;
   }
@@ -128,8 +140,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
     return exchange == null || !exchange.isRequestComplete() || exchange.isFinished();
   }
 
+  /** Returns how long the connection has waited for its client, or -1. */
+  private long getIdleDurationNs(long nowNs) {
+    return isIdle ? nowNs - idleStartTimeNs : -1;
+  }
+
   private void checkIdleTimeout() {
-    long remainingNs = services.settings().idleTimeout().toNanos() - getIdleDurationNs();
+    long remainingNs =
+        services.settings().idleTimeout().toNanos() - getIdleDurationNs(System.nanoTime());
     if (remainingNs <= 0) {
       close();
     } else {

@@ -44,8 +44,12 @@ final class HttpExchange {
     /** The request is complete, and a handler is producing the response. */
     void handleDispatched();
 
-    /** The exchange now waits for the client to receive a complete response. */
-    void handleResponseStarted();
+    /**
+     * The exchange now waits for the client to receive a complete response.
+     *
+     * @param isRefused whether the client exceeded a limit or has no valid API key
+     */
+    void handleResponseStarted(boolean isRefused);
 
     /** The socket has accepted the response, and the connection can be reused. */
     void handleResponseSent();
@@ -302,7 +306,9 @@ final class HttpExchange {
     HttpUtil.setContentLength(message, response.body().length);
     isAnswered = true;
     body = Unpooled.EMPTY_BUFFER;
-    listener.handleResponseStarted();
+    listener.handleResponseStarted(
+        message.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+            || message.status().equals(HttpResponseStatus.UNAUTHORIZED));
     channel.writeAndFlush(message).addListener(write -> finishResponse(write.isSuccess()));
   }
 

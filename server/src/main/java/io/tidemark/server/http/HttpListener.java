@@ -17,12 +17,9 @@ import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.stream.EventSource;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +34,7 @@ public final class HttpListener implements AutoCloseable {
       NettyTransport.createEventLoopGroup(1, "tidemark-http-acceptor");
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, Schedulers> schedulers = new HashMap<>();
-  private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+  private final ConnectionLimiter limiter;
 
   /**
    * Creates a listener without routes.
@@ -63,7 +60,8 @@ public final class HttpListener implements AutoCloseable {
                 loop,
                 new Schedulers(
                     new FairScheduler(loop, System::nanoTime), new StreamScheduler(loop, events))));
-    Gauge.builder("tidemark.http.connections", connections, Set::size)
+    this.limiter = new ConnectionLimiter(settings.maxConnections());
+    Gauge.builder("tidemark.http.connections", limiter, ConnectionLimiter::getConnectionCount)
         .description("Open HTTP connections")
         .register(registry);
   }
@@ -78,6 +76,7 @@ public final class HttpListener implements AutoCloseable {
         new ServerBootstrap()
             .group(acceptor, eventLoops)
             .channel(NettyTransport.getServerChannelClass())
+            .handler(limiter)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             // One read of at most 64 KiB per connection and poll of the sockets.
             .childOption(
@@ -106,16 +105,11 @@ public final class HttpListener implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel, @Nullable NodeTls tls) {
-    if (connections.size() >= services.settings().maxConnections()
-        && !closeLongestIdleConnection()) {
-      channel.close();
-      return;
-    }
+
     var connection =
         new HttpConnection(
             services, channel, Objects.requireNonNull(schedulers.get(channel.eventLoop())));
-    connections.add(connection);
-    channel.closeFuture().addListener(closed -> connections.remove(connection));
+    channel.attr(ConnectionLimiter.CONNECTION).set(connection);
     if (tls != null) {
       channel.pipeline().addLast(tls.newListenerHandler(channel.alloc()));
     }
@@ -125,19 +119,5 @@ public final class HttpListener implements AutoCloseable {
             new BoundedRequestDecoder(sharedHeadBytes, connection::hasQueuedRequests),
             new HttpResponseEncoder(),
             connection);
-  }
-
-  /** Closes the connection that has waited longest for its client, if any is waiting. */
-  private boolean closeLongestIdleConnection() {
-    HttpConnection longestIdle =
-        connections.stream()
-            .max(Comparator.comparingLong(HttpConnection::getIdleDurationNs))
-            .orElse(null);
-    if (longestIdle == null || longestIdle.getIdleDurationNs() < 0) {
-      return false;
-    }
-    connections.remove(longestIdle);
-    longestIdle.close();
-    return true;
   }
 }

@@ -140,6 +140,31 @@ class HttpServerTest {
   }
 
   @Test
+  void closesARefusedConnectionBeforeAnOlderOneOfAnotherKey() throws IOException {
+    startServer(SETTINGS);
+    Socket olderSocket = sendText(formatPost(SECOND_KEY, "one"));
+    assertThat(readStatus(olderSocket)).isEqualTo(200);
+    for (int expectedStatus : List.of(200, 200, 429, 429)) {
+      assertThat(readStatus(sendText(formatGet("/stream", FIRST_KEY)))).isEqualTo(expectedStatus);
+    }
+
+    olderSocket.getOutputStream().write(formatPost(SECOND_KEY + CLOSE, "two").getBytes(UTF_8));
+
+    assertThat(readRemaining(olderSocket)).endsWith("two");
+  }
+
+  @Test
+  void servesAClientAfterSilentConnectionsHaveFilledTheLimit() throws IOException {
+    startServer(SETTINGS);
+    for (int count = 0; count < 3 * SETTINGS.maxConnections(); count++) {
+      sendText("");
+    }
+
+    assertThat(exchangeText(formatPost(SECOND_KEY + CLOSE, "served"))).endsWith("served");
+    assertThat(readRemaining(sockets.get(0))).isEmpty();
+  }
+
+  @Test
   void servesAnotherKeyBeforeTheBacklogOfAGreedyKey() throws Exception {
     startServer(new HttpSettings(1, 1000, 100, 200, Duration.ofMinutes(5)));
     BlockingQueue<String> servedKeys = new LinkedBlockingQueue<>();
