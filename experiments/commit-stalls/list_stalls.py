@@ -29,7 +29,7 @@ def sample_writes(directory: str, bench: subprocess.Popen[str]) -> list[tuple[fl
         for pid in pids:
             try:
                 name = Path(f"/proc/{pid}/comm").read_text().strip()
-                total = int(Path(f"/proc/{pid}/io").read_text().split()[1])
+                total = int(Path(f"/proc/{pid}/io").read_text().split()[3])
             except OSError:
                 continue
             writes.append((time.time(), name, total - totals.get(pid, total)))

@@ -57,7 +57,7 @@ def main() -> None:
             (
                 (samples[last][2][column] - samples[first][2][column]) / 1e6,
                 1000 * (samples[last][0] - samples[first][0]),
-                max(sample[1] for sample in samples[first : last + 4]),
+                max(sample[1] for sample in samples[first:last + 4]),
             )
             for first, last in find_bursts(samples, column)
         ]
