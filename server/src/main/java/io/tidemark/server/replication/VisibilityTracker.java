@@ -41,16 +41,20 @@ public final class VisibilityTracker extends ReplicationTask {
   private final Watermarks watermarks;
   private final ExecutedGtidReader gtidReader;
   private final BatchPacer pacer;
+  private final Duration primaryInterval;
   private final Object publicationLock = new Object();
 
   /** The first committed transactions that are not known to be visible, at most one batch. */
   private final Deque<LoggedTransaction> pending = new ArrayDeque<>();
 
+  private long nextPrimaryQueryNs = System.nanoTime();
+
   private VisibilityTracker(
-      MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Runnable failureListener)
+      MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Duration primaryInterval, Runnable failureListener)
       throws SQLException {
     super("visibility-tracker", failureListener);
     this.log = log;
+    this.primaryInterval = primaryInterval;
     this.watermarks = watermarks;
     gtidReader = new ExecutedGtidReader(openConnection(endpoint));
     addResource(this::voidVisible);
@@ -60,11 +64,13 @@ public final class VisibilityTracker extends ReplicationTask {
   /**
    * Starts tracking. Call it once {@code log} has a genesis and has caught up with a leader. The
    * first publication of {@code visible} follows asynchronously.
+   *
+   * @param primaryInterval the minimum time between two queries while the server is the primary
    */
   public static VisibilityTracker start(
-      MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Runnable failureListener)
+      MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Duration primaryInterval, Runnable failureListener)
       throws SQLException {
-    VisibilityTracker tracker = new VisibilityTracker(endpoint, log, watermarks, failureListener);
+    VisibilityTracker tracker = new VisibilityTracker(endpoint, log, watermarks, primaryInterval, failureListener);
     tracker.startThread();
     return tracker;
   }
@@ -102,6 +108,10 @@ public final class VisibilityTracker extends ReplicationTask {
   }
 
   private GtidSet awaitProgress(LogCursor cursor) throws SQLException {
+    // Each publication on a primary costs a notice and wake-ups on all three nodes.
+    while (watermarks.isPrimary() && nextPrimaryQueryNs - System.nanoTime() > 0) {
+      parkThread(Duration.ofNanos(nextPrimaryQueryNs - System.nanoTime()));
+    }
     if (!fillPending(cursor)) {
       awaitCommit(cursor.getPosition() + 1);
     }
@@ -117,6 +127,7 @@ public final class VisibilityTracker extends ReplicationTask {
         break;
       }
     }
+    nextPrimaryQueryNs = System.nanoTime() + primaryInterval.toNanos();
     return gtidReader.awaitExecuted(expected, BATCH_TIMEOUT);
   }
 

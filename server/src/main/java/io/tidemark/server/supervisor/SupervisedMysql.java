@@ -69,6 +69,7 @@ public final class SupervisedMysql implements Database {
   private final Watermarks watermarks;
   private final MeterRegistry registry;
   private final Duration timeout;
+  private final Duration visibilityInterval;
   private final MysqlDataDirectory directory;
   private final AdminSession session;
   private final MysqlAdmin admin;
@@ -97,6 +98,7 @@ public final class SupervisedMysql implements Database {
     this.registry = registry;
     config = createServerConfig(node);
     timeout = settings.mysqlTimeout();
+    visibilityInterval = settings.visibilityInterval();
     directory = new MysqlDataDirectory(node.self().dataDirectory());
     session = new AdminSession(config.getNodeEndpoint());
     admin = new MysqlAdmin(session);
@@ -331,7 +333,7 @@ public final class SupervisedMysql implements Database {
     tracker =
         call(
             "starting the visibility tracker",
-            () -> VisibilityTracker.start(getEndpoint(), log, watermarks, changeListener));
+            () -> VisibilityTracker.start(getEndpoint(), log, watermarks, visibilityInterval, changeListener));
   }
 
   @Override

@@ -102,6 +102,10 @@ public final class Watermarks {
     observers.forEach(VisibilityObserver::handleVoid);
   }
 
+  public boolean isPrimary() {
+    return isPrimary;
+  }
+
   /** Sets whether this node's {@code visible} is also the shard's {@code primary_visible}. */
   public synchronized void setPrimary(boolean isPrimary) {
     this.isPrimary = isPrimary;

@@ -1,5 +1,6 @@
 package io.tidemark.server.replication;
 
+import io.tidemark.server.role.RoleSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -129,7 +130,7 @@ final class ReplicatedServer implements AutoCloseable {
 
   private void startTracker() throws SQLException {
     tracker =
-        VisibilityTracker.start(mysql.getEndpoint(), log.getCommitted(), watermarks, () -> {});
+        VisibilityTracker.start(mysql.getEndpoint(), log.getCommitted(), watermarks, RoleSettings.DEFAULTS.visibilityInterval(), () -> {});
   }
 
   private Stream<ReplicationTask> getTasks() {
