@@ -50,7 +50,11 @@ public final class VisibilityTracker extends ReplicationTask {
   private long nextPrimaryQueryNs = System.nanoTime();
 
   private VisibilityTracker(
-      MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Duration primaryInterval, Runnable failureListener)
+      MysqlEndpoint endpoint,
+      CommittedLog log,
+      Watermarks watermarks,
+      Duration primaryInterval,
+      Runnable failureListener)
       throws SQLException {
     super("visibility-tracker", failureListener);
     this.log = log;
@@ -68,9 +72,14 @@ public final class VisibilityTracker extends ReplicationTask {
    * @param primaryInterval the minimum time between two queries while the server is the primary
    */
   public static VisibilityTracker start(
-      MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Duration primaryInterval, Runnable failureListener)
+      MysqlEndpoint endpoint,
+      CommittedLog log,
+      Watermarks watermarks,
+      Duration primaryInterval,
+      Runnable failureListener)
       throws SQLException {
-    VisibilityTracker tracker = new VisibilityTracker(endpoint, log, watermarks, primaryInterval, failureListener);
+    VisibilityTracker tracker =
+        new VisibilityTracker(endpoint, log, watermarks, primaryInterval, failureListener);
     tracker.startThread();
     return tracker;
   }

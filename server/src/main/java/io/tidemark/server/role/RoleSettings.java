@@ -14,9 +14,16 @@ import java.util.List;
  * @param visibilityInterval the minimum time between two checks of what a primary has made visible
  */
 public record RoleSettings(
-    Duration mysqlTimeout, Duration mysqlRestartTimeout, Duration leaderTimeout, Duration visibilityInterval) {
+    Duration mysqlTimeout,
+    Duration mysqlRestartTimeout,
+    Duration leaderTimeout,
+    Duration visibilityInterval) {
   public static final RoleSettings DEFAULTS =
-      new RoleSettings(Duration.ofMillis(1500), Duration.ofSeconds(30), Duration.ofSeconds(3), Duration.ofMillis(2));
+      new RoleSettings(
+          Duration.ofMillis(1500),
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(3),
+          Duration.ofMillis(2));
 
   public RoleSettings {
     for (Duration timeout : List.of(mysqlTimeout, mysqlRestartTimeout, leaderTimeout)) {
@@ -25,7 +32,8 @@ public record RoleSettings(
       }
     }
     if (visibilityInterval.toMillis() > 20) {
-      throw new IllegalArgumentException("visibilityInterval " + visibilityInterval.toMillis() + " ms is above 20 ms");
+      throw new IllegalArgumentException(
+          "visibilityInterval " + visibilityInterval.toMillis() + " ms is above 20 ms");
     }
   }
 }

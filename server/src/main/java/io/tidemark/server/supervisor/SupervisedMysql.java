@@ -333,7 +333,9 @@ public final class SupervisedMysql implements Database {
     tracker =
         call(
             "starting the visibility tracker",
-            () -> VisibilityTracker.start(getEndpoint(), log, watermarks, visibilityInterval, changeListener));
+            () ->
+                VisibilityTracker.start(
+                    getEndpoint(), log, watermarks, visibilityInterval, changeListener));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tidemark.server.replication;
 
-import io.tidemark.server.role.RoleSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +8,7 @@ import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.testing.TestMysqlServer;
 import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.server.role.RoleSettings;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -130,7 +130,12 @@ final class ReplicatedServer implements AutoCloseable {
 
   private void startTracker() throws SQLException {
     tracker =
-        VisibilityTracker.start(mysql.getEndpoint(), log.getCommitted(), watermarks, RoleSettings.DEFAULTS.visibilityInterval(), () -> {});
+        VisibilityTracker.start(
+            mysql.getEndpoint(),
+            log.getCommitted(),
+            watermarks,
+            RoleSettings.DEFAULTS.visibilityInterval(),
+            () -> {});
   }
 
   private Stream<ReplicationTask> getTasks() {

@@ -46,19 +46,23 @@ final class JraftQueue<E> implements WaitStrategy {
   private final Source<E> source;
   private final EventLoopSubmitter submitter;
   private final Predicate<E> isAllowedOnEventLoop;
+  private final Runnable threadDelay;
   private final Lock handlerLock = new ReentrantLock();
   private final Runnable eventLoopTask = this::runOnEventLoop;
   private final Thread thread;
   private volatile boolean isStopped;
 
+  /** Creates a queue whose thread runs {@code threadDelay} before it collects a batch. */
   JraftQueue(
       String threadName,
       Source<E> source,
       EventLoopSubmitter submitter,
-      Predicate<E> isAllowedOnEventLoop) {
+      Predicate<E> isAllowedOnEventLoop,
+      Runnable threadDelay) {
     this.source = source;
     this.submitter = submitter;
     this.isAllowedOnEventLoop = isAllowedOnEventLoop;
+    this.threadDelay = threadDelay;
     thread = new Thread(this::runOnThread, threadName);
     thread.setDaemon(true);
   }
@@ -113,6 +117,7 @@ final class JraftQueue<E> implements WaitStrategy {
         LockSupport.park(this);
         continue;
       }
+      threadDelay.run();
       handlerLock.lock();
       try {
         handleBatch(event -> true);

@@ -27,6 +27,7 @@ final class RaftNode {
   private final JraftInternals internals;
   private final JraftRequestHandler requestHandler;
   private final List<JraftQueue<Object>> queues;
+  private final FsyncDeferral fsyncDeferral = new FsyncDeferral();
   private final Set<Proposal> pendingCommands = ConcurrentHashMap.newKeySet();
   private volatile TermWriter writer = TermWriter.createClosed(0);
 
@@ -51,12 +52,11 @@ final class RaftNode {
     internals = new JraftInternals(node);
     internals.addAppliedListener(stateMachine::handleApplied);
     requestHandler = new JraftRequestHandler(context, node, internals, store, votes);
-    queues = createQueues(internals, context.transport());
+    queues = createQueues(context.transport());
     queues.forEach(JraftQueue::start);
   }
 
-  private static List<JraftQueue<Object>> createQueues(
-      JraftInternals internals, PeerTransport transport) {
+  private List<JraftQueue<Object>> createQueues(PeerTransport transport) {
     JraftQueue.Source<Object> proposals = internals.detachProposalQueue();
     return List.of(
         // The event loop that owns the outbound connections appends a proposal and sends it.
@@ -64,18 +64,33 @@ final class RaftNode {
             "raft-proposal",
             proposals.withHandler(JraftThreads.inlineWorkerTasks(proposals.handler())),
             transport::submitTask,
-            event -> true),
+            event -> true,
+            () -> {}),
         // A follower receives, fsyncs and acknowledges an entry on one thread.
         new JraftQueue<>(
             "raft-disk",
             internals.detachDiskQueue(),
             transport::submitToCurrentInboundLoop,
-            event -> true),
+            event -> true,
+            this::deferLeaderFsync),
         new JraftQueue<>(
             "raft-apply",
             internals.detachApplyQueue(),
             transport::submitToCurrentLoop,
-            event -> internals.isSmallCommit(event, MAX_ENTRIES_APPLIED_ON_EVENT_LOOP)));
+            event -> internals.isSmallCommit(event, MAX_ENTRIES_APPLIED_ON_EVENT_LOOP),
+            () -> {}));
+  }
+
+  private void deferLeaderFsync() {
+    if (context.tracker().getState().isLeader() && fsyncDeferral.isNextFsyncDeferred()) {
+      long lastIndex = getLastId().index();
+      try {
+        Thread.sleep(FsyncDeferral.DELAY.toMillis()); // Each new entry would end a park.
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+      fsyncDeferral.recordOutcome(context.log().getAppliedId().index() >= lastIndex);
+    }
   }
 
   EntryId getLastId() {

@@ -84,7 +84,8 @@ class JraftQueueTest {
               currentLoop.get().execute(task);
               return true;
             },
-            event -> event.isAllowedOnEventLoop);
+            event -> event.isAllowedOnEventLoop,
+            () -> {});
     queue.start();
     try {
       for (int remainingCount = EVENT_COUNT; remainingCount > 0; ) {
