@@ -122,10 +122,7 @@ public final class Catalog {
    */
   public static Catalog fromByteArray(byte[] bytes) {
     ValueReader reader = new ValueReader(bytes);
-    int version = reader.readInt();
-    if (version != FORMAT_VERSION) {
-      throw new IllegalArgumentException("unsupported catalog format version " + version);
-    }
+    reader.checkFormatVersion("catalog", FORMAT_VERSION);
     boolean hasLowerCaseNames = reader.readBoolean();
     List<ForeignKey> foreignKeys = new ArrayList<>();
     for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {

@@ -149,10 +149,7 @@ public final class TableSchema {
    */
   public static TableSchema fromByteArray(byte[] bytes) {
     ValueReader reader = new ValueReader(bytes);
-    int version = reader.readInt();
-    if (version != FORMAT_VERSION) {
-      throw new IllegalArgumentException("unsupported schema format version " + version);
-    }
+    reader.checkFormatVersion("schema", FORMAT_VERSION);
     TableName table = new TableName(reader.readString(), reader.readString());
     List<Column> columns = new ArrayList<>();
     for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {

@@ -156,6 +156,15 @@ public final class ValueReader {
     return getInt();
   }
 
+  /** Reads a version, and throws {@link IllegalArgumentException} if it is not the expected one. */
+  public void checkFormatVersion(String formatName, int expectedVersion) {
+    int version = readInt();
+    if (version != expectedVersion) {
+      throw new IllegalArgumentException(
+          "unsupported " + formatName + " format version " + version);
+    }
+  }
+
   /** Reads the next value as a {@code boolean}. */
   public boolean readBoolean() {
     return readInt() != 0;

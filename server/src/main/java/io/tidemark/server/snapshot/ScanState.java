@@ -153,10 +153,7 @@ record ScanState(
   static ScanState fromCursor(SnapshotCursor cursor) {
     try {
       ValueReader reader = new ValueReader(cursor.getScanState());
-      int version = reader.readInt();
-      if (version != FORMAT_VERSION) {
-        throw new IllegalArgumentException("unsupported format version " + version);
-      }
+      reader.checkFormatVersion("cursor", FORMAT_VERSION);
       long startPosition = TableCursor.readLong(reader);
       long minEndPosition = TableCursor.readLong(reader);
       long rowCount = TableCursor.readLong(reader);
