@@ -7,7 +7,16 @@ import java.util.BitSet;
  * contended.
  */
 final class Recorder {
+  private static final int[] SECOND_LIMITS_BY_PHASE = {16, Integer.MAX_VALUE};
+
   private final Measurements measurements = Measurements.createEmpty();
+
+  /**
+   * The warm-up is recorded too, and discarded. A branch that is first taken when the measurement
+   * starts would deoptimize the consumers, which doubled the first second's p99.
+   */
+  private final Measurements[] measurementsByPhase = {Measurements.createEmpty(), measurements};
+
   private final BitSet watchedShards = new BitSet();
   private RunWindow window = RunWindow.EMPTY;
 
@@ -20,19 +29,19 @@ final class Recorder {
   }
 
   synchronized void recordLatency(Measurements.Timer timer, int shard, long startUs, long endUs) {
-    if (window.isMeasured(endUs)) {
-      measurements.addCompleted(timer, 1);
-    }
-    if (window.isMeasured(startUs)) {
-      // The difference can be negative, within the clock error, if two machines took the times.
-      long latencyUs = Math.max(0, endUs - startUs);
-      int second = (int) ((startUs - window.measureUs()) / RunClock.SECOND_US);
-      Latencies latencies = measurements.getLatencies(timer);
-      HistogramSeries timeline =
-          watchedShards.get(shard) ? latencies.watchedBySecond() : latencies.bySecond();
-      timeline.getHistogram(second).recordValue(latencyUs);
-      latencies.byShard().getHistogram(shard).recordValue(latencyUs);
-    }
+    getMeasurements(endUs).addCompleted(timer, 1);
+    // The difference can be negative, within the clock error, if two machines took the times.
+    long latencyUs = Math.max(0, endUs - startUs);
+    int second = (int) (Math.abs(startUs - window.measureUs()) / RunClock.SECOND_US);
+    Latencies latencies = getMeasurements(startUs).getLatencies(timer);
+    HistogramSeries timeline =
+        watchedShards.get(shard) ? latencies.watchedBySecond() : latencies.bySecond();
+    timeline.getHistogram(second % SECOND_LIMITS_BY_PHASE[window.getPhase(startUs)]).recordValue(latencyUs);
+    latencies.byShard().getHistogram(shard).recordValue(latencyUs);
+  }
+
+  private Measurements getMeasurements(long timeUs) {
+    return measurementsByPhase[window.getPhase(timeUs)];
   }
 
   synchronized void addCount(Measurements.Counter counter, long count) {
