@@ -59,7 +59,10 @@ final class ConnectionGroup {
             new FlushPacer(settings),
             this::executeTask,
             (task, delayNs) -> executor.schedule(task, delayNs, TimeUnit.NANOSECONDS),
-            System::nanoTime);
+            System::nanoTime,
+            context.shards().size() == 1
+                ? context.shards().get(0).events()::getLatestEventAgeUs
+                : () -> 0);
     long maxWaitingBytes = context.shards().get(0).reader().getSettings().maxWaitingBytes();
     FairLimit waitingBytes = new FairLimit(maxWaitingBytes / settings.threadCount());
     for (ServedShard shard : context.shards()) {

@@ -29,6 +29,7 @@ final class EventRounds {
   private final Executor executor;
   private final ObjLongConsumer<Runnable> scheduler;
   private final LongSupplier clockNs;
+  private final LongSupplier eventAgeUs;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
   private final Runnable startTask = this::startRound;
   private final Runnable sliceTask = this::sendSlice;
@@ -36,24 +37,29 @@ final class EventRounds {
   private Iterator<? extends Receiver> remainingReceivers = Collections.emptyIterator();
   private long roundStartTimeNs;
   private int roundFlushCount;
+  private int roundSliceCount;
+  private double meanEventAgeUs;
 
   /**
    * Creates an idle instance.
    *
    * @param receivers its iterators must tolerate concurrent modification
    * @param scheduler runs a task after a delay in nanoseconds, and after polling the sockets
+   * @param eventAgeUs the age of the newest event, plus any constant
    */
   EventRounds(
       Iterable<? extends Receiver> receivers,
       FlushPacer pacer,
       Executor executor,
       ObjLongConsumer<Runnable> scheduler,
-      LongSupplier clockNs) {
+      LongSupplier clockNs,
+      LongSupplier eventAgeUs) {
     this.receivers = receivers;
     this.pacer = pacer;
     this.executor = executor;
     this.scheduler = scheduler;
     this.clockNs = clockNs;
+    this.eventAgeUs = eventAgeUs;
   }
 
   /** Ensures that a round starts after this call. Wakes only an idle thread. Thread-safe. */
@@ -76,11 +82,13 @@ final class EventRounds {
     remainingReceivers = receivers.iterator();
     roundStartTimeNs = clockNs.getAsLong();
     roundFlushCount = 0;
+    roundSliceCount = 0;
     sendSlice();
   }
 
   private void sendSlice() {
     long startTimeNs = clockNs.getAsLong();
+    meanEventAgeUs += (eventAgeUs.getAsLong() - meanEventAgeUs) / ++roundSliceCount;
     int flushCount = 0;
     while (flushCount < FLUSHES_PER_SLICE && remainingReceivers.hasNext()) {
       flushCount += remainingReceivers.next().sendEvents() ? 1 : 0;
@@ -91,8 +99,9 @@ final class EventRounds {
     if (remainingReceivers.hasNext()) {
       scheduler.accept(sliceTask, 0);
     } else {
+      long intervalNs = pacer.finishRound(roundFlushCount, (long) meanEventAgeUs);
       long elapsedNs = endTimeNs - roundStartTimeNs;
-      scheduler.accept(startTask, Math.max(0, pacer.getIntervalNs(roundFlushCount) - elapsedNs));
+      scheduler.accept(startTask, Math.max(0, intervalNs - elapsedNs));
     }
   }
 }

@@ -16,6 +16,7 @@ final class FlushPacer {
   private final double coreFraction;
   private final long targetIntervalNs;
   private final long maxIntervalNs;
+  private final JitterCompensator compensator = new JitterCompensator();
   private double flushCostNs = INITIAL_FLUSH_COST_NS;
 
   FlushPacer(ListenerSettings settings) {
@@ -33,11 +34,17 @@ final class FlushPacer {
     }
   }
 
-  /** Returns the time from the start of a round of {@code flushCount} writes to the next round. */
-  long getIntervalNs(int flushCount) {
+  /**
+   * Records a round of {@code flushCount} writes, and returns the time from its start to the next.
+   *
+   * @param eventAgeUs the age of the round's newest event, plus any constant
+   */
+  long finishRound(int flushCount, long eventAgeUs) {
     double budgetIntervalNs = flushCount * flushCostNs / coreFraction;
     double preferredIntervalNs =
         Math.min((double) targetIntervalNs, budgetIntervalNs / BELOW_TARGET_BUDGET_FRACTION);
-    return Math.min(maxIntervalNs, (long) Math.max(budgetIntervalNs, preferredIntervalNs));
+    long intervalNs =
+        Math.min(maxIntervalNs, (long) Math.max(budgetIntervalNs, preferredIntervalNs));
+    return Math.min(maxIntervalNs, compensator.adjustInterval(intervalNs, eventAgeUs));
   }
 }

@@ -11,6 +11,14 @@ public interface EventSource {
    */
   Subscription subscribe(SubscriptionRequest request, Runnable onReadable);
 
+  /**
+   * Returns the time since the primary committed the newest emittable transaction, plus an unknown
+   * clock offset. Only differences are meaningful, and only for pacing. Returns 0 if it is unknown.
+   */
+  default long getLatestEventAgeUs() {
+    return 0;
+  }
+
   /** Runs {@code listener} whenever the event gate advances. It must not block. */
   void addListener(Runnable listener);
 

@@ -36,6 +36,7 @@ final class EventTail implements DecodedTransactionSource {
         new AtomicReferenceArray<>(FORMAT_COUNT);
     @Nullable DecodedTransaction decoded;
     long retainedBytes;
+    long commitTimeUs;
 
     Entry(long position) {
       this.position = position;
@@ -95,6 +96,12 @@ final class EventTail implements DecodedTransactionSource {
     return findEntry(position) != null || (position > startPosition && isLoadable(position));
   }
 
+  /** Returns the commit time of {@code position}, or 0 if the tail does not hold it. */
+  long findCommitTimeUs(long position) {
+    Entry entry = findEntry(position);
+    return entry == null ? 0 : entry.commitTimeUs;
+  }
+
   synchronized long getRetainedBytes() {
     return retainedBytes;
   }
@@ -141,6 +148,7 @@ final class EventTail implements DecodedTransactionSource {
   }
 
   private void decodeTransaction(LoggedTransaction transaction, Entry entry) {
+    entry.commitTimeUs = transaction.getCommitTimeMicros();
     List<Change> changes = TransactionEventReader.bufferChanges(transaction, decoder);
     if (changes == null) {
       return;

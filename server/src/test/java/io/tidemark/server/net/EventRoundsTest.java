@@ -47,7 +47,8 @@ class EventRoundsTest {
               new FlushPacer(ListenerSettings.DEFAULTS),
               action -> tasks.add(new Task(action, nowNs)),
               (action, delayNs) -> tasks.add(new Task(action, nowNs + delayNs)),
-              () -> nowNs);
+              () -> nowNs,
+              () -> 0);
     }
 
     void publishEvent() {

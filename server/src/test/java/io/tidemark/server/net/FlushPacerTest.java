@@ -21,17 +21,31 @@ class FlushPacerTest {
 
   @Test
   void intervalStaysAtTheTargetUntilTheCpuBudgetIsExceeded() {
-    assertThat(pacer.getIntervalNs(0)).isZero();
-    assertThat(pacer.getIntervalNs(1)).isCloseTo(100_000L, withinPercentage(5));
-    assertThat(pacer.getIntervalNs(60)).isEqualTo(5_000_000L);
-    assertThat(pacer.getIntervalNs(230)).isEqualTo(5_000_000L);
-    assertThat(pacer.getIntervalNs(400)).isCloseTo(8_000_000L, withinPercentage(5));
-    assertThat(pacer.getIntervalNs(1_000)).isEqualTo(10_000_000L);
+    assertThat(pacer.finishRound(0, 0)).isZero();
+    assertThat(pacer.finishRound(1, 0)).isCloseTo(100_000L, withinPercentage(5));
+    assertThat(pacer.finishRound(60, 0)).isEqualTo(5_000_000L);
+    assertThat(pacer.finishRound(230, 0)).isEqualTo(5_000_000L);
+    assertThat(pacer.finishRound(400, 0)).isCloseTo(8_000_000L, withinPercentage(5));
+    assertThat(pacer.finishRound(1_000, 0)).isEqualTo(10_000_000L);
+  }
+
+  @Test
+  void lateEventsShortenTheIntervalWhateverTheClockOffset() {
+    for (long offsetUs : new long[] {-1_800_000_000_000_000L, 0, 60_000_000, -3_000}) {
+      for (int round = 0; round < 16; round++) {
+        assertThat(pacer.finishRound(60, offsetUs)).isBetween(2_500_000L, 7_500_000L);
+      }
+      assertThat(pacer.finishRound(60, offsetUs)).isEqualTo(5_000_000L);
+      assertThat(pacer.finishRound(60, offsetUs + 1_200)).isEqualTo(3_800_000L);
+      assertThat(pacer.finishRound(60, offsetUs - 400)).isEqualTo(5_400_000L);
+      assertThat(pacer.finishRound(60, offsetUs + 900_000)).isEqualTo(2_500_000L);
+      assertThat(pacer.finishRound(1_000, offsetUs - 400)).isEqualTo(10_000_000L);
+    }
   }
 
   @Test
   void onePauseDoesNotDelayLaterRounds() {
     pacer.recordFlushes(4, 100_000_000);
-    assertThat(pacer.getIntervalNs(10)).isCloseTo(1_000_000L, withinPercentage(5));
+    assertThat(pacer.finishRound(10, 0)).isCloseTo(1_000_000L, withinPercentage(5));
   }
 }

@@ -36,7 +36,9 @@ final class Recorder {
     Latencies latencies = getMeasurements(startUs).getLatencies(timer);
     HistogramSeries timeline =
         watchedShards.get(shard) ? latencies.watchedBySecond() : latencies.bySecond();
-    timeline.getHistogram(second % SECOND_LIMITS_BY_PHASE[window.getPhase(startUs)]).recordValue(latencyUs);
+    timeline
+        .getHistogram(second % SECOND_LIMITS_BY_PHASE[window.getPhase(startUs)])
+        .recordValue(latencyUs);
     latencies.byShard().getHistogram(shard).recordValue(latencyUs);
   }
 
