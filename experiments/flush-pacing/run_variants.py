@@ -20,16 +20,17 @@ WARMUP_SECONDS = int(os.environ.get("WARMUP_SECONDS", "20"))
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin/tidemark"
 
 
-def sample_cpu(node_pids):
+def sample_cpu(server_pids):
     """Returns the seconds of CPU and of run-queue wait of the listeners, and their switch count."""
     totals = collections.Counter()
-    for pid in node_pids:
-        for task in Path(f"/proc/{pid}/task").iterdir():
+    for pid in server_pids:
+        for task in Path(f"/proc/{pid}").glob("task/*"):
             try:
                 name = (task / "comm").read_text()
                 cpu_ns, wait_ns, switch_count = map(int, (task / "schedstat").read_text().split())
             except OSError:
                 continue
+            totals.update(all=cpu_ns / 1e9)
             if name.startswith("tidemark-binary"):
                 totals.update(cpu=cpu_ns / 1e9, runq=wait_ns / 1e9, ksw=switch_count / 1e3)
             elif re.match("Z|G1|GC", name):
@@ -48,8 +49,7 @@ def summarize_pauses(log_file, start_ms, end_ms):
 
 def run_bench(directory, bench_options, phase_seconds, variants):
     node_logs = list(directory.glob("node-*.log"))
-    node_pids = [log.stem.split("-")[1] for log in node_logs]
-    node_pids = [pid for pid in node_pids if Path(f"/proc/{pid}").exists()]
+    server_pids = subprocess.check_output(["pgrep", "-f", directory], text=True).split()
     bench = subprocess.Popen(
         [LAUNCHER, "bench", "--client-config", directory / "client.json", "--json"]
         + ["--workload", "single-row", "--consumers", "300", "--warmup", f"{WARMUP_SECONDS}s"]
@@ -67,29 +67,35 @@ def run_bench(directory, bench_options, phase_seconds, variants):
     else:
         sys.exit(f"bench ended before its load started: {line}")
     start_time = time.time() + WARMUP_SECONDS + 0.5
-    usages = []
+    usages = collections.defaultdict(collections.Counter)
     for index, variant in enumerate(variants):
         (directory / "variant").write_text(variant)
         time.sleep(start_time + index * phase_seconds + 1 - time.time())
-        before = sample_cpu(node_pids)
+        before = sample_cpu(server_pids)
         time.sleep(start_time + (index + 1) * phase_seconds - time.time())
-        usages.append(sample_cpu(node_pids) - before)
+        usages[variant] += sample_cpu(server_pids) - before
     window_ms = (1000 * start_time, 1000 * time.time())
     output = bench.communicate()[0]
     report = json.loads(output[output.index("{") :])
 
-    def get_median(series, percentile, phase_index):
-        seconds = report["details"][series][phase_index * phase_seconds :][1:phase_seconds]
-        return f"{statistics.median(second[percentile] for second in seconds):.1f}"
+    def get_median(series, percentile, seconds):
+        values = [report["details"][series][second][percentile] for second in seconds]
+        return f"{statistics.median(values):.2f}"
 
-    for index, (variant, usage) in enumerate(zip(variants, usages, strict=True)):
+    for variant, usage in usages.items():
+        # The first second of each phase includes the switch.
+        seconds = [
+            second
+            for second in range(phase_seconds * len(variants))
+            if second % phase_seconds and variants[second // phase_seconds] == variant
+        ]
         print(
             variant,
             "read",
-            *(get_median("read_back_ms_by_second", name, index) for name in ("p50", "p99")),
+            *(get_median("read_back_ms_by_second", name, seconds) for name in ("p50", "p99")),
             "commit",
-            *(get_median("commit_ms_by_second", name, index) for name in ("p50", "p99")),
-            *(f"{name}={value / (phase_seconds - 1):.2f}" for name, value in sorted(usage.items())),
+            *(get_median("commit_ms_by_second", name, seconds) for name in ("p50", "p99")),
+            *(f"{name}={value / len(seconds):.2f}" for name, value in sorted(usage.items())),
         )
     for timer in ("commit_ms", "event_ms", "read_back_ms"):
         print(timer, *(f"{report[timer][name]:.1f}" for name in ("p50", "p99", "p999")), end="; ")
