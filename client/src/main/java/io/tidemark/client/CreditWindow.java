@@ -10,24 +10,20 @@ import java.util.concurrent.TimeUnit;
  * reads no clock. Not thread-safe.
  */
 final class CreditWindow {
-  static final int MIN_BYTES = 128 << 10;
+  static final int MIN_BYTES = 256 << 10;
 
-  /** About as many events, and so as many read-backs, as {@link #MIN_BYTES} with typical rows. */
-  private static final int MIN_KEYS_ONLY_BYTES = 32 << 10;
+  /** Events without rows are smaller, so the same bytes would cause many more read-backs. */
+  private static final int KEYS_ONLY_DIVISOR = 4;
 
   /** This many requests may stay unanswered, such as long waits, without delaying events. */
   static final int IGNORED_REQUEST_COUNT = 128;
 
-  private static final long MIN_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A window takes two round trips, for events and for reads, and needs more than that to grow. */
-  private static final int DURATION_IN_ROUND_TRIPS = 4;
+  /** Long enough that a live stream does not wait for credit after a stall. */
+  private static final double DURATION_NS = (double) TimeUnit.SECONDS.toNanos(3);
 
   private final PendingRequests requests;
-  private final int minBytes;
   private final int maxBytes;
-  private double recentBytes;
+  private double recentBytes = MIN_BYTES;
   private long lastDecayNs;
   private long releasedBytes;
 
@@ -37,9 +33,9 @@ final class CreditWindow {
 
   CreditWindow(SubscriptionRequest subscription, PendingRequests requests, long nowNs) {
     lastDecayNs = nowNs;
-    minBytes = subscription.isKeysOnly() ? MIN_KEYS_ONLY_BYTES : MIN_BYTES;
-    maxBytes = subscription.getBufferBytes();
-    recentBytes = minBytes;
+    maxBytes =
+        Math.max(
+            1, subscription.getBufferBytes() / (subscription.isKeysOnly() ? KEYS_ONLY_DIVISOR : 1));
     this.requests = requests;
   }
 
@@ -58,10 +54,8 @@ final class CreditWindow {
   }
 
   /** Applies exponential decay, which makes the size a moving average of the throughput. */
-  void decaySize(long nowNs, long roundTripNs) {
-    double durationNs =
-        Math.max(MIN_DURATION_NS, Math.min(MAX_DURATION_NS, DURATION_IN_ROUND_TRIPS * roundTripNs));
-    recentBytes = Math.max(minBytes, recentBytes * Math.exp((lastDecayNs - nowNs) / durationNs));
+  void decaySize(long nowNs) {
+    recentBytes = Math.max(MIN_BYTES, recentBytes * Math.exp((lastDecayNs - nowNs) / DURATION_NS));
     lastDecayNs = nowNs;
   }
 

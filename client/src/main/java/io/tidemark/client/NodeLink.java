@@ -40,7 +40,6 @@ final class NodeLink implements Connection.Listener {
   private int failureCount;
   private boolean hasUnconfirmedDelay;
   private boolean isAwaitingPong;
-  private long roundTripNs = Long.MAX_VALUE;
 
   // Values of System.nanoTime, like the times of requests.
   private long pingSendNs;
@@ -63,11 +62,6 @@ final class NodeLink implements Connection.Listener {
   /** Returns why the last connection ended, or null if one was established since. */
   @Nullable TidemarkException getLastError() {
     return lastError;
-  }
-
-  /** Returns the shortest time in which the node has answered a ping, or Long.MAX_VALUE. */
-  long getRoundTripNs() {
-    return roundTripNs;
   }
 
   /**
@@ -122,9 +116,6 @@ final class NodeLink implements Connection.Listener {
     if (isAwaitingPong) {
       isAwaitingPong = false;
       answeredPingSendNs = pingSendNs;
-      roundTripNs = Math.min(roundTripNs, System.nanoTime() - pingSendNs);
-    } else if (role == null) {
-      sendPing(getConnection()); // Measures the round trip before any events are queued.
     }
     if (newRole != role) {
       role = newRole;

@@ -44,15 +44,6 @@ final class NodeSet {
     return links.get(node).getConnection();
   }
 
-  /** Returns the shortest round trip to any node, or 0 before the first ping. */
-  long getRoundTripNs() {
-    long roundTripNs = Long.MAX_VALUE;
-    for (NodeLink link : links) {
-      roundTripNs = Math.min(roundTripNs, link.getRoundTripNs());
-    }
-    return roundTripNs == Long.MAX_VALUE ? 0 : roundTripNs;
-  }
-
   /** Returns whether {@link NodeLink#confirmDelay} holds for every node of {@code nodeMask}. */
   boolean confirmDelay(int nodeMask, long startNs, long delayNs) {
     boolean isConfirmed = true;

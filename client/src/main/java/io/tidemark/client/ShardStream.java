@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardStream implements Connection.Exchange {
   private static final long HEARTBEAT_TIMEOUT_S = 10;
-  private static final int GRANTS_PER_WINDOW = 4;
+  private static final int GRANTS_PER_WINDOW = 8;
 
   /** How long the stream avoids the nodes that refused it once another one serves it. */
   private static final long FAILURE_RETENTION_NS = SECONDS.toNanos(5);
@@ -79,7 +79,7 @@ final class ShardStream implements Connection.Exchange {
   }
 
   void onTick() {
-    window.decaySize(System.nanoTime(), nodes.getRoundTripNs());
+    window.decaySize(System.nanoTime());
     updateNode();
     grantCredit();
   }

@@ -50,13 +50,9 @@ class CreditWindowTest {
 
   @Example
   void sizeFollowsTheConsumersThroughput() {
-    assertThat(simulateSizeBytes(100_000, 10)).isBetween((long) MIN_BYTES, MIN_BYTES + 1000L);
-    assertThat(simulateSizeBytes(10_000_000, 10)).isBetween(900_000L, 1_100_000L);
-  }
-
-  @Example
-  void sizeReachesTheMaximumOnALinkWithALongRoundTrip() {
-    assertThat(simulateSizeBytes(100_000_000, 300)).isEqualTo(MAX_BYTES);
+    assertThat(simulateSizeBytes(10_000)).isBetween((long) MIN_BYTES, MIN_BYTES + 1000L);
+    assertThat(simulateSizeBytes(300_000)).isBetween(850_000L, 950_000L);
+    assertThat(simulateSizeBytes(100_000_000)).isEqualTo(MAX_BYTES);
   }
 
   private static CreditWindow createWindow(int maxBytes, PendingRequests requests) {
@@ -64,14 +60,13 @@ class CreditWindowTest {
         SubscriptionRequest.builder().bufferBytes(maxBytes).build(), requests, 0);
   }
 
-  /** Consumes at most one window per round trip, and returns the final size. */
-  private static long simulateSizeBytes(long bytesPerSecond, long roundTripMs) {
+  /** Consumes at most one window every 10 ms for 20 s, and returns the final size. */
+  private static long simulateSizeBytes(long bytesPerSecond) {
     CreditWindow window = createWindow(MAX_BYTES, new PendingRequests(1));
-    long roundTripNs = MILLISECONDS.toNanos(roundTripMs);
     long polledBytes = 0;
-    for (int round = 1; round <= 100; round++) {
-      polledBytes += Math.min(window.getSizeBytes(), bytesPerSecond * roundTripMs / 1000);
-      window.decaySize(round * roundTripNs, roundTripNs);
+    for (long timeMs = 0; timeMs < 20_000; timeMs += 10) {
+      polledBytes += Math.min(window.getSizeBytes(), bytesPerSecond / 100);
+      window.decaySize(MILLISECONDS.toNanos(timeMs));
       window.updateLimitBytes(polledBytes);
     }
     return window.getSizeBytes();

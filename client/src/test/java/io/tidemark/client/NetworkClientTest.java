@@ -177,7 +177,7 @@ class NetworkClientTest {
   void creditBoundsAnUnpolledSubscription() throws Exception {
     setLogPosition(2000);
     Subscription subscription = subscribeFromEarliest(1000);
-    waitUntil("an idle connection", () -> nodes.stream().anyMatch(n -> n.pingCount.get() > 1));
+    waitUntil("an idle connection", () -> nodes.stream().anyMatch(n -> n.pingCount.get() > 0));
     assertThat(nodes.stream().mapToInt(node -> node.sentEventCount.get()).sum()).isBetween(1, 20);
     assertPositions(subscription, 1, 2000);
   }

@@ -12,6 +12,7 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.server.gateway.Gateway;
 import io.tidemark.testkit.fault.BandwidthLimit;
 import io.tidemark.testkit.fault.TcpProxy;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs a consumer that is far behind, is on a slow link, and starts a read for every event without
@@ -39,8 +42,8 @@ class CatchUpIT {
   private static final int NOTE_BYTES = 280;
   private static final int LINK_BYTES_PER_SECOND = 2_000_000;
 
-  /** The size of one event and its read result. */
-  private static final long READ_BACK_BYTES = 2 * NOTE_BYTES + 140;
+  /** The size of one event and its read result, without their notes. */
+  private static final long OVERHEAD_BYTES = 140;
 
   private static TestCluster cluster;
 
@@ -77,8 +80,9 @@ class CatchUpIT {
     }
   }
 
-  @Test
-  void catchesUpFromTheReplicas() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void catchesUpFromTheReplicas(boolean keysOnly) throws Exception {
     ClientConfig config = cluster.getClientConfig();
     List<ClientConfig.Node> nodes = new ArrayList<>();
     for (ClientConfig.Node node : config.getNodes(0)) {
@@ -86,7 +90,7 @@ class CatchUpIT {
       nodes.add(new ClientConfig.Node(node.id(), address, node.httpUrl(), node.mysqlAddress()));
     }
     var shards = List.of(new ClientConfig.Shard(0, nodes));
-    assertCatchUp(new ClientConfig(config.apiKey(), null, null, null, shards, List.of()));
+    assertCatchUp(new ClientConfig(config.apiKey(), null, null, null, shards, List.of()), keysOnly);
   }
 
   @Test
@@ -95,16 +99,18 @@ class CatchUpIT {
     String address = "127.0.0.1:" + TestPorts.reservePort();
     try (Gateway gateway = Gateway.start(config, HostPort.parse(address), null)) {
       assertCatchUp(
-          config.withGateways(List.of(new ClientConfig.Gateway(startProxy(address), false))));
+          config.withGateways(List.of(new ClientConfig.Gateway(startProxy(address), false))),
+          /* keysOnly= */ true);
     }
   }
 
-  private void assertCatchUp(ClientConfig config) throws Exception {
+  private void assertCatchUp(ClientConfig config, boolean keysOnly) throws Exception {
     List<ChangeEvent> events = new ArrayList<>();
     List<CompletableFuture<ReadResult>> results = new ArrayList<>();
     AtomicInteger pendingCount = new AtomicInteger();
     int maxPendingCount = 0;
-    var request = SubscriptionRequest.builder().from(StartPosition.earliest()).build();
+    var request =
+        SubscriptionRequest.builder().from(StartPosition.earliest()).keysOnly(keysOnly).build();
     try (TidemarkClient client = TidemarkClient.connect(config);
         Subscription subscription = client.subscribe(request)) {
       while (events.size() < ROW_COUNT) {
@@ -120,14 +126,19 @@ class CatchUpIT {
         }
       }
       for (int index = 0; index < ROW_COUNT; index++) {
-        assertThat(results.get(index).get().getFirstRow()).isEqualTo(events.get(index).after());
+        Row row = results.get(index).get().getFirstRow();
+        ChangeEvent event = events.get(index);
+        assertThat(row.getKey()).isEqualTo(event.key());
+        assertThat(event.after()).isEqualTo(keysOnly ? null : row);
       }
     }
     long receivedBytes = proxies.stream().mapToLong(TcpProxy::getResponseBytes).sum();
-    assertThat(maxPendingCount).as("most pending reads").isLessThan(ROW_COUNT / 4);
+    assertThat(maxPendingCount)
+        .as("most pending reads: one window and one poll")
+        .isLessThan(11_000);
     assertThat(receivedBytes)
         .as("received bytes, including those of hedges and those that moves discarded")
-        .isLessThan(ROW_COUNT * READ_BACK_BYTES * 5 / 4);
+        .isLessThan(ROW_COUNT * (OVERHEAD_BYTES + (keysOnly ? 1 : 2) * NOTE_BYTES) * 5 / 4);
   }
 
   private String startProxy(String targetAddress) throws IOException {
