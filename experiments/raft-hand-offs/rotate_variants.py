@@ -18,7 +18,7 @@ import time
 from pathlib import Path
 
 PHASE_SECONDS = 3
-WARMUP_SECONDS = 16
+WARMUP_SECONDS = 26
 NS_PER_SECOND = 1e9
 ThreadTimes = collections.Counter[tuple[str, str]]
 
@@ -50,7 +50,7 @@ def main(directory: str) -> None:
     phases = variants * 3
     variant_file = Path(directory, "variant")
     bench = subprocess.Popen(
-        [script, "--json", "--workload=single-row", f"--consumers={consumer_count}"]
+        [*script.split(), "--json", "--workload=single-row", f"--consumers={consumer_count}"]
         + [f"--warmup={WARMUP_SECONDS}s", f"--duration={PHASE_SECONDS * len(phases)}s"],
         env=os.environ | {"TMPDIR": directory, "VARIANT_FILE": str(variant_file)},
         stdout=subprocess.PIPE,
