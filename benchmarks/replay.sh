@@ -7,6 +7,7 @@
 #   replay.sh DATA_DIRECTORY EVENT_COUNT LongLog DURATION_SECONDS
 #
 #   TRANSACTION_ROWS         rows per logged transaction; default 1
+#   CONSUMER_COUNT           live consumers; default 300
 #   BASE_PORT                a new cluster's first port; default 7300
 #   TIDEMARK                 the launcher of the build to measure; default: this checkout's
 #   TIDEMARK_NODE_JAVA_OPTS  JVM options of the nodes
@@ -28,7 +29,7 @@ stop_cluster() {
 trap 'rm -r "$class_directory"; stop_cluster' EXIT
 "${JAVA_HOME:+$JAVA_HOME/bin/}javac" -proc:none -d "$class_directory" -cp "$classpath" \
   "$root_directory"/testkit/src/test/java/io/tidemark/testkit/replay/*.java
-java=("${JAVA_HOME:+$JAVA_HOME/bin/}java" -cp "$classpath")
+java=("${JAVA_HOME:+$JAVA_HOME/bin/}java" --enable-native-access=ALL-UNNAMED -cp "$classpath")
 
 if [[ ! -d $data_directory ]]; then
   "$tidemark" cluster start --data-dir "$data_directory" --base-port "${BASE_PORT:-7300}" >&2

@@ -18,6 +18,8 @@ import java.util.List;
 
 /** The interfaces of a running loopback cluster that holds an {@link OrderArchive}. Thread-safe. */
 final class ArchiveCluster {
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(20);
+
   private final String launcher;
   private final Path configFile;
   private final ClientConfig config;
@@ -44,17 +46,26 @@ final class ArchiveCluster {
             List.of()));
   }
 
-  ClientConfig.Node findReplica() throws IOException {
-    var failure = new IOException("shard 0 has no replica");
-    for (ClientConfig.Node node : getNodes()) {
-      try {
-        openHttpResponse(node, "/health/replica").close();
-        return node;
-      } catch (IOException e) {
-        failure.addSuppressed(e);
+  /** Returns a replica once both have applied the log. */
+  ClientConfig.Node waitForReplicas() throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(CATCH_UP_TIMEOUT);
+    while (Instant.now().isBefore(deadline)) {
+      List<ClientConfig.Node> replicas = getNodes().stream().filter(this::isReplica).toList();
+      if (replicas.size() == 2) {
+        return replicas.get(0);
       }
+      Thread.sleep(100);
     }
-    throw failure;
+    throw new IOException("shard 0 lacks a replica after " + CATCH_UP_TIMEOUT);
+  }
+
+  private boolean isReplica(ClientConfig.Node node) {
+    try {
+      openHttpResponse(node, "/health/replica").close();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   InputStream openHttpResponse(ClientConfig.Node node, String path) throws IOException {

@@ -16,9 +16,9 @@ public final class CatchUpBenchmark {
   private final ArchiveCluster cluster;
   private final ClientConfig.Node replica;
 
-  private CatchUpBenchmark(ArchiveCluster cluster) throws IOException {
+  private CatchUpBenchmark(ArchiveCluster cluster) throws IOException, InterruptedException {
     this.cluster = cluster;
-    this.replica = cluster.findReplica();
+    this.replica = cluster.waitForReplicas();
   }
 
   /**

@@ -31,7 +31,7 @@ public final class InterferenceBenchmark {
 
   private InterferenceBenchmark(ArchiveCluster cluster, long eventCount) throws Exception {
     this.cluster = cluster;
-    this.replica = cluster.findReplica();
+    this.replica = cluster.waitForReplicas();
     this.eventCount = eventCount;
   }
 

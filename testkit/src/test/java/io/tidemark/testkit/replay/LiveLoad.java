@@ -30,7 +30,7 @@ final class LiveLoad implements AutoCloseable {
             .createCommand(
                 "bench",
                 "--workload=single-row",
-                "--consumers=300",
+                "--consumers=" + System.getenv().getOrDefault("CONSUMER_COUNT", "300"),
                 "--orders=20000",
                 "--key-skew=0",
                 "--warmup=" + WARMUP_S + "s",

@@ -38,6 +38,7 @@ public final class LongLogBenchmark {
    */
   public static void main(String[] arguments) throws Exception {
     var cluster = new ArchiveCluster(arguments);
+    cluster.waitForReplicas();
     long eventCount = Long.parseLong(arguments[2]);
     int durationS = Integer.parseInt(arguments[3]);
     Set<Digest> digests = new HashSet<>();
