@@ -76,6 +76,9 @@ final class ShardConsumer {
   /** A delete has no new row, so it takes its time from the order that precedes it. */
   private long transactionScheduledUs;
 
+  /** With keys-only events, the position whose answer set {@link #transactionScheduledUs}. */
+  private long timedPosition;
+
   ShardConsumer(
       RunContext context, TidemarkClient client, Recorder recorder, int consumerIndex, int shard) {
     this.context = context;
@@ -222,11 +225,14 @@ final class ShardConsumer {
     checker.checkAnswer(read.version(), actual, result.token().position());
     long scheduledUs = read.scheduledUs();
     if (versions != null) {
-      // A newer row would understate the latency, so its read takes the preceding read's time.
+      // A newer row would understate the latency, so its read takes the time of an earlier event.
       if (row != null && Objects.equals(actual, read.expected())) {
         transactionScheduledUs = BenchSchema.getScheduledUs(row);
+        timedPosition = read.position();
       }
-      scheduledUs = transactionScheduledUs;
+      if (timedPosition <= read.position()) {
+        scheduledUs = transactionScheduledUs;
+      }
     }
     recorder.recordLatency(Timer.EVENT, shard, scheduledUs, read.receivedUs());
     recorder.recordLatency(Timer.READ_BACK, shard, scheduledUs, endUs);
