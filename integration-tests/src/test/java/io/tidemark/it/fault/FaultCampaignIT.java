@@ -54,7 +54,7 @@ public class FaultCampaignIT {
     for (int start = 0; start < plan.size(); start += FAULTS_PER_CLUSTER) {
       List<Scenario> scenarios =
           plan.subList(start, Math.min(plan.size(), start + FAULTS_PER_CLUSTER));
-      long seed = SEED * 1_000_000 + start;
+      long seed = SEED * 1_000_000 + SKIPPED_COUNT + start;
       runs.add(() -> runCluster(scenarios, seed));
     }
     List<FaultRun.Outcome> outcomes = new ArrayList<>();
@@ -65,10 +65,7 @@ public class FaultCampaignIT {
       for (Future<FaultRun.Result> run : executor.invokeAll(runs)) {
         try {
           outcomes.addAll(run.get().outcomes());
-          run.get()
-              .verdict()
-              .recordCounts()
-              .forEach((kind, count) -> recordCounts.merge(kind, count, Long::sum));
+          run.get().counts().forEach((kind, count) -> recordCounts.merge(kind, count, Long::sum));
         } catch (ExecutionException e) {
           failures.add(e.getCause());
         }
@@ -88,6 +85,15 @@ public class FaultCampaignIT {
         Files.createDirectories(Path.of("target")).resolve("fault-campaign.txt"), report);
     LOGGER.info("\n{}", report);
     assertThat(failures).isEmpty();
+    assertThat(recordCounts)
+        .as("cases that the load must contain")
+        .containsKeys(
+            "queries_behind_cache",
+            "sql_reads_after_wait",
+            "jdbc_reads",
+            "multi_key_reads",
+            "gateway_multi_key_reads",
+            "counter_reads");
   }
 
   private static List<Scenario> createPlan() {

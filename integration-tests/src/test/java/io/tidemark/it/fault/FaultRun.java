@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -68,7 +69,7 @@ final class FaultRun {
     }
   }
 
-  record Result(List<Outcome> outcomes, Verdict verdict) {}
+  record Result(List<Outcome> outcomes, Verdict verdict, Map<String, Long> counts) {}
 
   private final FaultCluster faultCluster;
   private final TestCluster cluster;
@@ -76,10 +77,14 @@ final class FaultRun {
   private final boolean hasSchemaChanges;
   private final Random random;
   private final RunClock clock = new RunClock();
+  private final Map<String, Long> counts = new TreeMap<>();
   private final List<String> oldPrimaryIds = new ArrayList<>();
   private final List<String> newPrimaryIds = new ArrayList<>();
 
-  /** With {@code hasSchemaChanges}, a {@link SchemaChurn} runs on shard 0. */
+  /**
+   * With {@code hasSchemaChanges}, a {@link SchemaChurn} and a {@link CounterTable} run on shard 0,
+   * and a {@link ScheduledEventCheck} on every shard.
+   */
   FaultRun(FaultCluster faultCluster, LoadSettings settings, boolean hasSchemaChanges) {
     this.hasSchemaChanges = hasSchemaChanges;
     this.faultCluster = faultCluster;
@@ -96,6 +101,7 @@ final class FaultRun {
     BenchReport report = recordHistory(scenarios, historyFile);
     History history = History.ofFile(historyFile);
     Verdict verdict = HistoryChecker.checkHistory(history, MAX_OTHER_SHARD_DELAY);
+    counts.putAll(verdict.recordCounts());
     List<Outcome> outcomes = new ArrayList<>();
     for (FaultImpact impact : FaultImpact.measureFaults(history)) {
       outcomes.add(
@@ -110,7 +116,7 @@ final class FaultRun {
     assertThat(report.hasPassed()).as(summary).isTrue();
     assertThat(report.counts().comparedCopies()).as(summary).isEqualTo(3 * settings.countShards());
     Files.delete(historyFile);
-    return new Result(outcomes, verdict);
+    return new Result(outcomes, verdict, counts);
   }
 
   /** Returns a table with each scenario's median and worst times. */
@@ -161,30 +167,52 @@ final class FaultRun {
         LoadRun run =
             new LoadRun(config, settings, List.of(worker, gatewayWorker), clock, history);
         Observers observers =
-            new Observers(config, run.getSchema(), run.prepareRun(), clock, history)) {
+            new Observers(
+                config,
+                faultCluster.getGatewayConfig(),
+                run.getSchema(),
+                run.prepareRun(),
+                clock,
+                history)) {
       Future<BenchReport> load = Tasks.startTask("fault-load", run::executeRun);
       // A cold JVM starts with a backlog, which must not be attributed to the first fault.
       Thread.sleep(QUIET_TIME_MS);
       cluster.waitUntil(
           "the observers have caught up", () -> observers.areCaughtUp(MAX_INITIAL_LAG));
-      try (SchemaChurn churn =
-          hasSchemaChanges ? new SchemaChurn(cluster, 0, settings.seed()) : null) {
+      if (hasSchemaChanges) {
+        injectFaultsDuringSchemaChanges(scenarios, history);
+      } else {
         for (Scenario scenario : scenarios) {
-          history.append(injectFault(scenario, random.nextInt(settings.countShards())));
-        }
-        if (churn != null) {
-          churn.verifyCopies();
+          history.append(injectFault(scenario));
         }
       }
       worker.stopLoad();
       gatewayWorker.stopLoad();
       BenchReport report = load.get();
       observers.awaitEnd();
+      counts.putAll(observers.getCaseCounts());
       return report;
     }
   }
 
-  private HistoryRecord.Fault injectFault(Scenario scenario, int shard) throws Exception {
+  private void injectFaultsDuringSchemaChanges(List<Scenario> scenarios, HistoryWriter history)
+      throws Exception {
+    ScheduledEventCheck scheduledEvents = new ScheduledEventCheck(cluster, settings.countShards());
+    try (SchemaChurn churn = new SchemaChurn(cluster, 0, settings.seed());
+        CounterTable counters = new CounterTable(faultCluster, 0, settings.seed())) {
+      for (Scenario scenario : scenarios) {
+        // That scenario expects an event at every position, and XA PREPARE has none.
+        counters.setXaEnabled(!scenario.name().equals("stalled-consumer"));
+        history.append(injectFault(scenario));
+      }
+      counts.putAll(counters.verifyReads());
+      counts.putAll(scheduledEvents.verifyExecutions());
+      churn.verifyCopies();
+    }
+  }
+
+  private HistoryRecord.Fault injectFault(Scenario scenario) throws Exception {
+    int shard = random.nextInt(settings.countShards());
     Thread.sleep(QUIET_TIME_MS);
     Scenario.Roles roles = awaitRecovery(shard);
     LOGGER.info(

@@ -129,7 +129,7 @@ final class SchemaChurn implements AutoCloseable {
     return lines;
   }
 
-  private static List<String> queryColumn(Connection connection, String sql, int columnIndex)
+  static List<String> queryColumn(Connection connection, String sql, int columnIndex)
       throws SQLException {
     List<String> values = new ArrayList<>();
     try (Statement statement = connection.createStatement();

@@ -10,14 +10,20 @@ import io.tidemark.testkit.history.RowId;
 import io.tidemark.testkit.history.RowImage;
 import io.tidemark.testkit.load.RunClock;
 import io.tidemark.testkit.workload.BenchSchema;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the observers of one shard share. Thread-safe.
  *
+ * @param caseCounts how often each case of interest has occurred, on any shard
  * @param newestChange the newest token that any copy has returned, and a recently changed row
  */
 record ObservedShard(
@@ -27,6 +33,7 @@ record ObservedShard(
     Token startToken,
     RunClock clock,
     HistoryWriter history,
+    ConcurrentMap<String, Long> caseCounts,
     AtomicReference<ObservedChange> newestChange) {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
@@ -43,6 +50,42 @@ record ObservedShard(
   void publishChange(Token token, RowId row) {
     newestChange.updateAndGet(
         newest -> token.isAfter(newest.token()) ? new ObservedChange(token, row) : newest);
+  }
+
+  void countCase(String name) {
+    caseCounts.merge(name, 1L, Long::sum);
+  }
+
+  /** Records a read that has just been answered. */
+  void recordRead(
+      String consumer,
+      String nodeId,
+      Token token,
+      List<RowId> rows,
+      List<@Nullable RowImage> images,
+      long resultPosition,
+      long startUs) {
+    history.append(
+        new HistoryRecord.Read(
+            consumer,
+            getShard(),
+            token.position(),
+            rows,
+            images,
+            resultPosition,
+            nodeId,
+            startUs,
+            clock.getTimeUs()));
+  }
+
+  /** Queries and records the row of {@code change} on a server that must show its token. */
+  void recordSqlRead(
+      String consumer, String nodeId, ObservedChange change, Connection connection, long startUs)
+      throws SQLException {
+    List<@Nullable RowImage> images =
+        Collections.singletonList(schema.queryImage(connection, change.row()));
+    recordRead(
+        consumer, nodeId, change.token(), List.of(change.row()), images, Long.MAX_VALUE, startUs);
   }
 
   /** Records the error in {@code response}, and returns whether there is one. */

@@ -13,6 +13,9 @@ import io.tidemark.testkit.workload.BenchSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -20,15 +23,17 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Records the access paths that the load's consumers do not use: snapshots, a consumer group, and
- * HTTP and SQL on every node. The Java client avoids a faulty node, so only these observers see
- * what such a node answers. Not thread-safe.
+ * Records the access paths that the load's consumers do not use: snapshots, a consumer group, reads
+ * of several rows, replica connections, and HTTP and SQL on every node. The Java client avoids a
+ * faulty node, so only these observers see what such a node answers. Not thread-safe.
  */
 public final class Observers implements AutoCloseable {
   private static final Duration END_TIMEOUT = Duration.ofMinutes(2);
 
   private final JdbcClient jdbc;
   private final TidemarkClient client;
+  private final TidemarkClient gatewayClient;
+  private final ConcurrentMap<String, Long> caseCounts = new ConcurrentHashMap<>();
   private final List<Future<?>> tasks = new ArrayList<>();
   private final List<StreamObserver> streams = new ArrayList<>();
   private volatile boolean isStopped;
@@ -36,6 +41,7 @@ public final class Observers implements AutoCloseable {
   /** Starts observing the shard of each of {@code startTokens}. */
   public Observers(
       ClientConfig config,
+      ClientConfig gatewayConfig,
       BenchSchema schema,
       List<Token> startTokens,
       RunClock clock,
@@ -43,14 +49,29 @@ public final class Observers implements AutoCloseable {
     NodeHttp http = new NodeHttp(config);
     jdbc = JdbcClient.connect(config);
     client = TidemarkClient.connect(config);
+    gatewayClient = TidemarkClient.connect(gatewayConfig);
     startObserver(
         new GroupObserver(client, schema, startTokens, history), GroupObserver::recordGroup);
     for (Token token : startTokens) {
       var firstChange = new ObservedShard.ObservedChange(token, new RowId(BenchSchema.ORDERS, 1));
       ObservedShard shard =
           new ObservedShard(
-              config, http, schema, token, clock, history, new AtomicReference<>(firstChange));
+              config,
+              http,
+              schema,
+              token,
+              clock,
+              history,
+              caseCounts,
+              new AtomicReference<>(firstChange));
       startObserver(shard, this::recordSnapshots);
+      startObserver(client, new ClientObserver(shard, "multi_key", () -> isStopped)::recordReads);
+      startObserver(jdbc, new ClientObserver(shard, "jdbc", () -> isStopped)::recordSqlReads);
+      if (!gatewayConfig.gateways().isEmpty()) {
+        startObserver(
+            gatewayClient,
+            new ClientObserver(shard, "gateway_multi_key", () -> isStopped)::recordReads);
+      }
       for (ClientConfig.Node node : config.getNodes(token.shard())) {
         StreamObserver stream = new StreamObserver(shard, node);
         streams.add(stream);
@@ -66,6 +87,11 @@ public final class Observers implements AutoCloseable {
   public boolean areCaughtUp(Duration maxLag) {
     return streams.stream()
         .allMatch(stream -> stream.getLagUs() <= TimeUnit.MICROSECONDS.convert(maxLag));
+  }
+
+  /** Returns how often the observers have exercised each case that the history does not show. */
+  public Map<String, Long> getCaseCounts() {
+    return Map.copyOf(caseCounts);
   }
 
   /**
@@ -84,6 +110,7 @@ public final class Observers implements AutoCloseable {
     tasks.forEach(task -> task.cancel(true));
     jdbc.close();
     client.close();
+    gatewayClient.close();
   }
 
   private <T> void startObserver(T observer, Tasks.Action<T> action) {

@@ -1,0 +1,96 @@
+package io.tidemark.testkit.observe;
+
+import io.tidemark.client.JdbcClient;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.testkit.history.HistoryRecord;
+import io.tidemark.testkit.history.RowId;
+import io.tidemark.testkit.history.RowImage;
+import io.tidemark.testkit.workload.BenchSchema;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads several rows through a Java client, which chooses the copy, and passes each response's
+ * token on to the other observers. Not thread-safe.
+ */
+final class ClientObserver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientObserver.class);
+  private static final long INTERVAL_MS = 20;
+
+  private final ObservedShard shard;
+  private final String name;
+  private final BooleanSupplier isStopped;
+  private final ReadPlanner planner;
+
+  ClientObserver(ObservedShard shard, String name, BooleanSupplier isStopped) {
+    this.shard = shard;
+    this.name = name;
+    this.isStopped = isStopped;
+    planner = new ReadPlanner(shard);
+  }
+
+  void recordReads(TidemarkClient client) throws InterruptedException {
+    for (; !isStopped.getAsBoolean(); Thread.sleep(INTERVAL_MS)) {
+      ObservedShard.ObservedChange change = planner.selectChange();
+      List<RowId> rows = ReadPlanner.drawRows(change.row());
+      long startUs = shard.clock().getTimeUs();
+      try {
+        ReadResult result =
+            client.read(
+                change.token(),
+                shard.schema().getTable(change.row().table()),
+                rows.stream().map(row -> Key.of(row.id())).toList());
+        List<@Nullable RowImage> images = new ArrayList<>();
+        result.rows().forEach(row -> images.add(BenchSchema.toImage(row)));
+        shard.recordRead(
+            name,
+            result.nodeId(),
+            change.token(),
+            rows,
+            images,
+            result.token().position(),
+            startUs);
+        shard.publishChange(result.token(), change.row());
+        shard.countCase(name + "_reads");
+      } catch (TidemarkException e) {
+        recordRefusal(e);
+      }
+    }
+  }
+
+  void recordSqlReads(JdbcClient jdbc) throws InterruptedException {
+    for (; !isStopped.getAsBoolean(); Thread.sleep(INTERVAL_MS)) {
+      ObservedShard.ObservedChange change = planner.selectChange();
+      long startUs = shard.clock().getTimeUs();
+      try (Connection connection = jdbc.openReplicaConnection(change.token())) {
+        shard.recordSqlRead(name, "unknown", change, connection, startUs);
+        shard.countCase(name + "_reads");
+      } catch (TidemarkException e) {
+        recordRefusal(e);
+      } catch (SQLException e) {
+        LOGGER.debug("A read from a replica connection failed", e);
+      }
+    }
+  }
+
+  private void recordRefusal(TidemarkException error) {
+    shard
+        .history()
+        .append(
+            new HistoryRecord.Refusal(
+                name,
+                shard.getShard(),
+                error.toString(),
+                error.isRetryable(),
+                shard.clock().getTimeUs()));
+  }
+}
