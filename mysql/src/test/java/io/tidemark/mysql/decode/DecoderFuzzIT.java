@@ -36,14 +36,16 @@ class DecoderFuzzIT extends RecordingTest {
             "SET binlog_row_value_options = PARTIAL_JSON",
             "SET binlog_transaction_compression = " + random.nextChance(8),
             table.getCreateSql(),
+ seed % 4 == 0 ? RecordingSession.ADD_PADDING_SQL : "DO 0",
             table.nextInsert(8),
             table.nextWrite(),
             table.nextWrite(),
             table.nextAlter());
     int rejectedCount = 0;
     for (int index = 0; index < MUTATION_COUNT; index++) {
-      try {
-        session.decodeChanges(mutateEvent(events, random)).forEach(DecoderFuzzIT::assertWellFormed);
+      byte[] mutated = mutateEvent(events, random);
+      try (ChangeReader reader = seed % 2 == 0 ? session.openStreamedChanges(mutated) : session.openChanges(mutated)) {
+        reader.readAll().forEach(DecoderFuzzIT::assertWellFormed);
       } catch (BinlogFormatException e) {
         rejectedCount++;
       }

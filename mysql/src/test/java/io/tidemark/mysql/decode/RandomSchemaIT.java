@@ -51,9 +51,7 @@ class RandomSchemaIT extends RecordingTest {
       checkWrites(table);
       session.recordChanges(table.nextAlter());
       if (seed % 2 == 0) {
-        // Rows events of this size are decoded from the stream, value by value.
-        session.recordChanges(
-            "ALTER TABLE t ADD padding BLOB DEFAULT (REPEAT('x', 17000)) INVISIBLE");
+        session.recordChanges(RecordingSession.ADD_PADDING_SQL);
       }
       checkWrites(table);
     } catch (AssertionError | Exception e) {
