@@ -59,7 +59,12 @@ only the large arrays between free regions. A full collection of this heap takes
 
 A read of a 30 MB row then ended a node with 57 MiB in use, in one of five runs. The failure itself was not captured, but a map from the
 same test showed 14 cached replay batches spread over 75 regions: at 512 KiB, each was a humongous array. Batches now end at 416 KiB.
-Rows of 0.5 to 4 MiB in the caches can still fragment a Java 17 heap in this way.
+
+That still was not enough. With `bench` at 400 to 600 tx/s beside a series of inserts, updates and deletes of 32 MiB, a node ended in both of two
+runs: with two immovable rows in use, the free space can lie in three gaps that are each too small. Before Java 21, whose G1 can move
+such arrays, the launcher therefore selects the serial collector for heaps below 512 MiB. The decoder now also checks the free heap before it
+grows a row, where it had checked afterwards; the two changes were not measured apart. The same series then reached three HTTP streams and
+a Java one without an error. Median pauses were 2.5 ms (young) and 93 ms (full), against 5.3 and 113 with G1, on a busy machine.
 
 A temporary file or direct memory for the encoding was not built: it keeps the copy and only moves it outside the limit that operators set.
 The cost of the chosen design is that each HTTP subscriber encodes a large event for itself.

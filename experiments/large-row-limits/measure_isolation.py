@@ -19,7 +19,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent
 LAUNCHER = SOURCE_DIRECTORY.parents[1] / "bin/tidemark"
 CORES = sorted(os.sched_getaffinity(0))
 SHARD_CORES = [CORES[0:6], CORES[6:12]]
-WARMUP_S, BEFORE_S, DURATION_S = 20, 15, 65
+WARMUP_S, BEFORE_S, DURATION_S = 25, 15, 70
 
 
 def format_command(cores: list[int], *arguments: str) -> list[str]:
@@ -60,7 +60,7 @@ def run_large_transaction() -> None:
 def measure_cluster() -> None:
     nodes = read_nodes()
     pin_processes(nodes)
-    arguments = ["--shards=1", "--consumers=10", "--orders=20000", "--json"]
+    arguments = ["--shards=1", "--rate=500", "--consumers=4", "--orders=20000", "--json"]
     arguments += [f"--warmup={WARMUP_S}s", f"--duration={DURATION_S}s"]
     arguments += ["--client-config", os.environ["TIDEMARK_CLIENT_CONFIG"]]
     command = format_command(CORES[12:16], "bench", *arguments)

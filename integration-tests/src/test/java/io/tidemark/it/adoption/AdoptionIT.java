@@ -111,14 +111,17 @@ class AdoptionIT {
   @Order(3)
   void adoptsDataAccountsAndGtidsUnderLoad() throws Exception {
     source.execute("CREATE DEFINER = clerk EVENT shop.report ON SCHEDULE EVERY 1 DAY DO DO 0");
- FutureTask<Integer> writer = new FutureTask<>(this::insertUntilReadOnly);
+    FutureTask<Integer> writer = new FutureTask<>(this::insertUntilReadOnly);
     new Thread(writer).start();
     runAdopt("--revoke-privileges").assertSuccess();
     orderCount = writer.get();
     cluster.start();
 
-    assertThat(cluster.queryRows(cluster.waitForPrimary(0), "SELECT STATUS, DEFINER FROM information_schema.EVENTS")).containsExactly("ENABLED clerk@%");
- cluster.assertAllCopiesReturn(COUNT, Integer.toString(orderCount));
+    assertThat(
+            cluster.queryRows(
+                cluster.waitForPrimary(0), "SELECT STATUS, DEFINER FROM information_schema.EVENTS"))
+        .containsExactly("ENABLED clerk@%");
+    cluster.assertAllCopiesReturn(COUNT, Integer.toString(orderCount));
     cluster.assertAllCopiesReturn("SELECT @@gtid_executed", source.queryValue("@@gtid_executed"));
     assertThatThrownBy(() -> executeOnPrimary("admin", PASSWORD, "SET sql_log_bin = OFF"))
         .hasMessageContaining("Access denied");
@@ -202,7 +205,7 @@ class AdoptionIT {
         Statement statement = connection.createStatement()) {
       while (true) {
         count += statement.executeUpdate(INSERT);
- statement.execute("ALTER DEFINER = clerk EVENT shop.report ENABLE");
+        statement.execute("ALTER DEFINER = clerk EVENT shop.report ENABLE");
         Thread.sleep(2);
       }
     } catch (SQLException e) {

@@ -1,7 +1,6 @@
 package io.tidemark.mysql.decode;
 
 import io.tidemark.mysql.charset.CharacterSet;
-import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.RowWriter;
@@ -35,7 +34,6 @@ final class ValueDecoder {
         } else {
           throw new IllegalArgumentException("partial JSON update has no previous value");
         }
-        HeapLimit.ROW.checkAllocation(writer.getLength(), 1);
       }
       return writer.toRow(tableMap.schema());
     } catch (IllegalArgumentException e) {
@@ -49,6 +47,7 @@ final class ValueDecoder {
 
   private void writeValue(ColumnFormat format, ByteCursor value) {
     int length = value.getRemaining();
+    writer.checkGrowth(length);
     switch (format.column().type()) {
       case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT -> {
         if (format.column().unsigned()) {
@@ -138,6 +137,7 @@ final class ValueDecoder {
   }
 
   private void flushText(ColumnType type) {
+    writer.checkGrowth(text.getLength());
     if (type == ColumnType.DECIMAL) {
       writer.writeDecimalText(text.getArray(), 0, text.getLength());
     } else {

@@ -36,7 +36,7 @@ class DecoderFuzzIT extends RecordingTest {
             "SET binlog_row_value_options = PARTIAL_JSON",
             "SET binlog_transaction_compression = " + random.nextChance(8),
             table.getCreateSql(),
- seed % 4 == 0 ? RecordingSession.ADD_PADDING_SQL : "DO 0",
+            seed % 4 == 0 ? RecordingSession.ADD_PADDING_SQL : "DO 0",
             table.nextInsert(8),
             table.nextWrite(),
             table.nextWrite(),
@@ -44,7 +44,8 @@ class DecoderFuzzIT extends RecordingTest {
     int rejectedCount = 0;
     for (int index = 0; index < MUTATION_COUNT; index++) {
       byte[] mutated = mutateEvent(events, random);
-      try (ChangeReader reader = seed % 2 == 0 ? session.openStreamedChanges(mutated) : session.openChanges(mutated)) {
+      try (ChangeReader reader =
+          seed % 2 == 0 ? session.openStreamedChanges(mutated) : session.openChanges(mutated)) {
         reader.readAll().forEach(DecoderFuzzIT::assertWellFormed);
       } catch (BinlogFormatException e) {
         rejectedCount++;

@@ -30,8 +30,11 @@ import java.util.Map;
 public final class RecordingSession implements AutoCloseable {
   static final String DATABASE = "shop";
 
-  /** Makes the rows of table {@code t} so large that a stream's reader decodes them value by value. */
-  static final String ADD_PADDING_SQL = "ALTER TABLE t ADD padding BLOB DEFAULT (REPEAT('x', 17000)) INVISIBLE";
+  /**
+   * Makes the rows of table {@code t} so large that a stream's reader decodes them value by value.
+   */
+  static final String ADD_PADDING_SQL =
+      "ALTER TABLE t ADD padding BLOB DEFAULT (REPEAT('x', 17000)) INVISIBLE";
 
   private final TestMysqlServer server;
   private final Connection writerConnection;

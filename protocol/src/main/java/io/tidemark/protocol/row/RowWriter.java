@@ -116,13 +116,20 @@ public final class RowWriter {
    * it uses this writer again.
    */
   public ByteBuffer reserveUtf8(long byteCount) {
-    HeapLimit.ROW.checkAllocation(length + byteCount, 1);
+    checkGrowth(byteCount);
     writeTag(ValueKind.TEXT);
     writeVarint(byteCount);
     ensureCapacity((int) byteCount);
     ByteBuffer target = ByteBuffer.wrap(buffer, length, (int) byteCount);
     length = target.limit();
     return target;
+  }
+
+  /** Applies {@link HeapLimit#ROW} if a value of {@code byteCount} bytes needs a larger buffer. */
+  public void checkGrowth(long byteCount) {
+    if (MAX_HEADER_BYTES + byteCount > buffer.length - length) {
+      HeapLimit.ROW.checkAllocation(length + byteCount, 1);
+    }
   }
 
   /** Appends a binary string. */
