@@ -37,3 +37,9 @@ Invariant: every cached entry equals the committed state at C.
 | Stuck applier | Hits stay correct. Misses and waits time out or are hedged, which marks the replica as lagging in the client. `status`, metrics and leader choice still use `visible`. |
 
 `RowCacheTest`'s property moves the event gate, `fed`, MySQL's state and `visible` independently, and the simulation must contain reads ahead of MySQL.
+Without the look-back of fills, both fail (`experiments/safety-removals/run.sh fill-look-back`).
+
+## Result
+
+The latency gain was not measured by itself. The change allows [feeding in batches](replica-apply-cost.md#feeding-in-batches), which saves 0.75 cores per replica.
+A steady stream of misses suspends that batching. A miss whose keys have not changed since `visible` could skip the wait; that is not built.

@@ -79,12 +79,22 @@ Catch-up from a relay log on the same machine, in samples of 1.2 to 1.4 s. Page 
 | `GTID_ONLY`, 4 workers | 7,800, 12,600 | 2.6, 3.0 |
 
 `DATABASE` lets the coordinator queue work instead of spinning, but it is deprecated and was run with `replica_preserve_commit_order` off. One thread
-already has nearly twice the needed rate for the least CPU, so the modes stay. Merging a batch into one MySQL transaction would save the commit and the
+already has nearly twice the needed rate for the least CPU, so `GTID_ONLY` stays off. Merging a batch into one MySQL transaction would save the commit and the
 position table, a third of the applier's samples, but MySQL records one GTID per transaction, and crash recovery, clones and backups rely on that. It was not built.
 
 The single thread was off the CPU for about 30% of a catch-up. I guessed the extension of undo tablespaces, and `innodb_extend_and_initialize=OFF`
 changed nothing. Off-CPU stacks showed waits of up to 150 ms for page latches, as held during page flushes: 3.4 s of 15 s at 9,000 offered tx/s, and 1.0 s
 with the redo and dirty-page settings of [commit-stalls.md](commit-stalls.md) (one run, side by side).
+
+## Workers that never stopped
+
+At 7,290 tx/s with 300 consumers on the idle machine, both replicas' MySQL used 6.0, 6.0 and 5.6 cores. One thread needs 0.6 to 0.7 per replica at
+about 5,000 tx/s, and 3 per replica is the cost of 4 workers, so a transient backlog had evidently started them (the logs were not kept). The rule stopped
+workers only when the load halved. It now also stops them after 10 s without a backlog, waits longer each time the backlog returns, and ignores a backlog
+below 0.3 s. The figures in docs/performance.md predate this change.
+
+In the third of those runs, all 128 writers lost a commit's outcome and the primary's CPU is missing from the report, which suggests a failover. The
+virtual CPUs waited 92 s for the host during that run. The cause is unknown.
 
 ## Pacing log entries
 

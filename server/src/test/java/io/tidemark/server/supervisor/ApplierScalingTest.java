@@ -21,6 +21,27 @@ class ApplierScalingTest {
   }
 
   @Test
+  void stopsWorkersAfterATransientBacklogAndLaterEachTimeItRecurs() {
+    assertThat(countSamplesWithWorkers()).isEqualTo(ApplierScaling.MIN_HOLD_SAMPLE_COUNT);
+    assertThat(countSamplesWithWorkers()).isBetween(3 * ApplierScaling.MIN_HOLD_SAMPLE_COUNT, 100);
+    for (int index = 0; index < 100; index++) {
+      applyForOneSecond(7000, 0);
+    }
+    assertThat(countSamplesWithWorkers()).isEqualTo(ApplierScaling.MIN_HOLD_SAMPLE_COUNT);
+  }
+
+  /** Causes a short backlog, and returns for how many samples the workers run after it. */
+  private int countSamplesWithWorkers() {
+    applyForOneSecond(6000, 2000);
+    applyForOneSecond(6000, 3000);
+    int sampleCount = 0;
+    for (; workerCount > 0 && sampleCount < 1000; sampleCount++) {
+      applyForOneSecond(7000, 0);
+    }
+    return sampleCount;
+  }
+
+  @Test
   void startsMoreWorkersForDiskReads() {
     readsPerTransaction = 1;
     applyForOneSecond(1000, 2000);
