@@ -50,7 +50,29 @@ cluster, with one other consumer, on a busy shared machine, with stalls:
 | 20 ms | 66, 44, 50 | 29, 28, 27 |
 | none | 115, 83, 104 | 111, 99, 104 |
 
-The default is 20 ms although 5 ms wins here. A loaded node paces its flushes, so an ordinary read can take
+The default was 20 ms although 5 ms wins here. A loaded node paces its flushes, so an ordinary read can take
 several milliseconds. A delay in that range would send a packet to the second replica on every tick, and
 packets are the fleet's limit. That cost was not measured. Lower the delay where replicas have spare
 capacity. In the undisturbed runs, no delay moved p99 by more than the difference between runs.
+
+## Herding
+
+On separate machines with 300 consumers, the reads' p99 was 30 to 50 ms, above the 20 ms hedge delay. 7% of reads were
+duplicated, and one replica sent 219 MB/s while its peer sent 33. All clients had the same thresholds, so they left
+together, and then stayed away for 5 to 30 s.
+
+The hedge delay is now 100 ms with a budget of 5%, each client draws its lag threshold from 250 to 500 ms, and clients
+return ten times sooner after a short, isolated outage. These were measured together. Subscriptions on a paused replica
+and its peer, one run each on loopback:
+
+| Time | Before | After |
+| --- | --- | --- |
+| Start | 145 / 155 | 162 / 138 |
+| 4 s after a 300 ms pause | 81 / 219 | 162 / 138 |
+| Just after an 800 ms pause | 0 / 300 | 0 / 300 |
+| 4 s later | 6 / 294 | 162 / 138 |
+
+The run's p99 did not improve (202 ms before, 299 after), because one replica can carry this load on loopback. The cost:
+when a replica freezes, the slowest consumer's events pause for about 640 ms instead of 300.
+
+After a replica was killed and restarted, the split went from 0 / 300 to 167 / 133 in about 30 s, with no read on the primary.
