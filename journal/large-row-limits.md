@@ -71,3 +71,9 @@ The cost of the chosen design is that each HTTP subscriber encodes a large event
 
 A row above the limit is now skipped in the stream, except for its key and small columns. Its events and cascades therefore keep their
 indexes, and a subscription whose filter omits the table continues after it.
+
+## Effect on another shard
+
+With separate cores, a transaction of 1 GiB left the other shard's median second unchanged. Its worst second reached 0.5 s while both shards
+shared a disk, and 45 ms when they did not, so shards should not share a disk. A first run, at 1,458 tx/s with 10 consumers on Java 17, gave no
+baseline: the loaded shard was still 3 s behind from its warm-up. Its worst second during the transaction was also 0.5 s.

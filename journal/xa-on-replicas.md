@@ -39,4 +39,5 @@ it checked neither MySQL nor its leadership meanwhile.
 
 The feed now streams these events. `BinlogStatement` writes base64 to the socket as it reads the log, because Connector/J needs the
 statement as a string. `RestoringPrimaryState` waits for it without a timeout, and kills MySQL if a health check fails or the term ends.
-`EqualCopiesIT` covers an update of a 48 MB row and a transaction of 1 GiB.
+`EqualCopiesIT` covers an update of a 48 MB row and a transaction of 1 GiB. On a busy machine, that promotion took 96 s with one statement per
+event and 47 s with statements of 128 KiB (one run each).
