@@ -91,10 +91,12 @@ with the redo and dirty-page settings of [commit-stalls.md](commit-stalls.md) (o
 At 7,290 tx/s with 300 consumers on the idle machine, both replicas' MySQL used 6.0, 6.0 and 5.6 cores. One thread needs 0.6 to 0.7 per replica at
 about 5,000 tx/s, and 3 per replica is the cost of 4 workers, so a transient backlog had evidently started them (the logs were not kept). The rule stopped
 workers only when the load halved. It now also stops them after 10 s without a backlog, waits longer each time the backlog returns, and ignores a backlog
-below 0.3 s. The figures in docs/performance.md predate this change.
+below 0.3 s. The figures in docs/performance.md predate this change. After it, one run at 7,290 tx/s with 30 consumers on the busy machine started no
+workers and used 1.7 cores for both replicas.
 
 In the third of those runs, all 128 writers lost a commit's outcome and the primary's CPU is missing from the report, which suggests a failover. The
-virtual CPUs waited 92 s for the host during that run. The cause is unknown.
+virtual CPUs waited 92 s for the host during that run. The cause is unknown. Three runs with 300 consumers on 17 cores of the busy machine
+had no unknown outcome, but all fell behind in the commits (4,100 to 5,400 a second, with 0.7 to 2.4 cores withheld).
 
 ## Pacing log entries
 
