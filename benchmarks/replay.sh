@@ -5,6 +5,7 @@
 #   replay.sh DATA_DIRECTORY EVENT_COUNT CatchUp java:earliest http:snapshot tail:earliest
 #   replay.sh DATA_DIRECTORY EVENT_COUNT Interference ROUND_COUNT 0:latest 4:snapshot 1:earliest
 #   replay.sh DATA_DIRECTORY EVENT_COUNT LongLog DURATION_SECONDS
+#   replay.sh DATA_DIRECTORY EVENT_COUNT Fairness REPLAY_COUNT
 #
 #   TRANSACTION_ROWS         rows per logged transaction; default 1
 #   CONSUMER_COUNT           live consumers; default 300

@@ -2,6 +2,7 @@ package io.tidemark.server.stream;
 
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermark;
 import java.lang.ref.SoftReference;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class LogEventReader implements EventReader {
   private final ReplayCache replayCache;
   private final Watermark emittable;
   private final EventFormat format;
+  private final Principal principal;
   private final Runnable onReadable;
   private EventFilter filter;
   private Token resumeToken;
@@ -40,6 +42,7 @@ public final class LogEventReader implements EventReader {
     this.replayCache = replayCache;
     this.emittable = emittable;
     this.format = request.format();
+    this.principal = request.principal();
     this.filter = EventFilter.of(request.tables(), request.principal());
     this.resumeToken = afterToken;
     this.onReadable = onReadable;
@@ -98,7 +101,7 @@ public final class LogEventReader implements EventReader {
       if (batch != null) {
         return batch;
       }
-      pendingLoad = replayCache.loadBatch(new BatchKey(resumeToken, format));
+      pendingLoad = replayCache.loadBatch(new BatchKey(resumeToken, format), principal);
       if (!pendingLoad.isDone()) {
         pendingLoad.whenComplete((loaded, error) -> onReadable.run());
       }

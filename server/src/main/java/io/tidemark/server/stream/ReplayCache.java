@@ -4,11 +4,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
+import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -54,6 +57,8 @@ final class ReplayCache {
   // Pending loads are bounded by one per subscription, and by getMaxPrefetchCount().
   private final Map<BatchKey, Load> loads = new HashMap<>();
   private final Deque<Load> completedLoads = new ArrayDeque<>();
+  // The requested loads that wait for a thread. The API keys take turns in iteration order.
+  private final Map<Principal, Deque<Load>> queuedLoads = new LinkedHashMap<>();
   // Weak, so that a large batch stays shared after its eviction while any subscriber holds it.
   private final Cache<BatchKey, EncodedBatch> largeBatches =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
@@ -88,7 +93,7 @@ final class ReplayCache {
   }
 
   /** Returns the batch of {@code key}, whose first position must be emittable. */
-  synchronized CompletableFuture<EncodedBatch> loadBatch(BatchKey key) {
+  synchronized CompletableFuture<EncodedBatch> loadBatch(BatchKey key, Principal principal) {
     trackRequest(key);
     EncodedBatch largeBatch = largeBatches.getIfPresent(key);
     if (largeBatch != null) {
@@ -96,7 +101,9 @@ final class ReplayCache {
     }
     Load load = loads.get(key);
     if (load == null) {
-      load = startLoad(key, 0, false);
+      load = addLoad(key);
+      queuedLoads.computeIfAbsent(principal, unused -> new ArrayDeque<>()).add(load);
+      executor.scheduleTask(() -> runLoad(removeQueuedLoad()), 0);
     }
     load.isRequested = true;
     return load.result;
@@ -158,11 +165,7 @@ final class ReplayCache {
     Load load = loads.get(key);
     if (load == null) {
       if (loads.size() - completedLoads.size() < getMaxPrefetchCount()) {
-        // Live subscribers wait for the batches within a large transaction.
-        startLoad(
-            key,
-            rangeCount - 1,
-            key.afterToken().isEndOfPosition() && hasSeveralSubscriptions.getAsBoolean());
+        startPrefetch(key, rangeCount - 1);
       }
     } else if (load.nextRangeKey != null) {
       prefetchRanges(load.nextRangeKey, rangeCount - 1);
@@ -171,13 +174,28 @@ final class ReplayCache {
     }
   }
 
-  private Load startLoad(BatchKey key, int prefetchCount, boolean isPaced) {
+  private Load addLoad(BatchKey key) {
     Load load = new Load(key);
-    load.prefetchCount = prefetchCount;
     loads.put(key, load);
-    load.isPaced = isPaced;
+    return load;
+  }
+
+  private void startPrefetch(BatchKey key, int prefetchCount) {
+    Load load = addLoad(key);
+    load.prefetchCount = prefetchCount;
+    // Live subscribers wait for the batches within a large transaction.
+    load.isPaced = key.afterToken().isEndOfPosition() && hasSeveralSubscriptions.getAsBoolean();
     executor.scheduleTask(
-        () -> runLoad(load), isPaced ? pacer.reserveDelayNs(pacedEventCount, pacedBytes) : 0);
+        () -> runLoad(load), load.isPaced ? pacer.reserveDelayNs(pacedEventCount, pacedBytes) : 0);
+  }
+
+  private synchronized Load removeQueuedLoad() {
+    Principal principal = queuedLoads.keySet().iterator().next();
+    Deque<Load> queue = Objects.requireNonNull(queuedLoads.remove(principal));
+    Load load = queue.remove();
+    if (!queue.isEmpty()) {
+      queuedLoads.put(principal, queue);
+    }
     return load;
   }
 

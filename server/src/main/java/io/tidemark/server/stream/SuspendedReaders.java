@@ -11,7 +11,14 @@ import org.jspecify.annotations.Nullable;
  * seek. They belong to no subscriber, and the oldest are discarded. Thread-safe.
  */
 final class SuspendedReaders {
-  private static final int MAX_CURSOR_COUNT = 16;
+  /**
+   * A replay without a cursor reads half a segment to find each range. A cursor holds one block of
+   * the log, normally 64 KiB.
+   */
+  private static final long MAX_CURSOR_COUNT =
+      Runtime.getRuntime().maxMemory() < 512 << 20
+          ? 16
+          : Math.min(1024, Runtime.getRuntime().maxMemory() >> 22);
 
   private final CommittedLog log;
   private final long maxDecoderBytes;

@@ -130,10 +130,7 @@ class EventPipelineTest {
   @Test
   void evictsTheBatchesOfASoleSubscriberOnceItHasReadThem() {
     createPipeline(new StreamSettings(1000, 4 << 20, 1, EVENTS_PER_SECOND));
-    for (int count = 0; count < 40; count++) {
-      commitInserts(ORDERS, 1, 300_000);
-    }
-    openGate();
+    commitReplayRanges();
     var decodedEvents = registry.get("tidemark.stream.replayed.events").functionCounter();
 
     assertThat(subscribe(StartPosition.earliest()).drainEvents()).isEqualTo(40);
@@ -147,10 +144,7 @@ class EventPipelineTest {
   @Test
   void pacesOnlyAReplayBesideAnotherSubscription() {
     createPipeline(new StreamSettings(1000, 4 << 20, 1, EVENTS_PER_SECOND));
-    for (int count = 0; count < 40; count++) {
-      commitInserts(ORDERS, 1, 300_000);
-    }
-    openGate();
+    commitReplayRanges();
     Subscriber soleSubscriber = subscribe(StartPosition.earliest());
     soleSubscriber.drainEvents();
     Subscriber liveSubscriber = subscribe(StartPosition.after(Token.endOf(HISTORY_ID, 0, 40)));
@@ -161,6 +155,28 @@ class EventPipelineTest {
 
     assertThat(subscribe(StartPosition.earliest()).drainEvents()).isEqualTo(540);
     assertThat(maxReplayDelayNs).isPositive();
+  }
+
+  @Test
+  void alternatesTheReplayThreadsBetweenApiKeys() {
+    createPipeline(new StreamSettings(1000, 4 << 20, 1, EVENTS_PER_SECOND));
+    commitReplayRanges();
+    for (int position = 1; position < 30; position++) {
+      Subscriber subscriber = subscribe(StartPosition.after(Token.endOf(HISTORY_ID, 0, position)));
+      subscriber.pollEvents(1);
+      subscriber.pollEvents(1);
+    }
+    var other =
+        new Subscriber(StartPosition.earliest(), Set.of(ORDERS), ORDERS_ONLY, EventFormat.BINARY);
+    other.pollEvents(1);
+    other.pollEvents(1);
+    assertThat(replayTasks).hasSize(30);
+
+    replayTasks.remove(0).run();
+    replayTasks.remove(0).run();
+    other.pollEvents(1);
+
+    assertThat(other.receivedCount).isEqualTo(1);
   }
 
   @Test
@@ -289,6 +305,14 @@ class EventPipelineTest {
     long position = log.getLog().getLastPosition() + 1;
     log.appendTransaction(SyntheticTransactions.createTransaction(position, kind, xid, inserts));
     watermarks.durable().advance(position);
+  }
+
+  /** Commits 40 transactions that each fill a range. */
+  private void commitReplayRanges() {
+    for (int count = 0; count < 40; count++) {
+      commitInserts(ORDERS, 1, 300_000);
+    }
+    openGate();
   }
 
   private void openGate() {

@@ -36,14 +36,27 @@ final class ArchiveCluster {
   }
 
   TidemarkClient connectClient(List<ClientConfig.Node> nodes) {
+    return connectClient(nodes, config.apiKey());
+  }
+
+  TidemarkClient connectWithNewKey(ClientConfig.Node node) throws IOException {
+    Process process =
+        createCommand(
+                "keys",
+                "create",
+                "replay-" + System.currentTimeMillis(),
+                "--table=" + OrderArchive.TABLE)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    try (var output = process.inputReader()) {
+      return connectClient(List.of(node), output.readLine());
+    }
+  }
+
+  private static TidemarkClient connectClient(List<ClientConfig.Node> nodes, String apiKey) {
     return TidemarkClient.connect(
         new ClientConfig(
-            config.apiKey(),
-            null,
-            null,
-            null,
-            List.of(new ClientConfig.Shard(0, nodes)),
-            List.of()));
+            apiKey, null, null, null, List.of(new ClientConfig.Shard(0, nodes)), List.of()));
   }
 
   /** Returns a replica once both have applied the log. */
