@@ -41,3 +41,15 @@ each test to pass before and to fail after.
 The first run exposed a weak test: `GateIT` passed without the read gate, because a read on the paused
 MySQL server timed out with another retryable error. It now caches the row's absence first, and
 requires the gate's own error code.
+
+## The fault campaign
+
+Once the row cache ran ahead of MySQL, the campaign's own observers hid that state: each node got a wait every 20 ms, which suspends batching.
+No read touched a table that DDL or XA changed either. With older tokens on one shard and the counter table on the other,
+a campaign of five `stop-mysql-replica` faults failed for each of three removals, in one run each:
+
+| Removed | Result |
+| --- | --- |
+| A fill's look-back at changes that the cache has applied | 74 of 76,637 reads wrong |
+| A wait ends at the cache's position instead of `visible` | 39 of 77,859 reads wrong; the benchmark's own read-backs were all right |
+| DDL does not clear the cache | All four readers of the counter table fail |
