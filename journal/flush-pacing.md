@@ -10,7 +10,7 @@ In a profile of a replica at that load, paced to 10 ms, `send` was 52% of the li
 11%. A third of `send` was waking the receiving thread, which is expensive in a virtual machine. So the
 remaining choice is how many writes to buy: read-back p99 is about the flush interval plus the commit's p99.
 
-## Design
+## First design
 
 Each I/O thread sends events to all of its connections in one round. It estimates the median cost of a
 write, and starts the next round no sooner than keeps rounds within its share of
@@ -20,7 +20,7 @@ Results are never delayed, because the events that cause the reads already pace 
 for the next round would halve the writes per round but double the wait, which gains nothing at equal
 latency; I did not build it.
 
-## Measurements
+## Measurements of the first design
 
 `benchmarks/run-variant.sh --workload single-row --consumers 300 --warmup 22s --duration 10s` at
 `2d34ab2`, 32 quiet virtual cores (AMD EPYC), JDK 17, data in tmpfs to keep the disk out of the
@@ -39,8 +39,9 @@ so all four paced runs sat at the 10 ms limit. Latency is the key number, so the
 I/O thread. For half the alternative's cores instead, set `event_send_cores: 0.4`; both targets cannot
 be met at once on this machine.
 
-## Garbage collection
+## A first look at garbage collection
 
+garbage-collection.md has the later decision for ZGC.
 Same command and commit, at the 10 ms interval:
 
 | Node JVM options | Pauses, ms | Read-back p99 ms | Cores, both replica nodes |
@@ -54,3 +55,60 @@ At `7100b18`, with the new default and data on disk, G1 gave p99 24.2 and 20.6 m
 withheld 1.4, 0.1 and 3.7 cores in those runs. With ZGC in the load generator too, one run had a stall of
 1.7 s whose cause I did not find. G1 stays because no gain is proven. Quiet seconds have a p99 of 9 to 11 ms and
 the others 14 to 45 ms, so collector pauses remain the first suspect.
+
+## Second design: a target interval
+
+Spending a quarter of each thread gave an interval of about 3 ms and cost too much. Now a busy thread sends every
+`binary.target_flush_interval`, and the CPU share only stretches that on slower machines or with more consumers.
+
+### Roofline
+
+A delivery (two writes, one read, 7 events and 7 answers) costs 41 to 50 µs, or 2.5 to 3 cores at 300 consumers and 5 ms.
+The kernel takes 68% of that. `send` is 55%, which on loopback includes the receiver's TCP processing and waking its thread (32%).
+`epoll_wait` is 10%, `recv` 5%, answering reads 9% and collecting events 6%. So free user code would save less than
+a third. A saturated thread with warm caches, whose clients rarely sleep, needs 12 µs for one read, 8 answers and one write.
+
+The listener already read once per readiness, took all ready sockets from one `epoll_wait`, used BoringSSL, and was not
+woken by transactions while a round was scheduled. With TLS a delivery cost 60 µs against 41 (one run each, busy
+machine). BoringSSL itself was 13% of that.
+
+### Variants
+
+`experiments/flush-pacing/run_variants.py` with `variants.patch` at `7a94ff1`, ZGC, 32 idle virtual cores. Each row is
+one or two phases of 4 s. Commit stalls dominated p99 then, so only p50 and CPU are comparable.
+
+| Variant | Read-back p50, ms | Listener cores |
+| --- | --- | --- |
+| 4 threads, 5 ms, one uninterrupted round | 6.4, 6.1 | 2.66, 2.47 |
+| 3 ms | 5.1 | 3.96 |
+| 6.5 ms | 7.0 | 2.12 |
+| Four slices, with a poll of the sockets between them (chosen) | 5.7 | 2.66 |
+| Four slices, spread over the interval | 5.3 | 3.13 |
+| The round starts at the first event after 4.5 ms | 6.1 | 2.47 |
+| 2 threads; with slices | 7.0; 5.9 | 2.79; 2.85 |
+| 1 thread, which saturates; with spread slices | 9.2; 6.8 | 1.98 |
+| io_uring | 6.4, 6.3 | 2.17, 2.12 |
+| 8 threads against 4, with slices, at `1f5dc0c` | 5.6 against 5.6 | 2.93 against 2.85 |
+
+- I expected fewer, busier threads to be cheaper. They were not, because the expensive wake-ups are the consumers'.
+- Spreading the slices buys latency at the same price as a shorter interval.
+- io_uring's 15% did not survive a simultaneous comparison, with one replica on each transport: 39 µs per delivery against 41,
+  although its batches were smaller. Its writes are asynchronous, so the pacer also misjudged their cost and sent 70% more often. Rejected.
+- One send and one receive buffer per thread removed the pooled allocator from the profile, where it had 7%.
+- Not built: ordering a round so that connections of one load generator thread are adjacent. It would save wake-ups only in this benchmark.
+
+### Cached reads
+
+A single-key hit now fills a per-thread `CachedRow` and allocates only its `Key`. At 256 requests per write among 1,500 rows,
+alternating runs gave 2.29, 2.01 and 2.39 million reads/s before and 2.87, 2.62 and 2.49 after.
+`-Dio.netty.buffer.checkAccessible=false` gave 3.11, 3.10 and 2.61, but it would turn a use after release from an exception into
+wrong bytes, so it stays on. G1 with huge pages gained nothing. Among 100,000 rows, two dependent cache misses per lookup
+take 45% of the time. Looking up a batch's keys together should hide them; I did not build it, because read-backs are for recent rows.
+
+The earlier 0.35 million at 8 per write came from a benchmark with only six connections. It now has 48, like Valkey's, and uniform keys.
+
+### Warm-up after a restart
+
+One run with TLS on a busy machine, where p99 varied from 23 to 195 ms between seconds. Seven seconds after one replica had
+restarted, the other was stopped, which moved all 300 consumers to the new JVM. For one second p50 was 32 ms and p99 113 ms, and
+the next had 10 and 31. In a plain restart the clients return gradually. That does not justify a synthetic warm-up.

@@ -37,7 +37,12 @@ import org.openjdk.jmh.annotations.Warmup;
 @Threads(6)
 @Fork(
     value = 1,
-    jvmArgs = {"-Xmx2g", "-Dio.netty.leakDetection.level=disabled"})
+    jvmArgs = {
+      "-Xmx2g",
+      "-Dio.netty.leakDetection.level=disabled",
+      "-Dsun.misc.unsafe.memory.access=allow",
+      "--enable-native-access=ALL-UNNAMED"
+    })
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 3, time = 1)
 public class CachedReadBenchmark {
