@@ -50,7 +50,7 @@ We expected `O_DIRECT` to win clearly. It did not, and it would make every repla
 The size of the zero writes was a surprise: `ext4_block_write_begin` stood out in the profile, which
 we attribute to the large page cache folios that large writes create.
 
-## Not adopted
+## Not adopted at first
 
 - **Delaying the third fsync by 2 ms**, on the leader or on one follower, since a quorum needs only
   two. Both are variants of the script. They were measured only on a busy machine, where six runs
@@ -64,3 +64,64 @@ we attribute to the large page cache folios that large writes create.
 What remains is about 1 ms of CPU per entry across the shard, six times the fsyncs' share, and
 batching amortizes it: with 1,024 entries in flight the same nodes commit 147,000 and 179,000
 entries/s. Fewer, larger entries are the remaining lever.
+
+## The whole commit path
+
+With MySQL, the primary's server, the leader's node and the followers' Raft threads took over 3 cores. Each transaction caused about 7 wake-ups in
+MySQL, 9.5 on the leader and 5.6 on each follower, three fsyncs and up to eight packets between nodes. The profiles are flat: a wake-up costs 50 to 100 µs
+on this virtual machine whatever the thread then does, so only fewer messages help. Health checks take 0.013 cores, MySQL's spin waits 1.6% of its
+samples, and `performance_schema` was already off.
+
+`rotate_variants.py` switches the variant every 3 s on one warm shard. Idle machine, JDK 25, 2 consumers, three rotations; the first was still warming up.
+The reference has the first four changes, and each other row differs from it as named.
+
+| Variant | Cores | Commit p50, ms | Read-back p50, ms |
+| --- | --- | --- | --- |
+| Reference | 2.80, 2.75, 2.59 | 2.14, 2.05, 1.82 | 3.17, 3.18, 2.80 |
+| A thread appends proposals | 2.82, 2.76, 2.69 | 2.17, 1.99, 1.69 | 3.21, 3.09, 2.56 |
+| A thread fsyncs on a follower | 3.15, 2.86, 2.79 | 2.67, 2.08, 2.05 | 3.82, 3.13, 3.04 |
+| A thread applies entries | 3.03, 2.91, 2.74 | 2.43, 2.04, 1.97 | 3.50, 3.12, 3.01 |
+| Separate notices of commit and visibility | 2.94, 2.88, 2.79 | 2.06, 2.06, 2.16 | 3.12, 3.10, 3.09 |
+| All four, as before | 3.38, 3.02, 2.97 | 2.58, 1.96, 1.87 | 3.52, 2.85, 2.73 |
+| The leader waits 3 ms before each fsync | 2.62, 2.40, 2.41 | 2.17, 1.66, 1.74 | 3.17, 2.61, 2.64 |
+| Visibility checked every 1.5 ms, waiting for the oldest transaction | 2.52, 2.38, 2.38 | 2.14, 1.82, 1.69 | 3.71, 3.41, 3.23 |
+| Visibility checked every 2.5 ms, waiting for all | 2.41, 2.26, 2.17 | 1.94, 1.73, 1.63 | 3.89, 3.69, 3.58 |
+
+We expected four fewer hand-offs to save 0.4 ms per commit. They saved 0.3 to 0.6 cores and no measurable latency.
+
+**JRaft's queues.** Calling its private methods from other threads would race with its own. `JraftQueue` instead ends the three Disruptor threads and
+runs the same handlers on the same ring buffers, one thread at a time and only after the publisher has left JRaft's locks.
+
+**A connection for entries.** An fsync on the only event loop would delay heartbeats, so a stall of a shared disk would cause an election. Entries
+therefore have their own connection and thread. The cost: during a slow fsync a follower receives nothing, where it used to receive up to 17 appends
+and could emit their events. The first version fsynced large appends there too, and refilling an empty follower took 4.4 s instead of 2.5 on the idle
+machine. Appends above 64 KiB now go to the disk thread: 4.6 s against 7.4 on a busy machine, one run each.
+
+**The leader's fsync.** While the leader waits, a commit needs both followers instead of the faster one. That is wrong on a slow network or with a
+follower down, so `FsyncDeferral` waits 2 ms and backs off exponentially whenever the followers have not committed by then. It saves nothing with a round
+trip above 2 ms.
+
+**The visibility interval** trades event latency for CPU, so it is a setting, `role.visibility_interval`.
+
+The rotation that combined the last two with 300 consumers ran while the host withheld 14 cores, and shows nothing.
+
+One closed-loop writer, alternating with native semi-synchronous replication on a busy machine: 425, 441, 436 and 350 commits/s against 474, 479, 440 and 466;
+later 393, 271 and 218 against 221, 225 and 338. Equality is not shown. In a trace of system calls, the fsync is the largest step, about a third of the Raft round.
+
+## Slow networks
+
+The capture already proposes a transaction while earlier ones wait. With 3 ms added to each append, uniform keys and a busy machine:
+
+| Variant | Cores | Commit p50, ms |
+| --- | --- | --- |
+| No added delay | 3.13, 3.03, 3.30 | 1.98, 2.19, 2.54 |
+| 3 ms | 2.90, 2.97, 2.96 | 7.07, 7.23, 7.58 |
+| 3 ms, at most one entry in flight | 1.91, 1.84, 1.96 | 12.93, 12.29, 13.89 |
+
+So 3 ms of network cost 5 ms. MySQL's source explains a factor of 1.5: the commit stage holds `LOCK_commit` until the last transaction of its group is
+acknowledged, and the next group consists of all that arrived meanwhile. Its first member waits for two rounds and its last for one. We expected
+`binlog_order_commits=OFF` to remove that, but one run with it gave 7.23, 7.55 and 7.04 ms, which is unexplained; recovery needs ordered commits anyway.
+One entry in flight saves a core but adds more than a round, so it is rejected.
+
+Not built: sending entries to one follower late (an estimated 0.4 cores, but it excludes the deferred fsync), attaching the notice to the next append
+(the visibility interval saves the same packets and the query too), and a visibility query without Connector/J (an estimated 0.05 cores).

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs RaftBenchmark with one optimization removed at a time; see journal/raft-hand-offs.md.
 # Usage: run.sh build, and then run.sh VARIANT... The variant "all" is the full default benchmark.
+# MODE=all runs the full benchmark for the other variants too.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 source_directory=server/src/main/java/io/tidemark/server/consensus/raft
@@ -36,8 +37,9 @@ if [[ $1 == build ]]; then
   cp -r "$output_directory"/*/io "$output_directory/stock/"
   build_variant proposal-thread RaftNode 's/transport::submitTask/task -> false/'
   build_variant disk-thread RaftNode 's/transport::submitToCurrentInboundLoop/task -> false/'
+  build_variant large-appends-inline RaftNode 's/64 << 10/64 << 20/'
   build_variant apply-thread RaftNode 's/transport::submitToCurrentLoop/task -> false/'
-  # These two were not adopted: one node waits 2 ms before each fsync, so that it needs fewer.
+  # In these two, one node always waits 2 ms before each fsync, so that it needs fewer.
   delay='java.util.concurrent.locks.LockSupport.parkNanos(2_000_000);'
   state='context.tracker().getState()'
   build_variant delayed-leader JraftLogStorage "s/long startNs/if ($state.isLeader()) $delay &/"
@@ -48,7 +50,7 @@ if [[ $1 == build ]]; then
 fi
 
 for variant in "$@"; do
-  mode=$([[ $variant == all ]] && echo all || echo latency)
+  mode=${MODE:-$([[ $variant == all ]] && echo all || echo latency)}
   java -Xmx1g -XX:MaxGCPauseMillis=10 -Dorg.slf4j.simpleLogger.defaultLogLevel=error \
     -cp "$output_directory/$variant:$(get_classpath)" \
     io.tidemark.server.consensus.raft.RaftBenchmark "$mode" | sed "/^warm-up/d; s/^/$variant /"

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.storage.LogManager.StableClosure;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.Utils;
 import com.lmax.disruptor.EventHandler;
@@ -40,6 +41,7 @@ final class JraftInternals {
   private final BallotBox ballotBox;
   private final FSMCaller fsmCaller;
   private final Field committedIndex;
+  private final Field diskClosure;
   private final Method stepDown;
   private final Method truncatePrefix;
   private final Method updateLastLeaderTimestamp;
@@ -56,6 +58,8 @@ final class JraftInternals {
       fsmCaller = readField(node, "fsmCaller", FSMCaller.class);
       Object applyEvent = readField(fsmCaller, "taskQueue", RingBuffer.class).get(0);
       committedIndex = findField(applyEvent.getClass(), "committedIndex");
+      Object diskEvent = readField(logManager, "diskQueue", RingBuffer.class).get(0);
+      diskClosure = findField(diskEvent.getClass(), "done");
       stepDown = findMethod(node, "stepDown", long.class, boolean.class, Status.class);
       updateLastLeaderTimestamp = findMethod(node, "updateLastLeaderTimestamp", long.class);
       handleElectionTimeout = findMethod(node, "handleElectionTimeout");
@@ -86,6 +90,23 @@ final class JraftInternals {
       Object sequencer = readField(ring, "sequencer", Object.class);
       findField(sequencer.getClass(), "waitStrategy").set(sequencer, strategy);
     } catch (ReflectiveOperationException e) {
+      throw createLinkageError(e);
+    }
+  }
+
+  /** Returns whether an event of the disk queue appends entries of at most {@code maxBytes}. */
+  boolean isSmallAppend(Object event, int maxBytes) {
+    try {
+      if (!(diskClosure.get(event) instanceof StableClosure closure)
+          || closure.getEntries() == null) {
+        return false;
+      }
+      long sizeBytes = 0;
+      for (LogEntry entry : closure.getEntries()) {
+        sizeBytes += entry.getData() == null ? 0 : entry.getData().remaining();
+      }
+      return sizeBytes <= maxBytes;
+    } catch (IllegalAccessException e) {
       throw createLinkageError(e);
     }
   }

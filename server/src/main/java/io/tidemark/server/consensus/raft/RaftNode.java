@@ -20,6 +20,9 @@ final class RaftNode {
   private static final int MAX_PENDING_COMMANDS = 1024;
   private static final int MAX_ENTRIES_APPLIED_ON_EVENT_LOOP = 64;
 
+  /** Larger appends go to the disk thread, so that a follower receives more during their fsync. */
+  private static final int MAX_APPEND_BYTES_ON_EVENT_LOOP = 64 << 10;
+
   private final RaftContext context;
   private final SegmentStore store;
   private final VoteStore votes;
@@ -71,7 +74,7 @@ final class RaftNode {
             "raft-disk",
             internals.detachDiskQueue(),
             transport::submitToCurrentInboundLoop,
-            event -> true,
+            event -> internals.isSmallAppend(event, MAX_APPEND_BYTES_ON_EVENT_LOOP),
             this::deferLeaderFsync),
         new JraftQueue<>(
             "raft-apply",
