@@ -29,3 +29,11 @@ each heap, it commits that memory at the start, and each pause is still 7 ms.
 
 Heaps below 1 GiB keep G1 as a precaution: ZGC has no compressed references, and the limits on large rows were
 derived under G1.
+
+## Heap growth
+
+On separate virtual machines ZGC first made the tail worse: every few seconds some node stalled for 300 to 750 ms. The stalled threads were
+in `shmem_fallocate`, where ZGC commits more heap on behalf of whichever thread allocates. With a pre-touched 2 GiB heap, on machines that
+had also touched 8 GiB of free memory once, the p99 of four shards fell from 410 to 42 ms (one run each; the first also ran JFR). The initial
+heap is now pre-touched and never returned. It is a share of the memory rather than a fixed size, because the JVM applies a container's limit
+only to the former. fleet.md has the wrong guesses that came first.
