@@ -205,7 +205,9 @@ class AdoptionIT {
         Statement statement = connection.createStatement()) {
       while (true) {
         count += statement.executeUpdate(INSERT);
-        statement.execute("ALTER DEFINER = clerk EVENT shop.report ENABLE");
+        if (count % 25 == 0) {
+          statement.execute("ALTER DEFINER = clerk EVENT shop.report ENABLE");
+        }
         Thread.sleep(2);
       }
     } catch (SQLException e) {

@@ -38,10 +38,7 @@ final class Switchover {
   /** Advances the request and returns the node's next state. */
   RoleState step(RoleState state) throws DatabaseException {
     if (hasTransferred) {
-      awaitNewPrimary();
-      if (result.isDone() && state instanceof Replica) {
-        disconnectWriters();
-      }
+      awaitNewPrimary(state);
       return state;
     }
     if (!(state instanceof Primary primary)) {
@@ -87,17 +84,24 @@ final class Switchover {
     return target.visiblePosition() >= awaitedPosition;
   }
 
-  private void awaitNewPrimary() {
+  private void awaitNewPrimary(RoleState state) throws DatabaseException {
     Optional<String> primaryId =
         context
             .listReachablePeers()
             .filter(peer -> peer.role() == NodeRole.PRIMARY)
             .map(PeerStatus::nodeId)
             .findAny();
+    if (primaryId.isEmpty()
+        && !deadline.hasPassed()
+        && context.findMostCurrentReplica().isPresent()) {
+      return;
+    }
+    // Before the result, so that no connection that the caller opens afterwards is closed.
+    if (state instanceof Replica) {
+      disconnectWriters();
+    }
     if (primaryId.isEmpty()) {
-      if (deadline.hasPassed() || context.findMostCurrentReplica().isEmpty()) {
-        fail("no peer became the primary; the shard elects one by itself");
-      }
+      fail("no peer became the primary; the shard elects one by itself");
     } else if (requestedId == null || requestedId.equals(primaryId.get())) {
       result.complete(primaryId.get());
     } else {
