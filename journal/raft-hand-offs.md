@@ -106,7 +106,7 @@ trip above 2 ms.
 The rotation that combined the last two with 300 consumers ran while the host withheld 14 cores, and shows nothing.
 
 One closed-loop writer, alternating with native semi-synchronous replication on a busy machine: 425, 441, 436 and 350 commits/s against 474, 479, 440 and 466;
-later 393, 271 and 218 against 221, 225 and 338. Equality is not shown. In a trace of system calls, the fsync is the largest step, about a third of the Raft round.
+later 393, 271 and 218 against 221, 225 and 338; and 475, 401 and 420 against 510, 481 and 351. The median ratio is 0.93, up from about 0.7. In a trace of system calls, the fsync is the largest step, about a third of the Raft round.
 
 ## Slow networks
 
