@@ -112,17 +112,7 @@ final class InMemoryShard {
   }
 
   private ChangeEvent createSnapshotEvent(Row row) {
-    TableSchema schema = row.getSchema();
-    var scan = TransactionInfo.forSnapshot(System.currentTimeMillis());
-    return new ChangeEvent(
-        getEndToken(),
-        Operation.READ,
-        schema.getTable(),
-        schema,
-        row.getKey(),
-        null,
-        row,
-        null,
-        scan);
+    return ChangeEvent.forSnapshot(
+        getEndToken(), row, TransactionInfo.forSnapshot(System.currentTimeMillis()));
   }
 }

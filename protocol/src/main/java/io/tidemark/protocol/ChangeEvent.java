@@ -38,6 +38,21 @@ public record ChangeEvent(
     }
   }
 
+  /** Returns the event of a snapshot's {@code row}. */
+  public static ChangeEvent forSnapshot(Token token, Row row, TransactionInfo transaction) {
+    TableSchema schema = row.getSchema();
+    return new ChangeEvent(
+        token,
+        Operation.READ,
+        schema.getTable(),
+        schema,
+        row.getKey(),
+        null,
+        row,
+        null,
+        transaction);
+  }
+
   /**
    * Returns this event as a keys-only subscription delivers it. A cascade keeps its rows, because
    * they hold only the foreign key values.

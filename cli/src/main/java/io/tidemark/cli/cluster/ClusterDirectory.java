@@ -29,7 +29,7 @@ public record ClusterDirectory(Path path) {
   }
 
   /** Returns the directory of {@code clientConfigFile}. */
-  public static ClusterDirectory containing(Path clientConfigFile) {
+  public static ClusterDirectory fromClientConfigFile(Path clientConfigFile) {
     return new ClusterDirectory(PrivateFiles.getDirectory(clientConfigFile));
   }
 

@@ -39,10 +39,9 @@ public final class LocalCluster implements AutoCloseable {
   public static final int DEFAULT_BASE_PORT = 7100;
   public static final int MAX_SHARD_COUNT = 256;
 
-  private static final Logger LOG = LoggerFactory.getLogger(LocalCluster.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocalCluster.class);
   private static final String HOST = "127.0.0.1";
   private static final int PORTS_PER_NODE = 5;
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(45);
   private static final String NODE_OPTIONS_VARIABLE = "TIDEMARK_NODE_JAVA_OPTS";
 
   private final ClusterDirectory directory;
@@ -251,7 +250,7 @@ public final class LocalCluster implements AutoCloseable {
     try {
       Files.deleteIfExists(markerDirectory);
     } catch (FileSystemException e) {
-      LOG.debug("Keeping marker_directory {}, which has other uses", markerDirectory, e);
+      LOGGER.debug("Keeping marker_directory {}, which has other uses", markerDirectory, e);
     }
   }
 
@@ -326,24 +325,7 @@ public final class LocalCluster implements AutoCloseable {
     for (String nodeId : nodeIds) {
       findProcess(nodeId).ifPresent(nodes::add);
     }
-    List<ProcessIdentity> processes = new ArrayList<>(nodes);
-    nodes.forEach(node -> processes.addAll(node.findDescendants()));
-    ProcessIdentity.sendSignal(nodes, signalName);
-    // A paused process handles SIGTERM only after it continues.
-    ProcessIdentity.sendSignal(processes, "CONT");
-    Polling.Condition haveEnded = () -> processes.stream().noneMatch(ProcessIdentity::isRunning);
-    if (!Polling.waitUntil(STOP_TIMEOUT, haveEnded)) {
-      LOG.warn("Killing the processes that did not stop within {} s", STOP_TIMEOUT.toSeconds());
-      ProcessIdentity.sendSignal(processes, "KILL");
-      if (!Polling.waitUntil(STOP_TIMEOUT, haveEnded)) {
-        throw new IOException(
-            "processes did not end after SIGKILL: "
-                + processes.stream()
-                    .filter(ProcessIdentity::isRunning)
-                    .map(ProcessIdentity::pid)
-                    .toList());
-      }
-    }
+    ProcessTrees.stopTrees(nodes, signalName);
   }
 
   private List<String> getNodeIds() {

@@ -3,7 +3,7 @@ package io.tidemark.cli.consumer;
 import io.tidemark.cli.support.BaseCommand;
 import picocli.CommandLine.Command;
 
-/** The {@code classpath} command. */
+/** The {@code classpath} command. Not thread-safe. */
 @Command(
     name = "classpath",
     description =

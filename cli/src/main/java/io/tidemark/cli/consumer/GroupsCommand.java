@@ -21,7 +21,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code groups} commands. */
+/** The {@code groups} commands. Stateless. */
 @Command(
     name = "groups",
     description = "List consumer groups with their lag, reset their offsets, or delete them.",

@@ -22,7 +22,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code read} command. */
+/** The {@code read} command. Not thread-safe. */
 @Command(name = "read", description = "Read rows by primary key, at a token's position or later.")
 public final class ReadCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;

@@ -24,7 +24,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code sql} command, which runs the stock {@code mysql} client against one node. */
+/**
+ * The {@code sql} command, which runs the stock {@code mysql} client against one node. Not
+ * thread-safe.
+ */
 @Command(
     name = "sql",
     modelTransformer = SqlCommand.LeadingCommentSupport.class,

@@ -25,7 +25,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code tail} command. */
+/** The {@code tail} command. Not thread-safe. */
 @Command(name = "tail", description = "Print change events as newline-delimited JSON.")
 public final class TailCommand extends BaseCommand {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);

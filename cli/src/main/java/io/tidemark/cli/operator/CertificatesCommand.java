@@ -19,7 +19,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The parent of the commands that rotate certificates. Nodes load changed files by themselves. */
+/**
+ * The parent of the commands that rotate certificates. Nodes load changed files by themselves.
+ * Stateless.
+ */
 @Command(
     name = "certificates",
     description = "List and rotate the nodes' certificates and the certificate authority.",
@@ -36,11 +39,11 @@ public final class CertificatesCommand {
     @Mixin private ClientConfigOption clientConfig;
 
     final ClusterConfig loadConfig() {
-      return ClusterDirectory.containing(clientConfig.getFile()).loadConfig();
+      return ClusterDirectory.fromClientConfigFile(clientConfig.getFile()).loadConfig();
     }
 
     final void publishChanges() throws IOException {
-      ClusterDirectory directory = ClusterDirectory.containing(clientConfig.getFile());
+      ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
       directory.writeDerivedFiles();
       if (directory.hasBundles()) {
         printProgress("Copy each bundle in " + directory.getBundlesDirectory() + " to its host.");

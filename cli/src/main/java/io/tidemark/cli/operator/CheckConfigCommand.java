@@ -10,7 +10,7 @@ import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The {@code check-config} command. */
+/** The {@code check-config} command. Not thread-safe. */
 @Command(
     name = "check-config",
     description =

@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code force-recover} command. */
+/** The {@code force-recover} command. Not thread-safe. */
 @Command(
     name = "force-recover",
     description = {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code gateway} command. */
+/** The {@code gateway} command. Not thread-safe. */
 @Command(
     name = "gateway",
     description = "Serve consumers of all shards over one connection each, until SIGTERM.")

@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code haproxy-config} command. */
+/** The {@code haproxy-config} command. Not thread-safe. */
 @Command(
     name = "haproxy-config",
     description =

@@ -20,7 +20,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The parent of the commands that manage services' API keys. */
+/** The parent of the commands that manage services' API keys. Stateless. */
 @Command(
     name = "keys",
     description = "Create, list and revoke the API keys of services.",

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The {@code node} command. */
+/** The {@code node} command. Not thread-safe. */
 @Command(
     name = "node",
     description = "Run one node and its MySQL server in the foreground, until SIGTERM.")

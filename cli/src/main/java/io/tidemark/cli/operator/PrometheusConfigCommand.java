@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code prometheus-config} command. */
+/** The {@code prometheus-config} command. Not thread-safe. */
 @Command(
     name = "prometheus-config",
     description = "Print a Prometheus configuration that scrapes every node.")

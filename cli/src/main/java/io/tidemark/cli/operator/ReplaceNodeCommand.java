@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code replace-node} command. */
+/** The {@code replace-node} command. Not thread-safe. */
 @Command(
     name = "replace-node",
     description = {
@@ -47,7 +47,7 @@ public final class ReplaceNodeCommand extends BaseCommand {
 
   @Override
   protected void run() throws IOException, InterruptedException {
-    ClusterDirectory directory = ClusterDirectory.containing(clientConfig.getFile());
+    ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     NodeSpec previous = directory.loadConfig().getNode(nodeId);
     NodeSpec replacement = parseArgument(() -> createReplacement(previous));
     checkPeers(new AdminClient(clientConfig.load()).fetchStatuses(previous.shard()));

@@ -23,7 +23,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code rolling-restart} command. */
+/** The {@code rolling-restart} command. Not thread-safe. */
 @Command(
     name = "rolling-restart",
     description = "Restart one node at a time, replicas first, while every shard keeps serving.",
@@ -51,7 +51,7 @@ public final class RollingRestartCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException {
     AdminClient client = new AdminClient(clientConfig.load());
-    ClusterDirectory directory = ClusterDirectory.containing(clientConfig.getFile());
+    ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     checkUsage(
         !commandTemplate.isEmpty() || (directory.isInitialized() && !directory.hasBundles()),
         "pass the COMMAND that restarts one node");

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code status} command. */
+/** The {@code status} command. Not thread-safe. */
 @Command(
     name = "status",
     description = "Show the role and watermarks of every node. Fails if a shard has no primary.")

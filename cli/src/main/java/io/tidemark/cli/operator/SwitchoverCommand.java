@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code switchover} command. */
+/** The {@code switchover} command. Not thread-safe. */
 @Command(
     name = "switchover",
     description = "Move a shard's primary to one of its replicas, without a restart.")

@@ -1,6 +1,6 @@
 package io.tidemark.protocol.wire;
 
-/** The type byte of a frame. Types below 0x40 travel from client to server. */
+/** The type byte of a frame. Types below 0x40 travel from client to server. Stateless. */
 public final class FrameType {
   public static final byte HELLO = 0x01;
   public static final byte PING = 0x02;

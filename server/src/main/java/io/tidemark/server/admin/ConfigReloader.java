@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * An invalid file is reported, and the previous content stays in effect. Thread-safe.
  */
 final class ConfigReloader implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ConfigReloader.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConfigReloader.class);
   private static final long INTERVAL_SECONDS = 1;
 
   private final NodeTls tls;
@@ -82,7 +82,7 @@ final class ConfigReloader implements AutoCloseable {
     List<String> problems = new ArrayList<>();
     try {
       if (tls.reloadIfChanged()) {
-        LOG.info("Loaded changed certificates; this node's expires at {}", tls.getExpiryTime());
+        LOGGER.info("Loaded changed certificates; this node's expires at {}", tls.getExpiryTime());
         isMysqlReloadPending = true;
         updateClientConfig();
       }
@@ -100,7 +100,7 @@ final class ConfigReloader implements AutoCloseable {
         session.execute(Duration.ofSeconds(5), "ALTER INSTANCE RELOAD TLS");
         isMysqlReloadPending = false;
       } catch (SQLException e) {
-        LOG.debug("MySQL has not reloaded its certificate yet", e);
+        LOGGER.debug("MySQL has not reloaded its certificate yet", e);
       }
     }
   }
@@ -119,7 +119,8 @@ final class ConfigReloader implements AutoCloseable {
     }
     for (NodeSpec peer : newConfig.getPeers()) {
       if (!config.getPeers().contains(peer)) {
-        LOG.info("Peer {} is now generation {} on {}", peer.id(), peer.generation(), peer.host());
+        LOGGER.info(
+            "Peer {} is now generation {} on {}", peer.id(), peer.generation(), peer.host());
       }
     }
     tls.setPeers(newConfig.getPeers());
@@ -141,7 +142,7 @@ final class ConfigReloader implements AutoCloseable {
 
   private void reportProblems(String problems) {
     if (!problems.isEmpty() && !problems.equals(lastProblems)) {
-      LOG.error("Keeping the previous configuration: {}", problems);
+      LOGGER.error("Keeping the previous configuration: {}", problems);
     }
     lastProblems = problems;
   }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * that reached any shard takes effect. Thread-safe.
  */
 public final class ServiceKeyPoller implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ServiceKeyPoller.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyPoller.class);
   private static final long INTERVAL_SECONDS = 2;
 
   private final AdminClient client;
@@ -53,7 +53,7 @@ public final class ServiceKeyPoller implements AutoCloseable {
             shard,
             Set.copyOf(new ServiceKeyClient(client).listKeys(client.getPrimary(shard).id())));
       } catch (IOException | RuntimeException e) {
-        LOG.debug("Keeping the last known API keys of shard {}", shard, e);
+        LOGGER.debug("Keeping the last known API keys of shard {}", shard, e);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         return;

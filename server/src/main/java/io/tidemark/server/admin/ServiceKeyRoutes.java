@@ -21,7 +21,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
   static final String KEYS_PATH = "/v1/admin/keys";
   static final String REVOKE_PATH = KEYS_PATH + "/revoke";
 
-  private static final Logger LOG = LoggerFactory.getLogger(ServiceKeyRoutes.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyRoutes.class);
   private static final long COMMIT_TIMEOUT_SECONDS = 10;
 
   void addTo(HttpRouter router) {
@@ -66,7 +66,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
               }
               boolean isChanged = checkOutcome(ServiceKeyStore.decodeOutcome(result));
               if (isChanged) {
-                LOG.info(auditMessage);
+                LOGGER.info(auditMessage);
               }
               return ApiResponse.ofJson(Map.of("changed", isChanged));
             });

@@ -24,7 +24,7 @@ public final class ServiceKeyStore implements ReplicatedState {
 
   static final int MAX_KEY_COUNT = 2000;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ServiceKeyStore.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyStore.class);
 
   /** The result of a command. */
   enum Outcome {
@@ -73,7 +73,7 @@ public final class ServiceKeyStore implements ReplicatedState {
         outcome = keysByName.remove(command.revoke()) == null ? Outcome.UNCHANGED : Outcome.CHANGED;
       }
     } catch (IOException e) {
-      LOG.error("Cannot decode an API key command of {} bytes", encodedCommand.length, e);
+      LOGGER.error("Cannot decode an API key command of {} bytes", encodedCommand.length, e);
     }
     if (outcome == Outcome.CHANGED) {
       apiKeys.setServiceKeys(keysByName.values());

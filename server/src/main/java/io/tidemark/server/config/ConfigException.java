@@ -1,6 +1,9 @@
 package io.tidemark.server.config;
 
-/** An unreadable or invalid configuration file. The message names the file, line and key. */
+/**
+ * An unreadable or invalid configuration file. The message names the file, line and key. Not
+ * thread-safe.
+ */
 public final class ConfigException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

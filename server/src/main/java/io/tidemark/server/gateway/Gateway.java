@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * one connection each, with the nodes' listener, read gate and row cache. Thread-safe.
  */
 public final class Gateway implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final long MAX_RECENT_BYTES = 64 << 20;
   private static final int MAX_FORWARDED_WAITS = 16_384;
   private static final long CERTIFICATE_CHECK_INTERVAL_SECONDS = 5;
@@ -124,7 +124,7 @@ public final class Gateway implements AutoCloseable {
       scheduler.scheduleWithFixedDelay(
           () -> reloadCertificate(tls), 0, CERTIFICATE_CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
-    LOG.info("Serving {} shards on {}", nodes.shards().size(), address);
+    LOGGER.info("Serving {} shards on {}", nodes.shards().size(), address);
   }
 
   private List<TidemarkClient> connectClients(
@@ -183,10 +183,10 @@ public final class Gateway implements AutoCloseable {
   private static void reloadCertificate(NodeTls tls) {
     try {
       if (tls.reloadIfChanged()) {
-        LOG.info("Loaded a certificate that expires at {}", tls.getExpiryTime());
+        LOGGER.info("Loaded a certificate that expires at {}", tls.getExpiryTime());
       }
     } catch (IOException e) {
-      LOG.warn("Keeping the current certificate: {}", e.getMessage());
+      LOGGER.warn("Keeping the current certificate: {}", e.getMessage());
     }
   }
 

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * are token reads on a node. Thread-safe.
  */
 final class GatewayShard implements ShardCopy, EventSource, RowLoader {
-  private static final Logger LOG = LoggerFactory.getLogger(GatewayShard.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayShard.class);
 
   /** Nodes send a heartbeat every second, and the client needs up to one more to change nodes. */
   private static final long UPSTREAM_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -109,13 +109,13 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     if (failure instanceof TidemarkException error
         && error.getCode() == ErrorCode.REQUEST_TOO_LARGE) {
       // Each subscriber receives the skipped events through an upstream subscription of its own.
-      LOG.info(
+      LOGGER.info(
           "Restarting the subscription to shard {} from latest: {}", shard, error.getMessage());
       hasGap = true;
       scheduler.execute(() -> subscribeUpstream(client));
       return;
     }
-    LOG.warn("The subscription to shard {} failed; restarting it from latest", shard, failure);
+    LOGGER.warn("The subscription to shard {} failed; restarting it from latest", shard, failure);
     assembler.reset();
     recentEvents.clear();
     scheduler.schedule(
@@ -146,7 +146,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
       TableName table, List<Key> keys, long minPosition, long schemaEpoch) {
     Duration timeout = reader.getSettings().queryTimeout();
     return upstream
-        .client()
+        .readClient()
         .readAsync(reader.createToken(minPosition), table, keys, timeout)
         .thenApply(
             result ->

@@ -17,23 +17,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * A gateway's clients of the nodes, and the limits on what consumers may send through it.
+ * A gateway's clients of the nodes, and the limits on what consumers may send through them.
  * Thread-safe.
  *
- * @param client sends reads and waits
+ * @param readClient sends reads and waits
  * @param relayClient holds the upstream subscriptions that serve one subscriber each
  * @param relayLimit counts those subscriptions
  * @param waitLimit counts the forwarded waits
  */
 record Upstream(
-    TidemarkClient client, TidemarkClient relayClient, FairLimit relayLimit, FairLimit waitLimit)
+    TidemarkClient readClient,
+    TidemarkClient relayClient,
+    FairLimit relayLimit,
+    FairLimit waitLimit)
     implements ServedShard.WaitHandler, ServedShard.GroupHandler {
   @Override
   public CompletableFuture<Message.WaitResult> awaitToken(
       Principal principal, Message.WaitForToken request) {
     Duration timeout = limitTimeout(request.timeoutMs());
     return forwardWait(
-        principal, request, () -> client.waitForTokenAsync(request.token(), timeout));
+        principal, request, () -> readClient.waitForTokenAsync(request.token(), timeout));
   }
 
   @Override
@@ -43,7 +46,7 @@ record Upstream(
     return forwardWait(
         principal,
         request,
-        () -> client.waitForGtidAsync(request.shard(), request.gtid(), timeout));
+        () -> readClient.waitForGtidAsync(request.shard(), request.gtid(), timeout));
   }
 
   /** Refuses the request, because a node would attribute it to the gateway's API key. */

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * too long for the client. Confined to the channel's I/O thread, except where noted.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpExchange.Listener {
-  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final long MIN_FIRST_REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final HttpExchange.Services services;
@@ -97,7 +97,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    LOGGER.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
     close();
   }
 

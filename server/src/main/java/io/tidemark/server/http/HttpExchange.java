@@ -7,9 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -278,12 +276,9 @@ final class HttpExchange {
   }
 
   private HttpResponse createStreamHead(ApiResponse.Streaming response) {
-    var message = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     isKeepAlive = false;
-    prepareResponse(message, response.contentType());
-    HttpUtil.setTransferEncodingChunked(
-        message, !head.protocolVersion().equals(HttpVersion.HTTP_1_0));
-    message.headers().set("x-accel-buffering", "no");
+    HttpResponse message = ResponseMessages.createStreamHead(response, head.protocolVersion());
+    countResponse(message);
     return message;
   }
 
@@ -296,14 +291,8 @@ final class HttpExchange {
   }
 
   private void sendComplete(ApiResponse.Complete response) {
-    var message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            isHeadRequest() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
-    prepareResponse(message, response.contentType());
-    response.headers().forEach(message.headers()::set);
-    HttpUtil.setContentLength(message, response.body().length);
+    HttpResponse message = ResponseMessages.createComplete(response, isHeadRequest(), isKeepAlive);
+    countResponse(message);
     isAnswered = true;
     body = Unpooled.EMPTY_BUFFER;
     listener.handleResponseStarted(
@@ -312,15 +301,7 @@ final class HttpExchange {
     channel.writeAndFlush(message).addListener(write -> finishResponse(write.isSuccess()));
   }
 
-  private void prepareResponse(HttpResponse message, String contentType) {
-    message
-        .headers()
-        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-        .set("x-content-type-options", "nosniff")
-        .set(
-            HttpHeaderNames.CONNECTION,
-            isKeepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+  private void countResponse(HttpResponse message) {
     String status = message.status().codeAsText().toString();
     String path = route == null ? "unknown" : route.path();
     services
