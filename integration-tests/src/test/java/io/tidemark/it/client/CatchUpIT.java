@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,14 +92,15 @@ class CatchUpIT {
     assertCatchUp(new ClientConfig(config.apiKey(), null, null, null, shards, List.of()), keysOnly);
   }
 
-  @Test
-  void catchesUpThroughAGateway() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void catchesUpThroughAGateway(boolean keysOnly) throws Exception {
     ClientConfig config = cluster.getClientConfig();
     String address = "127.0.0.1:" + TestPorts.reservePort();
     try (Gateway gateway = Gateway.start(config, HostPort.parse(address), null)) {
       assertCatchUp(
           config.withGateways(List.of(new ClientConfig.Gateway(startProxy(address), false))),
-          /* keysOnly= */ true);
+          keysOnly);
     }
   }
 
@@ -135,7 +135,7 @@ class CatchUpIT {
     long receivedBytes = proxies.stream().mapToLong(TcpProxy::getResponseBytes).sum();
     assertThat(maxPendingCount)
         .as("most pending reads: one window and one poll")
-        .isLessThan(11_000);
+        .isLessThan(keysOnly ? 11_000 : 7_500);
     assertThat(receivedBytes)
         .as("received bytes, including those of hedges and those that moves discarded")
         .isLessThan(ROW_COUNT * (OVERHEAD_BYTES + (keysOnly ? 1 : 2) * NOTE_BYTES) * 5 / 4);
