@@ -10,13 +10,18 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads committed entries from the tail or the store, and never an uncommitted one. Thread-safe.
  */
 final class EntryReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EntryReader.class);
+
   private final LogTail tail;
   private final SeekIndex seekIndex;
   private final CheckpointFiles files;
@@ -57,6 +62,25 @@ final class EntryReader {
       throw new IOException("entry " + fromIndex + " is unavailable until the log is repaired");
     }
     return entries.subList(0, (int) Math.min(entries.size(), committedCount));
+  }
+
+  /** Returns the first index of the segment after that of {@code index}, or 0 if there is none. */
+  long findNextSegmentIndex(long index) {
+    SegmentStore currentStore = store;
+    return currentStore == null
+        ? 0
+        : Objects.requireNonNullElse(currentStore.findNextSegmentIndex(index), 0L);
+  }
+
+  /** Loads and indexes the segment that starts at {@code firstIndex}, if it precedes the tail. */
+  void loadSegment(long firstIndex) {
+    try {
+      if (firstIndex < tail.getFirstIndex()) {
+        readFromStore(firstIndex);
+      }
+    } catch (IOException e) {
+      LOGGER.debug("Cannot read entry {} ahead of a replay", firstIndex, e);
+    }
   }
 
   /** Opens the copy that retention made of an unresolved XA prepare, at {@code offset}. */

@@ -1,5 +1,6 @@
 package io.tidemark.server.log;
 
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +19,10 @@ public interface LogCursor {
 
   /** Returns the position of the last transaction returned, initially {@code afterPosition}. */
   long getPosition();
+
+  /**
+   * Passes {@code executor} a task that loads the next file from disk, once per file. Without it,
+   * {@link #poll} waits for each whole file.
+   */
+  default void readAhead(Executor executor) {}
 }

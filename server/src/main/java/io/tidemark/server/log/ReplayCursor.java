@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor that reads the tail, and replays entries from disk behind it. Not thread-safe. */
@@ -16,6 +17,7 @@ final class ReplayCursor implements LogCursor {
   private final Queue<CommittedTransaction> replayed = new ArrayDeque<>();
   private @Nullable LogReplayer replayer;
   private long position;
+  private long readAheadIndex;
 
   ReplayCursor(
       CommittedLog log, LogTail tail, SeekIndex seekIndex, EntryReader entryReader, long position) {
@@ -35,6 +37,16 @@ final class ReplayCursor implements LogCursor {
   @Override
   public long getPosition() {
     return position;
+  }
+
+  @Override
+  public void readAhead(Executor executor) {
+    long firstIndex =
+        replayer == null ? 0 : entryReader.findNextSegmentIndex(replayer.getNextIndex());
+    if (firstIndex > readAheadIndex) {
+      readAheadIndex = firstIndex;
+      executor.execute(() -> entryReader.loadSegment(firstIndex));
+    }
   }
 
   /** Returns the next transaction. A search leaves hints, so that repeating it is cheap. */

@@ -23,7 +23,7 @@ public record SnapshotSettings(
           Runtime.getRuntime().availableProcessors() < 4 || HEAP_BYTES < 1 << 30 ? 1 : 2,
           (int) Math.max(2, Math.min(128, HEAP_BYTES >> 24)),
           Math.min(128 << 20, HEAP_BYTES / 16),
-          300_000);
+          250_000);
 
   /** Rejects invalid values with {@link IllegalArgumentException}. */
   public SnapshotSettings {

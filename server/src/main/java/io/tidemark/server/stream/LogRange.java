@@ -17,6 +17,9 @@ final class LogRange {
   /** JSON is larger, and only the first batch of each range is encoded in parallel. */
   private static final long JSON_TARGET_BYTES = 96 << 10;
 
+  /** The approximate size of the binlog events without rows, which JSON does not expand. */
+  private static final int ENVELOPE_BYTES = 330;
+
   private static final int MAX_SIZE_FACTOR = 4;
 
   private LogRange() {}
@@ -34,12 +37,14 @@ final class LogRange {
       byteCount += transaction.getSizeBytes();
     } while (cursor.getPosition() < lastPosition
         && byteCount < MAX_SIZE_FACTOR * targetBytes
-        && !endsRange(transaction, targetBytes));
+        && !endsRange(transaction, targetBytes, format.isJson() ? ENVELOPE_BYTES : 0));
     return transactions;
   }
 
-  private static boolean endsRange(LoggedTransaction transaction, long targetBytes) {
-    long fittingCount = targetBytes / Math.max(1, transaction.getSizeBytes());
+  private static boolean endsRange(
+      LoggedTransaction transaction, long targetBytes, int ignoredBytes) {
+    long sizeBytes = transaction.getSizeBytes();
+    long fittingCount = targetBytes / Math.max(1 + sizeBytes / 4, sizeBytes - ignoredBytes);
     return fittingCount == 0 || transaction.getPosition() % Long.highestOneBit(fittingCount) == 0;
   }
 }

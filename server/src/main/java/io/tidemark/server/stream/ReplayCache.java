@@ -38,6 +38,7 @@ final class ReplayCache {
     int prefetchCount;
     long retainedBytes;
     boolean isRequested;
+    boolean isPrefetched;
     boolean isPaced;
 
     Load(BatchKey key) {
@@ -183,6 +184,7 @@ final class ReplayCache {
   private void startPrefetch(BatchKey key, int prefetchCount) {
     Load load = addLoad(key);
     load.prefetchCount = prefetchCount;
+    load.isPrefetched = true;
     // Live subscribers wait for the batches within a large transaction.
     load.isPaced = key.afterToken().isEndOfPosition() && hasSeveralSubscriptions.getAsBoolean();
     executor.scheduleTask(
@@ -219,6 +221,9 @@ final class ReplayCache {
     LogCursor cursor = readers.takeCursor(load.key.getFirstPosition() - 1);
     var transactions = LogRange.readTransactions(cursor, emittable.get(), load.key.format());
     BatchKey nextRangeKey = load.key.moveAfter(cursor.getPosition());
+    if (load.isPrefetched) {
+      cursor.readAhead(task -> executor.scheduleTask(task, 0));
+    }
     readers.suspendCursor(cursor);
     // Ranges after a large transaction would be evicted before the subscriber reaches them.
     if (transactions.getLast().getSizeBytes() <= TransactionEventReader.MAX_BUFFERED_LOG_BYTES) {

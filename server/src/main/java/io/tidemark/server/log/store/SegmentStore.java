@@ -134,6 +134,13 @@ public final class SegmentStore implements Closeable {
     }
   }
 
+  /**
+   * Returns the first index of the segment after that of {@code index}, or null if there is none.
+   */
+  public @Nullable Long findNextSegmentIndex(long index) {
+    return segments.higherKey(index);
+  }
+
   /** Appends consecutive entries and syncs them. */
   public synchronized void appendEntries(List<StoredEntry> entries) throws IOException {
     int start = 0;
