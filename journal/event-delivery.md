@@ -29,7 +29,7 @@ multiple of the number of such transactions that fit 256 KiB, which needs no com
 1 MiB is still decoded by one thread, after a pass that counts its events, and just misses the target.
 
 On a second, idle 32-core virtual machine, `StreamThroughputIT` gave only 0.35 to 0.69 million events/s with the first version and
-0.46 to 0.80 with the second, against 0.58 to 1.50 for the same test on the first machine. The cause was not found.
+0.46 to 0.80 with the second, against 0.58 to 1.50 for the same test on the first machine. See [the first pass](#the-first-pass).
 
 Wrong guesses:
 
@@ -43,6 +43,26 @@ Wrong guesses:
 
 Prefetch depth follows the cache's turnover between two batches of a subscriber. Otherwise each slow subscriber would
 prefetch batches that are evicted before it reads them.
+
+## The first pass
+
+`benchmarks/replay.sh` has replaced `StreamThroughputIT`. A single-row transaction costs 2.1 µs, of which reading the log is 0.5 and serial,
+so four threads can reach 1.9 million events/s. A transaction above 1 MiB costs 0.94 µs per event on one thread, and gave 1.0 to 1.3 million when warm.
+
+| Suspect | Finding |
+| --- | --- |
+| Class loading and compilation | The main cause. On a busy machine a million events took 3.1 s with a new node and a new client, 1.5 s with only a new client, which needs 0.55 s for its first event, and then 0.6 to 1.0 s |
+| Page faults of a growing heap | 2.3 µs each. On an idle machine, touching both heaps in advance changed three passes from 0.63, 1.25 and 1.61 million/s to 0.74, 1.89 and 2.46 (one run) |
+| The credit window | No cause: 8 MiB gave the same as 2 MiB |
+
+The old test's later passes at 0.8 million were not reproduced: warm passes on an idle machine gave 2.1 to 2.8 million with five rows per transaction.
+
+| Change | Result |
+| --- | --- |
+| Read the next segment ahead. Its first read verifies the whole file, on the serial path | 10 million events from disk, alternating: 17.1, 16.2 and 15.6 s before; 12.2, 11.0 and 11.1 s after |
+| Per-thread read buffer, encoder buffer and table maps; evicting a sole subscriber's batches | They were meant to relieve the collector, and did not change the rate: third passes of 1.01, 1.44 and 1.36 million before; 1.48, 1.36 and 1.39 after. Not measured singly |
+| `tail` formats batches on several threads | Third passes of 288,000, 345,000 and 309,000 before; 387,000, 409,000 and 465,000 after, JVM start included |
+| JSON ranges of 96 KiB, so that one range is one batch | Worse for single-row transactions: 0.86 to 0.89 million against 0.91 to 1.05. Their ranges are longer again, which was not compared |
 
 ## Large rows
 

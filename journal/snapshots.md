@@ -43,5 +43,4 @@ over HTTP, where two thirds of the node's profile samples were in writing lines.
 
 Separate benchmark runs with and without a snapshot were too noisy to compare: the p99 of the runs without one ranged from
 87 to 967 ms on a host short of CPU. The test now alternates 5 s phases in one run. The median per-second p99 of 100 live consumers
-was 12.1 ms alone and 14.3 ms beside an unthrottled snapshot, in one run with overlapping quartiles. Snapshots are not paced. That
-was not measured on a small machine, where the scan competes for cores.
+was 12.1 ms alone and 14.3 ms beside an unthrottled snapshot, in one run with overlapping quartiles. Pacing came later; see [background-pacing.md](background-pacing.md).
