@@ -23,7 +23,7 @@ public record RoleSettings(
           Duration.ofMillis(1500),
           Duration.ofSeconds(30),
           Duration.ofSeconds(3),
-          Duration.ofMillis(2));
+          Duration.ofMillis(1));
 
   public RoleSettings {
     for (Duration timeout : List.of(mysqlTimeout, mysqlRestartTimeout, leaderTimeout)) {
