@@ -6,7 +6,7 @@ Promotion, step-down, rewind and clone each take several steps, and any process 
 
 ## Choice
 
-One thread polls: each state class reads the consensus state, does a bounded step and returns the next state. Every failure has the same answer: kill MySQL and return to `Stopped`. The path after a crash and the path after an error are then the same code, and a simulation can drive `step()` without threads.
+One thread polls: each state class reads the consensus state, does a bounded step and returns the next state. Every failure has the same answer: kill MySQL and return to `Stopped`. The path after a crash and the path after an error are then the same code, and a simulation can drive `runStep()` without threads.
 
 - **Who may lead.** Option A keeps unready nodes out of elections, which needs changes inside JRaft and can leave a shard with no candidate: after a restart of all three, the former primary needs a new term before it can rewind. Option B, chosen, lets anyone win and transfer. At the first start this costs one transfer, which took 70 to 100 ms.
 - **When to rewind.** The first rewind compared the binlog with the log, and so had to wait for an entry of a later term. The current one needs no log: see primary-without-fsync.md.

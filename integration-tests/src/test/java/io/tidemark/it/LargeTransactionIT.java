@@ -14,7 +14,7 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.supervisor.SupervisedMysql;
+import io.tidemark.server.supervisor.MysqlConfigs;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
@@ -155,7 +155,7 @@ class LargeTransactionIT {
             cluster.waitForPrimary(0).id());
     try (Subscription subscription = createAndSubscribe(table, "LONGBLOB");
         AdminSession session =
-            new AdminSession(SupervisedMysql.createServerConfig(primary).getNodeEndpoint())) {
+            new AdminSession(MysqlConfigs.createServerConfig(primary).getNodeEndpoint())) {
       session.execute(TestCluster.TIMEOUT, "SET binlog_transaction_compression = " + isCompressed);
       session.execute(
           Duration.ZERO,

@@ -8,7 +8,7 @@ import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.supervisor.SupervisedMysql;
+import io.tidemark.server.supervisor.MysqlConfigs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -70,7 +70,7 @@ public final class AdoptCommand extends BaseCommand {
         isCheckOnly ? Path.of(System.getProperty("java.io.tmpdir")) : seed.self().dataDirectory();
     try (Adoption adoption =
         Adoption.open(
-            source, SupervisedMysql.createServerConfig(seed), workDirectory, revokesPrivileges)) {
+            source, MysqlConfigs.createServerConfig(seed), workDirectory, revokesPrivileges)) {
       List<Obstacle> obstacles = adoption.findObstacles();
       obstacles.forEach(obstacle -> printResult(obstacle.toString()));
       if (!obstacles.isEmpty()) {

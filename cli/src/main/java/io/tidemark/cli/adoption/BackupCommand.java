@@ -6,7 +6,7 @@ import io.tidemark.mysql.adoption.Backups;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.supervisor.SupervisedMysql;
+import io.tidemark.server.supervisor.MysqlConfigs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -39,8 +39,7 @@ public final class BackupCommand extends BaseCommand {
     if (!status.role().isServing()) {
       throw new CommandException("node " + nodeId + " does not serve: " + status.detail());
     }
-    Backups.createBackup(
-        SupervisedMysql.createServerConfig(node).getNodeEndpoint(), outputDirectory);
+    Backups.createBackup(MysqlConfigs.createServerConfig(node).getNodeEndpoint(), outputDirectory);
     printResult(outputDirectory + " holds at least position " + status.visiblePosition() + ".");
   }
 }

@@ -4,7 +4,7 @@ import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.mysql.adoption.Backups;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.supervisor.SupervisedMysql;
+import io.tidemark.server.supervisor.MysqlConfigs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -35,7 +35,7 @@ public final class RestoreCommand extends BaseCommand {
     GtidSet executed =
         Backups.restoreBackup(
             backupDirectory,
-            SupervisedMysql.createServerConfig(seed),
+            MysqlConfigs.createServerConfig(seed),
             SeedOptions.prepareMysqlDirectory(seed),
             this::printProgress);
     printResult("Node " + seed.self().id() + " has the data of GTID set '" + executed + "'.");

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * thread-safe.
  */
 public final class AdminSession implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(AdminSession.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdminSession.class);
   private static final int ER_NO_SUCH_THREAD = 1094;
 
   private final MysqlEndpoint endpoint;
@@ -104,7 +104,7 @@ public final class AdminSession implements AutoCloseable {
         connection.abort(Runnable::run);
       }
     } catch (SQLException e) {
-      LOG.debug("Closing the connection to {} failed", endpoint, e);
+      LOGGER.debug("Closing the connection to {} failed", endpoint, e);
     }
     connection = null;
   }

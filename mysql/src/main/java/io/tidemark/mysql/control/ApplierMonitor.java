@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** Finds out why a replica does not apply transactions. Not thread-safe. */
 public final class ApplierMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(ApplierMonitor.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApplierMonitor.class);
   private static final int ER_XAER_NOTA = 1397;
   private static final String SESSIONS =
       "SELECT p.id AS id, p.user AS user FROM information_schema.processlist p"
@@ -78,7 +78,7 @@ public final class ApplierMonitor {
   public void rollBackReaderTransactions() throws SQLException {
     for (String xid : readPreparedXids()) {
       if (!writerXids.contains(xid)) {
-        LOG.warn("Rolling back XA transaction {}, which a reader prepared on this replica", xid);
+        LOGGER.warn("Rolling back XA transaction {}, which a reader prepared on this replica", xid);
         session.executeIgnoringError(timeout, ER_XAER_NOTA, "XA ROLLBACK " + xid);
       }
     }
@@ -128,7 +128,7 @@ public final class ApplierMonitor {
       blockers = session.execute(timeout, users, MysqlAccounts.NODE_USER, MysqlAccounts.CLONE_USER);
     }
     for (ResultRow blocker : blockers) {
-      LOG.warn(
+      LOGGER.warn(
           "Killing connection {} of {}: the applier waits for a lock",
           blocker.get("id"),
           blocker.get("user"));

@@ -22,7 +22,7 @@ public record MysqlInstallation(Path serverProgram) {
   /** The environment variable that names the installation's base directory. */
   public static final String HOME_VARIABLE = "TIDEMARK_MYSQL_HOME";
 
-  private static final Logger LOG = LoggerFactory.getLogger(MysqlInstallation.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(MysqlInstallation.class);
   private static final String PACKAGE_VERSION = "8.4.2";
 
   /** Finds MySQL 8.4 in {@value #HOME_VARIABLE}, on PATH or in the cache, or else installs it. */
@@ -94,7 +94,7 @@ public record MysqlInstallation(Path serverProgram) {
                             + "/en/latest/installation/micromamba-installation.html), or set "
                             + HOME_VARIABLE
                             + " to a MySQL 8.4 installation."));
-    LOG.info("Installing MySQL {} into {} with {}", PACKAGE_VERSION, prefix, installer);
+    LOGGER.info("Installing MySQL {} into {} with {}", PACKAGE_VERSION, prefix, installer);
     List<String> command = new ArrayList<>(List.of(installer.toString(), "create", "-y", "-q"));
     command.addAll(List.of("-p", prefix.toString(), "--override-channels", "-c", "conda-forge"));
     command.addAll(List.of("mysql-server=" + PACKAGE_VERSION, "mysql-client=" + PACKAGE_VERSION));

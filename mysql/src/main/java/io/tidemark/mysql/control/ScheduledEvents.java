@@ -23,7 +23,7 @@ public final class ScheduledEvents {
   /** The originator of replicated events that are enabled on the primary: 4294967292, unsigned. */
   public static final int ENABLED_ORIGINATOR = 0xFFFF_FFFC;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ScheduledEvents.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScheduledEvents.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** The parameter is the time, in seconds since the epoch, at which expiry is evaluated. */
@@ -89,7 +89,7 @@ public final class ScheduledEvents {
   private void alterStatus(AdminSession.ResultRow event, Statement target) throws SQLException {
     TableName name = new TableName(event.get("EVENT_SCHEMA"), event.get("EVENT_NAME"));
     if (isExpired(event)) {
-      LOG.warn("Disabling scheduled event {}, whose last execution time has passed", name);
+      LOGGER.warn("Disabling scheduled event {}, whose last execution time has passed", name);
     }
     String sql =
         "ALTER DEFINER = %s EVENT %s %s"
@@ -112,7 +112,7 @@ public final class ScheduledEvents {
       throw e;
     } catch (SQLException e) {
       // For example in a READ ONLY database. Writes must not depend on one event.
-      LOG.error("Cannot set the status of scheduled event {}: {}", name, e.getMessage());
+      LOGGER.error("Cannot set the status of scheduled event {}: {}", name, e.getMessage());
     }
   }
 

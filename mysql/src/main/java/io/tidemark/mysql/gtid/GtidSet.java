@@ -146,10 +146,10 @@ public final class GtidSet {
   }
 
   /** Returns the number of GTIDs, or {@link Long#MAX_VALUE} if it is larger. */
-  public long count() {
+  public long countGtids() {
     long total = 0;
     for (long[] bounds : intervals) {
-      total += Math.min(Intervals.count(bounds), Long.MAX_VALUE - total);
+      total += Math.min(Intervals.countNumbers(bounds), Long.MAX_VALUE - total);
     }
     return total;
   }

@@ -40,7 +40,7 @@ final class Intervals {
     return combine(left, right, false);
   }
 
-  static long count(long[] bounds) {
+  static long countNumbers(long[] bounds) {
     long count = 0;
     for (int index = 0; index < bounds.length; index += 2) {
       count += bounds[index + 1] - bounds[index];

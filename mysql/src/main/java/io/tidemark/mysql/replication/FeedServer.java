@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** Accepts and authenticates MySQL replicas on a loopback address. Thread-safe. */
 public final class FeedServer implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(FeedServer.class);
 
   /** A further connection closes the oldest one that has not finished its handshake. */
   private static final int MAX_HANDSHAKE_COUNT = 8;
@@ -87,7 +87,7 @@ public final class FeedServer implements AutoCloseable {
     try {
       sessionHandler.accept(ReplicaSession.accept(socket, endpoint.user(), endpoint.password()));
     } catch (IOException e) {
-      LOG.debug("Feed handshake with {} failed", socket.getRemoteSocketAddress(), e);
+      LOGGER.debug("Feed handshake with {} failed", socket.getRemoteSocketAddress(), e);
     } finally {
       handshakingSockets.remove(socket);
     }

@@ -42,7 +42,7 @@ class GtidSetTest {
     difference.removeAll(right);
     GtidSet set = createSet(left);
 
-    assertThat(set.count()).isEqualTo(left.size());
+    assertThat(set.countGtids()).isEqualTo(left.size());
     assertThat(set.union(createSet(right))).isEqualTo(createSet(union));
     assertThat(set.subtract(createSet(right))).isEqualTo(createSet(difference));
     assertThat(set.containsAll(createSet(right))).isEqualTo(left.containsAll(right));

@@ -9,7 +9,7 @@ import io.tidemark.mysql.catalog.Catalog;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Encodes the payloads of Raft entries. {@link LogReplayer} interprets them. */
+/** Encodes the payloads of Raft entries. {@link LogReplayer} interprets them. Stateless. */
 public final class EntryCodec {
   static final byte TERM_START = 0;
   static final byte GENESIS = 1;

@@ -1,6 +1,9 @@
 package io.tidemark.server.log;
 
-/** Thrown when this node no longer retains a position. Another copy may still have it. */
+/**
+ * Thrown when this node no longer retains a position. Another copy may still have it. Not
+ * thread-safe.
+ */
 public final class PositionExpiredException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * to its event loop.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter implements EventRounds.Receiver {
-  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final long AUTHENTICATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
   /** While the buffer budget is exhausted, a connection may retain buffers for this long. */
@@ -111,7 +111,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof IOException || cause instanceof DecoderException) {
-      LOG.debug("Connection from {} failed: {}", channel.remoteAddress(), cause.toString());
+      LOGGER.debug("Connection from {} failed: {}", channel.remoteAddress(), cause.toString());
       isClosed = true;
       channel.close();
     } else {
@@ -185,7 +185,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     if (cause instanceof TidemarkException error) {
       sendMessage(Message.Failure.of(id, error));
     } else {
-      LOG.error("Request {} from {} failed", id, channel.remoteAddress(), failure);
+      LOGGER.error("Request {} from {} failed", id, channel.remoteAddress(), failure);
       sendMessage(new Message.Failure(id, ErrorCode.INTERNAL, "see the server's log"));
     }
   }
@@ -221,7 +221,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     } else if (session != null && session.principal.isRevoked()) {
       closeWithError(TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key was revoked"));
     } else if (isStalledTooLong(nowNs - progressTimeNs)) {
-      LOG.warn(
+      LOGGER.warn(
           "Closing the stalled connection from {} to free its buffers", channel.remoteAddress());
       closeWithError(TidemarkException.of(ErrorCode.OVERLOADED, "the connection is stalled"));
     }

@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 
 /** Assembles the components of one node, and stops them in reverse order. Thread-safe. */
 public final class Node implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
   private final NodeConfig config;
   private final NodeSettings settings;
@@ -185,7 +185,7 @@ public final class Node implements AutoCloseable {
       try {
         component.close();
       } catch (Exception e) {
-        LOG.warn("Stopping {} failed", component.getClass().getSimpleName(), e);
+        LOGGER.warn("Stopping {} failed", component.getClass().getSimpleName(), e);
       }
     }
   }

@@ -176,7 +176,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
     /** Returns the position of a single GTID, and otherwise the end of the log as a bound. */
     private long findPosition(LogPrefix end) {
       long position =
-          gtids.count() == 1
+          gtids.countGtids() == 1
               ? copy.log().findPosition(Gtid.parse(gtids.toString()))
               : CommittedLog.NO_POSITION;
       return position == CommittedLog.NO_POSITION ? end.position() : position;

@@ -261,10 +261,10 @@ public final class ReadDispatcher implements AutoCloseable {
 
   private void drainReadyRequests() {
     isDrainScheduled.set(false);
-    cacheGate.releaseVisible(
+    cacheGate.releaseWaiters(
         reader.cache.getPosition(), request -> serveRequest(request, visible.get()));
     long visiblePosition = visible.get();
-    visibleGate.releaseVisible(visiblePosition, request -> serveRequest(request, visiblePosition));
+    visibleGate.releaseWaiters(visiblePosition, request -> serveRequest(request, visiblePosition));
     for (Miss miss = loadedMisses.poll(); miss != null; miss = loadedMisses.poll()) {
       if (miss.read != null) {
         answerMiss(miss, miss.read);

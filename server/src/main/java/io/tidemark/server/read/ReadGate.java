@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Holds requests until a position is visible or their deadline passes. The caller supplies the
- * watermark and the clock. Only {@link #getLowestPosition} is thread-safe.
+ * Holds requests until a watermark reaches their position or their deadline passes. The caller
+ * supplies the watermark and the clock. Only {@link #getLowestPosition} is thread-safe.
  *
  * @param <T> the type of a waiting request
  */
@@ -37,7 +37,7 @@ public final class ReadGate<T extends ReadGate.Waiter> {
   }
 
   /** Removes the waiters at or before {@code visiblePosition} and passes them in position order. */
-  public void releaseVisible(long visiblePosition, Consumer<T> action) {
+  public void releaseWaiters(long visiblePosition, Consumer<T> action) {
     while (!isEmpty() && getLowestPosition() <= visiblePosition) {
       List<T> released = waitersByPosition.pollFirstEntry().getValue();
       lowestPosition = isEmpty() ? Long.MAX_VALUE : waitersByPosition.firstKey();

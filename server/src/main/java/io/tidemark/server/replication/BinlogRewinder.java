@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * Without a binlog, crash recovery keeps those and rolls back the prepared ones. Stateless.
  */
 public final class BinlogRewinder {
-  private static final Logger LOG = LoggerFactory.getLogger(BinlogRewinder.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(BinlogRewinder.class);
   private static final int BINLOG_MAGIC_BYTES = 4;
   private static final Set<Integer> METADATA_EVENT_TYPES =
       Set.of(EventType.FORMAT_DESCRIPTION, EventType.PREVIOUS_GTIDS, EventType.GTID);
@@ -60,7 +60,7 @@ public final class BinlogRewinder {
   /** Calls {@link #discardBinlog} if {@link #hasOnlyRefusedStatements} holds. */
   public static void discardRefusedStatements(Path dataDirectory) throws IOException {
     if (hasOnlyRefusedStatements(dataDirectory)) {
-      LOG.info("Discarding the GTIDs of REPAIR or ANALYZE statements that this replica refused");
+      LOGGER.info("Discarding the GTIDs of REPAIR or ANALYZE statements that this replica refused");
       discardBinlog(dataDirectory);
     }
   }
@@ -77,7 +77,7 @@ public final class BinlogRewinder {
           && hasOnlyMaintenanceStatements(
               dataDirectory.resolve(fileNames.get(fileNames.size() - 1)));
     } catch (IOException | BinlogFormatException e) {
-      LOG.warn("Cannot read the binlog in {}: {}", dataDirectory, e.toString());
+      LOGGER.warn("Cannot read the binlog in {}: {}", dataDirectory, e.toString());
       return false;
     }
   }
@@ -120,9 +120,9 @@ public final class BinlogRewinder {
     GtidSet executed = admin.readExecutedGtids();
     LogCursor cursor = ReplicationTask.openCursorAfter(log, executed);
     long prefixCount =
-        Objects.requireNonNull(log.getGenesis()).baseGtidSet().count() + cursor.getPosition();
+        Objects.requireNonNull(log.getGenesis()).baseGtidSet().countGtids() + cursor.getPosition();
     GtidSet lost = GtidSet.EMPTY;
-    for (long laterCount = executed.count() - prefixCount; laterCount > 0; ) {
+    for (long laterCount = executed.countGtids() - prefixCount; laterCount > 0; ) {
       LoggedTransaction transaction = cursor.poll();
       if (transaction == null) {
         throw new RebuildRequiredException("MySQL has transactions outside the log: " + executed);
@@ -136,7 +136,7 @@ public final class BinlogRewinder {
       }
     }
     if (!lost.isEmpty()) {
-      LOG.info("Restoring the GTIDs of statements without an InnoDB commit: {}", lost);
+      LOGGER.info("Restoring the GTIDs of statements without an InnoDB commit: {}", lost);
       admin.addExecutedGtids(lost);
     }
   }

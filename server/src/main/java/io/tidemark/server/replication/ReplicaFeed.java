@@ -21,13 +21,13 @@ import org.slf4j.LoggerFactory;
  * previous one. Thread-safe.
  */
 public final class ReplicaFeed extends ReplicationTask {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicaFeed.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFeed.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
   private final MysqlEndpoint endpoint;
   private final CommittedLog log;
   private final Watermarks watermarks;
-  private final BatchPacer pacer;
+  private final ReplicationPacer pacer;
   private final AtomicReference<@Nullable ReplicaSession> currentSession = new AtomicReference<>();
 
   private ReplicaFeed(
@@ -36,7 +36,7 @@ public final class ReplicaFeed extends ReplicationTask {
     this.endpoint = endpoint;
     this.log = log;
     this.watermarks = watermarks;
-    pacer = new BatchPacer(this, watermarks);
+    pacer = new ReplicationPacer(this, watermarks);
   }
 
   /**
@@ -71,7 +71,7 @@ public final class ReplicaFeed extends ReplicationTask {
       try (session) {
         serveSession(session);
       } catch (IOException e) {
-        LOG.debug("The replica's connection to the feed ended", e);
+        LOGGER.debug("The replica's connection to the feed ended", e);
         currentSession.compareAndSet(session, null);
       }
     }
@@ -112,7 +112,7 @@ public final class ReplicaFeed extends ReplicationTask {
       return new XaTranslator(endpoint, session);
     } catch (SQLException e) {
       // Setting offline_mode also ends the node's own connections while they log in.
-      LOG.debug("Connecting to MySQL again", e);
+      LOGGER.debug("Connecting to MySQL again", e);
       return new XaTranslator(endpoint, session);
     }
   }

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * never interrupted, which would close the log's file channels. Thread-safe.
  */
 public abstract class ReplicationTask implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicationTask.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationTask.class);
   private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -124,7 +124,7 @@ public abstract class ReplicationTask implements AutoCloseable {
           cause instanceof PositionExpiredException
               ? new RebuildRequiredException("MySQL is behind the retained log", cause)
               : cause;
-      LOG.debug("{} failed", thread.getName(), cause);
+      LOGGER.debug("{} failed", thread.getName(), cause);
       failureListener.run();
     }
   }
@@ -145,7 +145,7 @@ public abstract class ReplicationTask implements AutoCloseable {
     try {
       resource.close();
     } catch (Exception e) {
-      LOG.debug("Cannot close {}", resource, e);
+      LOGGER.debug("Cannot close {}", resource, e);
     }
   }
 

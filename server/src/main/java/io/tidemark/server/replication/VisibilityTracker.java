@@ -40,7 +40,7 @@ public final class VisibilityTracker extends ReplicationTask {
   private final CommittedLog log;
   private final Watermarks watermarks;
   private final ExecutedGtidReader gtidReader;
-  private final BatchPacer pacer;
+  private final ReplicationPacer pacer;
   private final Duration primaryInterval;
   private final Object publicationLock = new Object();
 
@@ -62,7 +62,7 @@ public final class VisibilityTracker extends ReplicationTask {
     this.watermarks = watermarks;
     gtidReader = new ExecutedGtidReader(openConnection(endpoint));
     addResource(this::voidVisible);
-    pacer = new BatchPacer(this, watermarks);
+    pacer = new ReplicationPacer(this, watermarks);
   }
 
   /**

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 record AwaitingOperation(String name, CompletableFuture<Void> operation, Supplier<RoleState> next)
     implements RoleState {
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     if (!operation.isDone()) {
       return this;
     }

@@ -18,7 +18,7 @@ final class CatchingUp implements RoleState {
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     context.checkReplica();
     return context.watermarks().visible().get() < targetPosition ? this : Replica.start(context);
   }

@@ -41,7 +41,7 @@ final class Cloning implements RoleState {
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     if (copy == null) {
       if (searchDeadline.hasPassed()) {
         throw new DatabaseException("no peer can be cloned, and " + reason);
@@ -50,7 +50,7 @@ final class Cloning implements RoleState {
       return this;
     }
     if (copy.operation().isDone()) {
-      return copy.step();
+      return copy.runStep();
     }
     if (context.consensus().getPeers().stream().noneMatch(this::isServingDonor)) {
       throw new DatabaseException("clone donor " + donorId + " stopped serving");

@@ -18,7 +18,7 @@ record Draining(RoleContext context, DatabaseException failure, Deadline deadlin
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     // The node has stopped serving by now, so the fence hides the changed setting from no read.
     try {
       context.database().setOffline(true);

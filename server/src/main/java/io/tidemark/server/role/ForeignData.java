@@ -3,7 +3,7 @@ package io.tidemark.server.role;
 /** The MySQL data is not part of the log's history. Only an operator may discard it. */
 final class ForeignData implements RoleState {
   @Override
-  public RoleState step() {
+  public RoleState runStep() {
     return this;
   }
 

@@ -16,7 +16,7 @@ final class Primary implements RoleState {
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     if (!context.isLeaderOf(term)) {
       return new SteppingDown(
           context, "lost the leadership of term " + term, /* isReadOnly= */ false);

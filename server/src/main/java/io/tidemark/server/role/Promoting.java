@@ -24,7 +24,7 @@ final class Promoting implements RoleState {
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     if (!context.isLeaderOf(term)) {
       return Replica.start(context);
     }

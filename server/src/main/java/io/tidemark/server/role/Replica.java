@@ -18,7 +18,7 @@ final class Replica implements RoleState {
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     context.checkReplica();
     ConsensusState consensus = context.consensus().getState();
     return consensus.isLeader() ? Promoting.start(context, consensus.term()) : this;

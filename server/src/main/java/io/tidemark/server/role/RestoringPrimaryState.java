@@ -15,7 +15,7 @@ record RestoringPrimaryState(RoleContext context, long term, CompletableFuture<V
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     if (!context.isLeaderOf(term)) {
       throw new DatabaseException("lost the leadership of term " + term + " during the promotion");
     }

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides what the local MySQL server is. It starts no thread: one thread calls {@link #step} after
- * every change of its inputs and at short intervals. All other methods are thread-safe.
+ * Decides what the local MySQL server is. It starts no thread: one thread calls {@link #runStep}
+ * after every change of its inputs and at short intervals. All other methods are thread-safe.
  *
  * <pre>
  * Stopped -> (initialize | rewind) -> start -> Verifying -> CatchingUp -> Replica
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class RoleMachine {
-  private static final Logger LOG = LoggerFactory.getLogger(RoleMachine.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoleMachine.class);
   private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(250);
   private static final int MAX_RETRY_DELAY_STEPS = 8;
 
@@ -50,18 +50,18 @@ public final class RoleMachine {
   }
 
   /** Makes at most one transition. Returns whether it did, so that the next step is due at once. */
-  public boolean step() {
+  public boolean runStep() {
     RoleState previous = state;
     try {
-      state = state.step();
+      state = state.runStep();
       Switchover request = switchover;
       if (request != null && !request.getResult().isDone()) {
-        state = request.step(state);
+        state = request.runStep(state);
       }
     } catch (DatabaseException e) {
       state = handleFailure(e);
     } catch (RuntimeException e) {
-      LOG.error("Unexpected failure while {}", state.describe(), e);
+      LOGGER.error("Unexpected failure while {}", state.describe(), e);
       state = handleFailure(new DatabaseException(e.toString()));
     }
     publishState();
@@ -129,7 +129,7 @@ public final class RoleMachine {
           && !data.conflictsWith(genesis)
           && Cloning.findDonor(context).isPresent();
     } catch (DatabaseException e) {
-      LOG.warn("Cannot determine the history of the MySQL data: {}", e.getMessage());
+      LOGGER.warn("Cannot determine the history of the MySQL data: {}", e.getMessage());
       return false;
     }
   }
@@ -150,7 +150,7 @@ public final class RoleMachine {
     String description = describe();
     if (!description.equals(loggedDescription)) {
       loggedDescription = description;
-      LOG.info("Node {} is {}: {}", context.nodeId(), role, description);
+      LOGGER.info("Node {} is {}: {}", context.nodeId(), role, description);
     }
   }
 
@@ -164,7 +164,7 @@ public final class RoleMachine {
       successor = context.listReachablePeers().filter(PeerStatus::hasBase).findFirst();
     }
     if (successor.isPresent() && context.consensus().transferLeadership(successor.get().nodeId())) {
-      LOG.info("Transferring leadership to {} while {}", successor.get().nodeId(), describe());
+      LOGGER.info("Transferring leadership to {} while {}", successor.get().nodeId(), describe());
     }
   }
 }

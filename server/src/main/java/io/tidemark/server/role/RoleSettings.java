@@ -1,7 +1,6 @@
 package io.tidemark.server.role;
 
 import java.time.Duration;
-import java.util.List;
 
 /**
  * Timeouts and intervals of the roles. Immutable.
@@ -26,14 +25,18 @@ public record RoleSettings(
           Duration.ofMillis(1));
 
   public RoleSettings {
-    for (Duration timeout : List.of(mysqlTimeout, mysqlRestartTimeout, leaderTimeout)) {
-      if (timeout.toMillis() < 100) {
-        throw new IllegalArgumentException("timeout " + timeout.toMillis() + " ms is below 100 ms");
-      }
-    }
+    checkTimeout("mysql_timeout", mysqlTimeout);
+    checkTimeout("mysql_restart_timeout", mysqlRestartTimeout);
+    checkTimeout("leader_timeout", leaderTimeout);
     if (visibilityInterval.toMillis() > 20) {
       throw new IllegalArgumentException(
-          "visibilityInterval " + visibilityInterval.toMillis() + " ms is above 20 ms");
+          "visibility_interval " + visibilityInterval.toMillis() + " ms is above 20 ms");
+    }
+  }
+
+  private static void checkTimeout(String name, Duration timeout) {
+    if (timeout.toMillis() < 100) {
+      throw new IllegalArgumentException(name + " " + timeout.toMillis() + " ms is below 100 ms");
     }
   }
 }

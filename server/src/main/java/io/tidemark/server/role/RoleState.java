@@ -8,7 +8,7 @@ interface RoleState {
    * Does a bounded amount of work and returns the next state, or this one to wait. After an
    * exception, the machine kills MySQL and continues with {@link Stopped}.
    */
-  RoleState step() throws DatabaseException;
+  RoleState runStep() throws DatabaseException;
 
   /** Says what the node is doing and why, for logs and status. */
   String describe();

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** The thread that drives a {@link RoleMachine}. Thread-safe. */
 public final class RoleThread implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(RoleThread.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoleThread.class);
   private static final Duration STEP_INTERVAL = Duration.ofMillis(50);
 
   private final RoleContext context;
@@ -64,7 +64,7 @@ public final class RoleThread implements AutoCloseable {
     try {
       while (!isClosed) {
         wakeups.drainPermits();
-        if (!machine.step()) {
+        if (!machine.runStep()) {
           wakeups.tryAcquire(STEP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         }
       }
@@ -84,7 +84,7 @@ public final class RoleThread implements AutoCloseable {
       try {
         switchOver(null).get();
       } catch (ExecutionException e) {
-        LOG.info("Stopping without a successor: {}", e.getMessage());
+        LOGGER.info("Stopping without a successor: {}", e.getMessage());
       }
     }
     isClosed = true;

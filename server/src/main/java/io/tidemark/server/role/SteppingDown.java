@@ -9,7 +9,7 @@ import io.tidemark.protocol.NodeRole;
  */
 record SteppingDown(RoleContext context, String reason, boolean isReadOnly) implements RoleState {
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     Database database = context.database();
     if (!isReadOnly) {
       // Disconnects the writers, so that none of them can receive a false confirmation.

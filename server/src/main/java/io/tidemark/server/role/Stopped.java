@@ -16,7 +16,7 @@ final class Stopped implements RoleState {
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     if (!retryTime.hasPassed()) {
       return this;
     }

@@ -36,7 +36,7 @@ final class Switchover {
   }
 
   /** Advances the request and returns the node's next state. */
-  RoleState step(RoleState state) throws DatabaseException {
+  RoleState runStep(RoleState state) throws DatabaseException {
     if (hasTransferred) {
       awaitNewPrimary(state);
       return state;

@@ -11,7 +11,7 @@ final class Unresponsive implements RoleState {
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     try {
       context.checkReplica();
       return new CatchingUp(context);

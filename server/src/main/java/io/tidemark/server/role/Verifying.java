@@ -28,7 +28,7 @@ final class Verifying implements RoleState {
   }
 
   @Override
-  public RoleState step() throws DatabaseException {
+  public RoleState runStep() throws DatabaseException {
     Database database = context.database();
     database.checkHealth();
     if (!context.isLogCurrent()) {

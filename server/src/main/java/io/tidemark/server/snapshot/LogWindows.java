@@ -104,7 +104,7 @@ final class LogWindows {
   }
 
   private boolean hasChange(LoggedTransaction transaction, Predicate<Change> predicate) {
-    try (ChangeReader changes = CommittedChanges.open(transaction, decoder)) {
+    try (ChangeReader changes = CommittedChanges.openChanges(transaction, decoder)) {
       for (Change change = changes.next(); change != null; change = changes.next()) {
         if (predicate.test(change)) {
           return true;
@@ -134,7 +134,7 @@ final class LogWindows {
   private SchemaChange readSchemaChange(LoggedTransaction transaction) {
     List<TableName> tables = new ArrayList<>();
     String sql = "";
-    try (ChangeReader changes = CommittedChanges.open(transaction, decoder)) {
+    try (ChangeReader changes = CommittedChanges.openChanges(transaction, decoder)) {
       // The rows of CREATE TABLE ... SELECT follow the statement.
       for (Change change = changes.next();
           change != null && change.operation() != Operation.CREATE;

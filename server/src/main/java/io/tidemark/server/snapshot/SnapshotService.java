@@ -8,13 +8,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Row;
-import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.read.QueryPools;
@@ -248,18 +246,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     TransactionInfo transaction = TransactionInfo.forSnapshot(System.currentTimeMillis());
     List<ChangeEvent> events = new ArrayList<>(chunk.rows().size());
     for (Row row : chunk.rows()) {
-      TableSchema schema = row.getSchema();
-      events.add(
-          new ChangeEvent(
-              token,
-              Operation.READ,
-              schema.getTable(),
-              schema,
-              row.getKey(),
-              null,
-              row,
-              null,
-              transaction));
+      events.add(ChangeEvent.forSnapshot(token, row, transaction));
     }
     return new EncodedChunk(
         chunk.position(),

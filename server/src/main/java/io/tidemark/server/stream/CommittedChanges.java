@@ -15,14 +15,15 @@ public final class CommittedChanges {
   private CommittedChanges() {}
 
   /** Opens a reader of the changes that {@code transaction} commits. */
-  public static ChangeReader open(LoggedTransaction transaction, TransactionDecoder decoder) {
+  public static ChangeReader openChanges(
+      LoggedTransaction transaction, TransactionDecoder decoder) {
     LoggedTransaction source = findSource(transaction);
     return source == null
         ? decoder.openChanges(BinlogEventReader.of(new byte[0]), transaction.getCatalog())
         : decoder.openChanges(source.openEvents(), source.getCatalog());
   }
 
-  static long count(LoggedTransaction transaction, TransactionDecoder decoder) {
+  static long countChanges(LoggedTransaction transaction, TransactionDecoder decoder) {
     LoggedTransaction source = findSource(transaction);
     return source == null ? 0 : decoder.countChanges(source.openEvents(), source.getCatalog());
   }

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** Classifies failures to read a position, and reports undecodable transactions. Thread-safe. */
 final class DecodeFailures {
-  private static final Logger LOG = LoggerFactory.getLogger(DecodeFailures.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(DecodeFailures.class);
 
   private final AtomicLong lastFailedPosition = new AtomicLong();
 
@@ -38,7 +38,7 @@ final class DecodeFailures {
           ErrorCode.UNAVAILABLE, "cannot read log position " + position + ": " + error, error);
     }
     if (lastFailedPosition.getAndSet(position) != position) {
-      LOG.error("Cannot decode the transaction at position {}", position, error);
+      LOGGER.error("Cannot decode the transaction at position {}", position, error);
     }
     return TidemarkException.of(
         ErrorCode.INTERNAL,

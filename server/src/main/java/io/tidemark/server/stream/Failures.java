@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /** Converts failures to the errors that clients receive. Stateless and thread-safe. */
 public final class Failures {
-  private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
 
   private Failures() {}
 
@@ -18,7 +18,7 @@ public final class Failures {
     if (TidemarkException.unwrapFailure(failure) instanceof TidemarkException error) {
       return error;
     }
-    LOG.error("Request failed unexpectedly", failure);
+    LOGGER.error("Request failed unexpectedly", failure);
 
     return TidemarkException.of(ErrorCode.INTERNAL, failure.toString(), failure);
   }

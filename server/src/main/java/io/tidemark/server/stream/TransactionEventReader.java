@@ -59,13 +59,13 @@ final class TransactionEventReader implements AutoCloseable {
   /** Opens a reader of the events after {@code afterToken} in a transaction of any size. */
   static TransactionEventReader open(
       LoggedTransaction transaction, Token afterToken, TransactionDecoder decoder) {
-    int eventCount = Math.toIntExact(CommittedChanges.count(transaction, decoder));
+    int eventCount = Math.toIntExact(CommittedChanges.countChanges(transaction, decoder));
     return new TransactionEventReader(
         transaction,
         afterToken,
         eventCount,
         List.of(),
-        CommittedChanges.open(transaction, decoder));
+        CommittedChanges.openChanges(transaction, decoder));
   }
 
   /** Returns a reader of the result of {@link #bufferChanges}, which holds no resource. */
@@ -82,7 +82,7 @@ final class TransactionEventReader implements AutoCloseable {
     }
     List<Change> changes = new ArrayList<>();
     long heapBytes = 0;
-    try (ChangeReader reader = CommittedChanges.open(transaction, decoder)) {
+    try (ChangeReader reader = CommittedChanges.openChanges(transaction, decoder)) {
       reader.setMaxRowBytes(MAX_BUFFERED_HEAP_BYTES);
       for (Change change = reader.next(); change != null; change = reader.next()) {
         heapBytes += CHANGE_OVERHEAD_BYTES;

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /** The periodic checks of one MySQL process and its disk. Not thread-safe. */
 final class HealthCheck {
-  private static final Logger LOG = LoggerFactory.getLogger(HealthCheck.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(HealthCheck.class);
 
   /** On a full disk MySQL waits without an error, so the node stops it just before that. */
   private static final long MIN_FREE_BYTES = 8 << 20;
@@ -144,7 +144,7 @@ final class HealthCheck {
     int workerCount = applier.readWorkerCount();
     int newCount = scaling.chooseWorkerCount(workerCount, sample);
     if (newCount != workerCount) {
-      LOG.info(
+      LOGGER.info(
           "Setting replica_parallel_workers to {} for the current rate of disk reads", newCount);
       new MysqlAdmin(session).setApplierWorkerCount(newCount);
     }

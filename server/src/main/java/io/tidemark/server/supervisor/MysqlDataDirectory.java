@@ -23,7 +23,7 @@ public final class MysqlDataDirectory {
   /** Data without this file counts as {@link DatabaseState.Origin#ADOPTED}. */
   public static final String STATE_FILE_NAME = "tidemark.properties";
 
-  private static final Logger LOG = LoggerFactory.getLogger(MysqlDataDirectory.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(MysqlDataDirectory.class);
   private static final String STATE_VERSION = "1";
 
   /** Schema names that MySQL uses as directory names without encoding. */
@@ -131,7 +131,7 @@ public final class MysqlDataDirectory {
         if (PLAIN_NAME.matcher(name).matches()
             && !schemaNames.contains(name)
             && isEmpty(directory)) {
-          LOG.info("Removing orphan schema directory {}", directory);
+          LOGGER.info("Removing orphan schema directory {}", directory);
           Files.delete(directory);
         }
       }

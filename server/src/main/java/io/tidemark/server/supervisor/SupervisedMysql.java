@@ -11,7 +11,6 @@ import io.tidemark.mysql.control.ApplierMonitor;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.mysql.control.MysqlInstallation;
 import io.tidemark.mysql.control.MysqlProcess;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.SafetySettingsCheck;
@@ -19,7 +18,6 @@ import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.HostPort;
-import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
@@ -40,9 +38,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -58,8 +54,7 @@ import org.slf4j.LoggerFactory;
  * is for the role thread.
  */
 public final class SupervisedMysql implements Database {
-  private static final Logger LOG = LoggerFactory.getLogger(SupervisedMysql.class);
-  private static final long MAX_DEFAULT_BUFFER_POOL_BYTES = 4L << 30;
+  private static final Logger LOGGER = LoggerFactory.getLogger(SupervisedMysql.class);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration KILL_RETRY_INTERVAL = Duration.ofMillis(20);
 
@@ -96,7 +91,7 @@ public final class SupervisedMysql implements Database {
     this.log = log;
     this.watermarks = watermarks;
     this.registry = registry;
-    config = createServerConfig(node);
+    config = MysqlConfigs.createServerConfig(node);
     timeout = settings.mysqlTimeout();
     visibilityInterval = settings.visibilityInterval();
     directory = new MysqlDataDirectory(node.self().dataDirectory());
@@ -105,30 +100,6 @@ public final class SupervisedMysql implements Database {
     scheduledEvents = new ScheduledEvents(session);
     applier = new ApplierMonitor(session, timeout);
     healthCheck = new HealthCheck(session, applier, directory, watermarks, timeout);
-  }
-
-  /** Derives the MySQL configuration of {@code node}, and installs MySQL if that is needed. */
-  public static MysqlServerConfig createServerConfig(NodeConfig node) throws IOException {
-    Credentials credentials = node.credentials();
-    CertificateFiles files = CertificateFiles.of(node);
-    Map<String, String> options = new LinkedHashMap<>();
-    // MySQL's own default is 128 MiB. The default heap limit is a quarter of the memory.
-    options.put(
-        "innodb_buffer_pool_size",
-        Long.toString(Math.min(Runtime.getRuntime().maxMemory(), MAX_DEFAULT_BUFFER_POOL_BYTES)));
-    options.putAll(node.getMysqlOptions());
-    return new MysqlServerConfig(
-        MysqlInstallation.locate(),
-        node.self().bindHost(),
-        node.self().ports().mysql(),
-        node.self().shard() * 10L + node.getShardSpec().nodes().indexOf(node.self()) + 1,
-        new MysqlAccounts(
-            credentials.nodePassword(),
-            credentials.applicationUser(),
-            credentials.applicationPassword()),
-        new MysqlServerConfig.TlsFiles(
-            files.authorityFile(), files.identityFile(), files.identityFile()),
-        options);
   }
 
   /** Sets the callback for the end of an operation and the failure of a replication task. */
@@ -305,7 +276,7 @@ public final class SupervisedMysql implements Database {
         current.shutDown(SHUTDOWN_TIMEOUT);
       }
     } catch (SQLException e) {
-      LOG.warn("Killing MySQL, which does not respond: {}", e.getMessage());
+      LOGGER.warn("Killing MySQL, which does not respond: {}", e.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
@@ -439,7 +410,7 @@ public final class SupervisedMysql implements Database {
     try {
       current.rotateLog();
     } catch (IOException e) {
-      LOG.warn("Cannot rotate MySQL's log: {}", e.toString());
+      LOGGER.warn("Cannot rotate MySQL's log: {}", e.toString());
     }
     for (ReplicationTask task : listTasks()) {
       Throwable failure = task.getFailure();

@@ -32,7 +32,7 @@ class ReadGateTest {
       List<TestWaiter> removed = new ArrayList<>();
       Predicate<TestWaiter> isExpected;
       if (random.nextBoolean()) {
-        gate.releaseVisible(position, removed::add);
+        gate.releaseWaiters(position, removed::add);
         assertThat(removed).isSortedAccordingTo(Comparator.comparing(TestWaiter::getPosition));
         isExpected = waiter -> waiter.getPosition() <= position;
       } else {

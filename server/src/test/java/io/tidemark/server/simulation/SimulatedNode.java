@@ -65,7 +65,7 @@ final class SimulatedNode {
     }
     isStepping = true;
     try {
-      if (roleMachine.step()) {
+      if (roleMachine.runStep()) {
         process.scheduleAction(50, this::stepRoleMachine);
         traceRole();
       }

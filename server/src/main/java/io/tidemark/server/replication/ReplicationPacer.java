@@ -7,7 +7,7 @@ import java.time.Duration;
  * Lets a task's thread wake once per batch of commits instead of once per commit, while nothing
  * waits for {@code visible}. See journal/replica-apply-cost.md. Confined to that thread.
  */
-final class BatchPacer {
+final class ReplicationPacer {
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(25);
 
   private final ReplicationTask task;
@@ -15,7 +15,7 @@ final class BatchPacer {
   private volatile boolean isAwaitingCommit;
   private volatile boolean isAwaitingBatch;
 
-  BatchPacer(ReplicationTask task, Watermarks watermarks) {
+  ReplicationPacer(ReplicationTask task, Watermarks watermarks) {
     this.task = task;
     this.watermarks = watermarks;
     task.wakeThreadOn(watermarks.durable(), () -> isAwaitingCommit);
