@@ -1,9 +1,11 @@
 package io.tidemark.mysql.decode;
 
 import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.RowWriter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +49,7 @@ final class ValueDecoder {
 
   private void writeValue(ColumnFormat format, ByteCursor value) {
     int length = value.getRemaining();
-    writer.checkGrowth(length);
+    checkGrowth(length);
     switch (format.column().type()) {
       case TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT -> {
         if (format.column().unsigned()) {
@@ -81,14 +83,14 @@ final class ValueDecoder {
       writer.writeUtf8(array, offset, length);
     } else {
       encoding.convertToUtf8(
-          array, offset, length, writer.reserveUtf8(encoding.measureUtf8(array, offset, length)));
+          array, offset, length, reserveUtf8(encoding.measureUtf8(array, offset, length)));
     }
   }
 
   private void writeJson(JsonValue document) {
     if (document.openData().getRemaining() >= LARGE_DOCUMENT_BYTES) {
       Runnable formatter = () -> JsonFormatter.formatDocument(document, text);
-      text.formatInto(writer.reserveUtf8(text.measureLength(formatter)), formatter);
+      text.formatInto(reserveUtf8(text.measureLength(formatter)), formatter);
     } else {
       JsonFormatter.formatDocument(document, text);
       flushText(ColumnType.JSON);
@@ -137,12 +139,24 @@ final class ValueDecoder {
   }
 
   private void flushText(ColumnType type) {
-    writer.checkGrowth(text.getLength());
+    checkGrowth(text.getLength());
     if (type == ColumnType.DECIMAL) {
       writer.writeDecimalText(text.getArray(), 0, text.getLength());
     } else {
       writer.writeUtf8(text.getArray(), 0, text.getLength());
     }
     text.clear();
+  }
+
+  private ByteBuffer reserveUtf8(long byteCount) {
+    checkGrowth(byteCount);
+    return writer.reserveUtf8(Math.toIntExact(byteCount));
+  }
+
+  /** Applies {@link HeapLimit#ROW} if a value of {@code byteCount} bytes needs a larger buffer. */
+  private void checkGrowth(long byteCount) {
+    if (!writer.hasCapacity(byteCount)) {
+      HeapLimit.ROW.checkAllocation(writer.getLength() + byteCount, 1);
+    }
   }
 }

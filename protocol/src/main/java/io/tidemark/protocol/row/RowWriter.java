@@ -2,7 +2,6 @@ package io.tidemark.protocol.row;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.protocol.HeapLimit;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -115,21 +114,18 @@ public final class RowWriter {
    * Appends text of {@code byteCount} bytes, which the caller puts into the returned buffer before
    * it uses this writer again.
    */
-  public ByteBuffer reserveUtf8(long byteCount) {
-    checkGrowth(byteCount);
+  public ByteBuffer reserveUtf8(int byteCount) {
     writeTag(ValueKind.TEXT);
     writeVarint(byteCount);
-    ensureCapacity((int) byteCount);
-    ByteBuffer target = ByteBuffer.wrap(buffer, length, (int) byteCount);
+    ensureCapacity(byteCount);
+    ByteBuffer target = ByteBuffer.wrap(buffer, length, byteCount);
     length = target.limit();
     return target;
   }
 
-  /** Applies {@link HeapLimit#ROW} if a value of {@code byteCount} bytes needs a larger buffer. */
-  public void checkGrowth(long byteCount) {
-    if (MAX_HEADER_BYTES + byteCount > buffer.length - length) {
-      HeapLimit.ROW.checkAllocation(length + byteCount, 1);
-    }
+  /** Returns whether a value of {@code byteCount} bytes fits without a larger buffer. */
+  public boolean hasCapacity(long byteCount) {
+    return MAX_HEADER_BYTES + byteCount <= buffer.length - length;
   }
 
   /** Appends a binary string. */
