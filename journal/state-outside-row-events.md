@@ -31,9 +31,23 @@ are exact. A writer with its own zone still is not, if MySQL does not log that z
 
 | Option for that case | Why it was not built |
 | --- | --- |
-| Refuse tables with such expressions | They are correct for all writers that keep the default, and each refusal costs a failover |
+| Make the applier keep the logged value | `Rows_log_event::unpack_current_row` recomputes each generated column that has an index or a written base column, and has no switch (read in a fork of MySQL 8, observed on 8.4.2) |
+| Give replicas ordinary columns | A promoted replica would no longer compute them |
 | Remember each connection's last logged zone | A guess: connection ids repeat, and a session can change its zone back |
 | Read the waiting session's zone from `performance_schema.variables_by_thread` | The likeliest full fix. It needs the performance schema, which nodes turn off, and a query in the commit path |
+
+The case was first only documented, because each refusal costs a failover. Such definitions are now refused. On two stock servers, 16 of 30
+expressions gave the replica another value. Two guesses were wrong: `WEEK(d)` takes its mode when the DDL is parsed, so the definition itself can
+diverge, and text with a zone offset is converted to the session's zone without any `TIMESTAMP`. `div_precision_increment` and the locale of
+`DAYNAME` come from the session that opened the table, which need not be the writer.
+
+The guard does not parse `ALTER TABLE`. `information_schema` shows a waiting statement's definition under `READ UNCOMMITTED`, with normalized
+expressions, so adoption uses the same analysis. Only what the committed definition lacks is refused, which keeps older tables alterable.
+`DependentExpressionIT` compares each verdict on a stored column with the values that MySQL computes in three sessions.
+
+Two costs remain. An account statement that starts to wait just before that read blocks it, and its timeout of 5 s causes a failover; the guard
+therefore reads only tables that can have expressions. And two of the 16 came from a `sql_mode` change inside the transaction, which is not
+refused: that would exclude almost every expression on a `CHAR` column.
 
 A second set of statements found that MySQL escapes backslashes in the `CREATE TABLE` that it generates for `CREATE TABLE ... SELECT`, but logs
 the session's `NO_BACKSLASH_ESCAPES`. Replicas got other `ENUM` labels and defaults. The feed clears that mode for generated statements.

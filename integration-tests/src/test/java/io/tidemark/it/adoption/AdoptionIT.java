@@ -58,6 +58,7 @@ class AdoptionIT {
         "SET GLOBAL character_set_server = utf8mb4, GLOBAL time_zone = '+02:00'",
         "CREATE DATABASE shop",
         "CREATE TABLE shop.orders (id INT AUTO_INCREMENT PRIMARY KEY) ENGINE = MyISAM",
+        "CREATE TABLE shop.visits (created TIMESTAMP, day DATE AS (DATE(created)) STORED)",
         "CREATE USER replicator, clerk IDENTIFIED BY 'clerk-password'",
         "GRANT REPLICATION SLAVE ON *.* TO replicator",
         "GRANT ALL ON `sh%`.* TO clerk");
@@ -80,6 +81,7 @@ class AdoptionIT {
         .contains(
             "ALTER TABLE `shop`.`orders` ENGINE = InnoDB",
             "REVOKE REPLICATION SLAVE ON *.* FROM `replicator`@`%`",
+            "column `day` of shop.visits converts a TIMESTAMP",
             "INSTALL PLUGIN clone",
             "default_time_zone: '+02:00'",
             "pattern `sh%`");
@@ -93,6 +95,7 @@ class AdoptionIT {
   void failedAdoptionLeavesTheSourceWritable() throws Exception {
     source.execute(
         "ALTER TABLE shop.orders ENGINE = InnoDB",
+        "ALTER TABLE shop.visits MODIFY created DATETIME",
         "INSTALL PLUGIN clone SONAME 'mysql_clone.so'",
         "SET GLOBAL time_zone = '+00:00'",
         "REVOKE ALL ON `sh%`.* FROM clerk",

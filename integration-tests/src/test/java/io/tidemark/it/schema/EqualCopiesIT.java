@@ -33,38 +33,6 @@ class EqualCopiesIT {
     cluster.close();
   }
 
-  @Test
-  void generatedColumnsUseTheTimeZoneOfTheirOwnWriter() throws Exception {
-    cluster.executeSql(
-        0,
-        "CREATE TABLE shop.requests (id INT)",
-        "CREATE TABLE shop.orders (id INT PRIMARY KEY, created TIMESTAMP, day DATE AS (DATE(created)) STORED)");
-    String insert = "INSERT INTO shop.orders (id, created) VALUES (?, '2027-01-02 01:00')";
-    cluster.executeSql(
-        0,
-        "SET time_zone = '+09:00'",
-        "XA START 'z'",
-        insert.replace("?", "1"),
-        "XA END 'z'",
-        "XA PREPARE 'z'",
-        "XA COMMIT 'z'");
-    cluster.executeSql(
-        0,
-        "SET time_zone = '+09:00'",
-        "BEGIN",
-        insert.replace("?", "2"),
-        "SAVEPOINT s",
-        insert.replace("?", "3"),
-        "COMMIT");
-    cluster.executeSql(0, "SET time_zone = '-09:00'", insert.replace("?", "4"));
-    // MySQL logs no zone for this transaction, because its first statement uses none.
-    cluster.executeSql(
-        0, "BEGIN", "INSERT INTO shop.requests VALUES (1)", insert.replace("?", "5"), "COMMIT");
-    cluster.assertAllCopiesReturn(
-        "SELECT day, GROUP_CONCAT(id ORDER BY id) FROM shop.orders GROUP BY day",
-        "2027-01-02 1,2,3,4,5");
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, 300_000})
   void refusesToDiscardATablespaceAndKeepsTheRows(int paddingLength) throws Exception {

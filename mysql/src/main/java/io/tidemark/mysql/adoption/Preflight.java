@@ -5,6 +5,8 @@ import static io.tidemark.protocol.row.TableName.quoteIdentifier;
 
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.decode.DependentExpression;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,7 @@ final class Preflight {
     checkReplication();
     checkSettings();
     checkTables();
+    checkExpressions();
     checkAccounts(applicationUser);
     for (ReservedPrivileges.Grant grant : ReservedPrivileges.findGrants(source)) {
       if (!revokesPrivileges && !grant.isCurrentUser()) {
@@ -120,6 +123,15 @@ final class Preflight {
       addObstacle(
           "Tablespace " + name + " is encrypted, and nodes have no keyring",
           "alter it with ENCRYPTION = 'N', and encrypt the nodes' file systems instead");
+    }
+  }
+
+  private void checkExpressions() throws SQLException {
+    Connection connection = source.getConnection();
+    for (DependentExpression expression :
+        DependentExpression.findInTables(
+            connection, DependentExpression.listTablesWithExpressions(connection))) {
+      addObstacle("The " + expression.describeProblem(), expression.dependency().getFix());
     }
   }
 

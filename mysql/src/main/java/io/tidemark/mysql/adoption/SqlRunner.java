@@ -4,6 +4,7 @@ import static io.tidemark.protocol.row.TableName.quoteIdentifier;
 
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,10 @@ record SqlRunner(AdminSession session) {
 
   List<ResultRow> execute(String sql, Object... parameters) throws SQLException {
     return session.execute(TIMEOUT, sql, parameters);
+  }
+
+  Connection getConnection() throws SQLException {
+    return session.connect(TIMEOUT);
   }
 
   /** Returns the values of a query's only column. */

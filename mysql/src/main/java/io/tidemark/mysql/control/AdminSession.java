@@ -70,7 +70,8 @@ public final class AdminSession implements AutoCloseable {
     }
   }
 
-  private Connection connect(Duration timeout) throws SQLException {
+  /** Returns the session's connection with {@code timeout}. The caller must not close it. */
+  public Connection connect(Duration timeout) throws SQLException {
     if (connection == null) {
       Properties properties = endpoint.createProperties();
       properties.setProperty("socketTimeout", Long.toString(timeout.toMillis()));

@@ -39,6 +39,10 @@ final class SqlTokenizer {
     return isAtEnd;
   }
 
+  boolean isBacktickQuoted() {
+    return !isAtEnd && peekCharacter(-1) == '`';
+  }
+
   /** Returns the current word or symbol in upper case, or the empty string if it is quoted. */
   String peekKeyword() {
     return keyword;

@@ -56,6 +56,7 @@ public final class BinlogCapture extends ReplicationTask {
   private final DumpClient dump;
   private final Acknowledger acknowledger;
   private final CatalogTracker catalogTracker;
+  private final ExpressionGuard expressionGuard = new ExpressionGuard();
   private final Timer acknowledgmentTimer;
   private final Counter capturedBytes;
   private final AtomicLong inFlightBytes = new AtomicLong();
@@ -121,6 +122,7 @@ public final class BinlogCapture extends ReplicationTask {
       capture.close();
       throw e;
     }
+    capture.expressionGuard.startScan(endpoint);
     capture.startThread();
     return capture;
   }
@@ -205,6 +207,7 @@ public final class BinlogCapture extends ReplicationTask {
     TablespaceTransfers.checkDdl(transaction);
     try {
       RowNumberingGuard.checkDdl(transaction, firstChange, catalogTracker, log);
+      expressionGuard.checkDdl(transaction, Objects.requireNonNull(loggedCatalog), catalogTracker);
     } catch (SQLException e) {
       throw new IOException("Cannot read the definition of " + firstChange.table(), e);
     }

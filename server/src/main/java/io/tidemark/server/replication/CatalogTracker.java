@@ -4,6 +4,7 @@ import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.decode.Change;
+import io.tidemark.mysql.decode.DependentExpression;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.replication.ExecutedGtidReader;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * new account statements until the catalog has been read. Not thread-safe.
  */
 final class CatalogTracker {
-  private static final Logger LOG = LoggerFactory.getLogger(CatalogTracker.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogTracker.class);
 
   /** After this time the lock request is taken to be queued behind an unacknowledged statement. */
   private static final Duration LOCK_QUEUE_TIMEOUT = Duration.ofMillis(100);
@@ -76,6 +77,22 @@ final class CatalogTracker {
   List<ColumnDefinition> readColumns(TableName table) throws SQLException {
     setReadTimeout(UNLOCKED_READ_TIMEOUT);
     return ColumnDefinition.readColumns(readConnection, table);
+  }
+
+  /** Returns the session-dependent expressions that unacknowledged DDL adds to {@code tables}. */
+  List<DependentExpression> findUncommittedExpressions(List<TableName> tables) throws SQLException {
+    setReadTimeout(UNLOCKED_READ_TIMEOUT);
+    // The dictionary is stored in InnoDB, so this level shows the statement's new definitions.
+    readConnection.setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
+    List<DependentExpression> added = DependentExpression.findInTables(readConnection, tables);
+    readConnection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    for (DependentExpression committed : DependentExpression.findInTables(readConnection, tables)) {
+      added.stream()
+          .filter(expression -> expression.sql().equals(committed.sql()))
+          .findFirst()
+          .ifPresent(added::remove);
+    }
+    return added;
   }
 
   /**
@@ -136,7 +153,7 @@ final class CatalogTracker {
           return catalog;
         }
       } catch (SQLTransientException e) {
-        LOG.debug("DDL committed during catalog read {}", attempt, e);
+        LOGGER.debug("DDL committed during catalog read {}", attempt, e);
       }
     }
     throw new SQLException("The catalog changed during each of " + MAX_READ_ATTEMPTS + " reads");
@@ -151,7 +168,7 @@ final class CatalogTracker {
       executeSql(lockConnection, "LOCK TABLES mysql.user READ");
       return true;
     } catch (SQLException e) {
-      LOG.warn("Reading the catalog without a lock on mysql.user: {}", e.getMessage());
+      LOGGER.warn("Reading the catalog without a lock on mysql.user: {}", e.getMessage());
       return false;
     }
   }

@@ -1,0 +1,32 @@
+package io.tidemark.mysql.decode;
+
+/** A way in which an expression depends on a session variable that the binlog can omit. */
+public enum SessionDependency {
+  TIMESTAMP_CONVERSION(
+      "converts a TIMESTAMP or a Unix time in the writer's time_zone", "use DATETIME columns"),
+  TEXT_CONVERSION(
+      "converts text, which can have a zone offset, to the writer's time_zone",
+      "parse the text with STR_TO_DATE"),
+  DIVISION(
+      "divides with the writer's div_precision_increment",
+      "multiply, use DIV, or cast an operand to DOUBLE"),
+  WEEK_FORMAT("uses the session's default_week_format", "use WEEK(date, mode)"),
+  LOCALE("names a day or month in the writer's lc_time_names", "use a numeric format"),
+  ENCRYPTION_MODE("uses the writer's block_encryption_mode", "encrypt in the INSERT statement");
+
+  private final String cause;
+  private final String fix;
+
+  SessionDependency(String cause, String fix) {
+    this.cause = cause;
+    this.fix = fix;
+  }
+
+  public String getCause() {
+    return cause + ", so replicas could compute another value";
+  }
+
+  public String getFix() {
+    return fix + ", or move the expression into a trigger";
+  }
+}
