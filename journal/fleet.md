@@ -2,11 +2,12 @@
 
 ## Problem
 
-The target is 21 million read-backs a second for 5 minutes with a p99 of 25 ms. It was not met. The best result is in docs/sizing.md: 20.8 million a second for 40 s with a p99 of 120 ms, answered by gateways.
+The target is 21 million read-backs a second for 5 minutes with a p99 of 25 ms. The rate was met and the latency was not: docs/sizing.md has 21.0 million a second from replicas with a p99 of 114 ms.
 
 ## Roofline
 
-- **Commit.** The writer's round trip (2 to 2.7 ms) plus one to two Raft rounds (4.4 ms each), because MySQL's commit stage waits for one group at a time. That gives 7 to 12 ms, and the measured p50 was 10.8 ms. Commit p99 alone was 19 to 54 ms with two consumers, so these machines cannot reach 25 ms end to end.
+- **Commit.** The writer's round trip (2 to 2.7 ms) plus one to two Raft rounds (4.4 ms each), because MySQL's commit stage waits for one group at a time. That gives 7 to 12 ms, and the measured p50 was 8 to 11 ms when replicas served few consumers. Read-back p99 was 42 ms with only 16 consumers, so these machines do not reach 25 ms even without the fan-out.
+- **Loaded links.** With 150 direct consumers, an echo from a replica takes about 7.5 ms instead of 2. Four such round trips and half a flush interval make 35 ms, which is the p50 of 4 shards. At 48 shards the p50 was 53 ms and the hosts counted the median machine as 81% busy; the echo was not repeated there.
 - **Bytes.** We assumed that packets were the limit. On this network bytes were too: about 250 MB/s per machine, with 1.4 cores spent in the tunnel of a replica that sent about 210 MB/s.
 
 ## Attempts
@@ -26,7 +27,7 @@ Single runs with 300 consumers and the single-row workload. The build changed be
 | 12 | local gateway, 20 per machine | Larger event memory, separate live connections | p50 18 ms, p99 43 s, 4.6 of 5.2 million a second |
 | 48 | local gateway, 5 per machine | | 59 of 60 consumer machines saturated; stopped |
 | 48 | local gateway, 3 per machine | Ramped warm-up, larger gateway cache, ZGC, no TLS on loopback | Ran for 370 s, but the coordinator ran out of heap and the results were lost |
-| 48 | the same | 40 s | docs/sizing.md |
+| 48 | the same | 40 s | 20.8 million a second from gateways' caches; p50 17.5 ms, p99 120 ms, p99.9 82 s; 144 streams never caught up |
 
 The last changes were made together, so their separate gains are unknown.
 
@@ -34,8 +35,38 @@ The last changes were made together, so their separate gains are unknown.
 
 1. **Moves discarded all progress.** With the consumer's link saturated, every node seemed silent. The client moved, discarded what was in transit and requested a full window again. Nodes sent 5.7 million events a second and consumers read back 18,000. `MoveLimiter` now backs moves off. It has a unit test, but was not run on a saturated link.
 2. **A gateway's replays starved its live stream.** Consumers more than 2 s behind each got an upstream subscription, on the thread that also carried the live events. This is a reading of the code and the counters, not a profile. Live events now have their own connections, and the memory follows the heap.
-3. **A consumer that is far behind stays behind.** This is open. The probable causes: credit returns when a batch is polled, so a consumer that reads asynchronously builds a backlog of reads that costs garbage collection; and old events' rows have left the gateway's cache.
+3. **A consumer that is far behind stays behind.** client-backpressure.md has the causes and the fix.
+
+## Direct connections with keys-only events
+
+Rows in events were half of a replica's bytes, so the benchmark got `--keys-only`. A rehearsal with 1, 2 or 4 shards puts 48, 24 or 12 consumers on each consumer machine, which gives every machine the load that it has in the fleet. Single runs of 15 to 80 s; read-back p50 / p99 in ms.
+
+| Shards | Change | Result |
+| --- | --- | --- |
+| 1 | G1, BBR, a 1-core writer | 37 / 213; pauses of 7 to 28 ms each second on every node |
+| 1 | ZGC with a fixed, pre-touched heap | 33 / 120 |
+| 1 | CUBIC | 28 / 72 |
+| 1 | A 2-core writer, and the cache ahead of MySQL | 23 / 55 |
+| 4 | A credit window of 100 ms, and ZGC with a growing heap | 70 / 778; one replica sent 219 MB/s and its peer 33 |
+| 2 | Hedge delay 20 ms; 500 ms | 33 / 256; 32 / 381 |
+| 2 | A window of at least 512 KiB, with hedge delay 20 ms; 500 ms | 35 / 87; 33 / 122 |
+| 4 | Both client fixes | The alternating runs in docs/sizing.md, still with stalls of 500 ms |
+| 4, 16 consumers | A growing heap; a pre-touched one | 18 / 410; 16 / 42 |
+| 48 | Pre-touched by default | docs/sizing.md |
+
+Wrong guesses:
+
+- **Hedging caused the collapse.** It explains the uneven replicas at most. The small credit window was the larger cause. The runs with the larger window came later on the same nodes, though, so their heaps had also finished growing.
+- **The stalls of 500 ms were the network, paused machines or segment rollover.** An echo, a sleeping process and an fsync loop beside the nodes all saw nothing. Sampling the kernel stacks of blocked threads found ZGC's heap growth in one run (garbage-collection.md).
+- **The commit tail was the servers'.** The 1-core writer's machine stopped for 20 to 40 ms ten times a second while it looked half idle. Its host appears to charge the tunnel's work to the machine's CPU quota.
+
+## A transaction of 1 GiB on separate machines
+
+One run with 4 shards, 25 consumers of all shards, and 256 MiB heaps on the shard with the transaction. It caused no election and no wrong answer. That shard's commits waited up to 16 s, and its events up to 66 s. The other shards' p99 in the median second was 31 ms before, 39 ms in the next 39 s and 56 ms after that, with five seconds above 500 ms. The run still had the heap growth stalls, and the consumers handled the million events on the thread that served the other shards, so it does not show isolation.
 
 ## Not done
 
-A 5-minute result; direct connections at 48 shards; one machine per consumer; gateways on machines of their own; three alternating runs of direct against gateway; keys-only subscriptions, which would cut the bytes by about two thirds.
+- Direct connections against gateways with pre-touched heaps. The medians decide for gateways; the p99 does not decide.
+- The cause of one consumer's p99 of 14 s in the 5-minute run. Its logs were not kept. It received every event.
+- A run long enough to see a shard's p99 return after the loss of a node at 48 shards. With 2 shards it was under 300 ms within 5 s of losing the primary.
+- CUBIC against BBR in alternating runs.
