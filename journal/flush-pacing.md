@@ -112,3 +112,47 @@ The earlier 0.35 million at 8 per write came from a benchmark with only six conn
 One run with TLS on a busy machine, where p99 varied from 23 to 195 ms between seconds. Seven seconds after one replica had
 restarted, the other was stopped, which moved all 300 consumers to the new JVM. For one second p50 was 32 ms and p99 113 ms, and
 the next had 10 and 31. In a plain restart the clients return gradually. That does not justify a synthetic warm-up.
+
+## Compensating for slow commits
+
+With ZGC, slices and no commit stalls, p99 was 10.3 to 10.8 ms on 6.2 cores: both targets just missed, and a change of interval helps only one.
+In every second, read-back p99 was about commit p99 plus the whole interval. But a replica can see that commits are late, because the newest
+emittable transaction's commit timestamp is then older than usual. `JitterCompensator` subtracts that excess from the next interval.
+It compares with a running median, so the clocks need not agree. A gateway with several shards does not use it.
+
+A throwaway simulation with guessed stage times predicted 9.2 to 8.5 ms at the same mean interval. Using the first unsent event instead of the
+newest sent one was equal for regular arrivals and 0.2 ms better for Poisson arrivals, but needs a second timer.
+
+`slices.patch` at `c69fd35`, four interleaved phases of each variant in one run; medians of the seconds' percentiles. The host
+withheld 2.5 cores, unevenly, so the raw p99 proves nothing. The gain shows only in the difference from commit p99.
+
+| Interval, ms | Compensation | `role.visibility_interval`, ms | Read-back p99, ms | Minus commit p99 | p50 minus commit p50 | Server cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | off | 0 | 12.5 | 4.8 | 3.9 | 6.6 |
+| 5 | on | 0 | 13.2 | 4.4 | 4.0 | 6.6 |
+| 5 (default) | on | 1 | 16.1 | 4.5 | 4.2 | 6.4 |
+| 5 | off | 2 | 13.4 | 5.9 | 4.5 | 6.4 |
+| 5 | on | 2 | 11.5 | 4.1 | 4.4 | 6.2 |
+| 5.8 | on | 0 | 11.2 | 4.1 | 4.2 | 5.7 |
+| 4.4 | on | 2 | 12.5 | 3.9 | 4.2 | 6.6 |
+
+A second run, on an overloaded machine with p99 near 55 ms, showed no difference between any variants.
+
+The first measured second also had twice the usual p99. The probable cause was that the load generator first recorded a latency
+then, which deoptimized its consumers. It now records the warm-up too and discards it. That change was not measured by itself.
+
+## Result
+
+`benchmarks/compare.sh` at `225ba88`, alternating with `be6b9b9`; JDK 25, default settings. The host was busy in the third round.
+
+| System | Read-back p99, ms | Server cores |
+| --- | --- | --- |
+| `225ba88` | 9.28, 9.09, 11.58 | 5.40, 5.39, 6.18 |
+| `be6b9b9` | 24.3, 21.8, 46.3 | 7.30, 7.24, 7.91 |
+| Debezium and Kafka | 36.4, 40.2, 52.1 | 11.22, 11.86, 12.61 |
+| Ratio to Debezium; the targets are 0.25 and 0.5 | 0.255, 0.226, 0.222 | 0.48, 0.45, 0.49 |
+
+The first round misses the p99 target by 0.2 ms. The price is p50, which rose from 4.7 to 5.7 ms, and from 3.1 to 5.3 with 100 consumers.
+
+Part of the gain is the load generator's, which now runs ZGC. Debezium's consumers still run G1. Their one run with ZGC
+collapsed in the commits while the host withheld 4 cores, so whether ZGC would lower their p99 is unknown.

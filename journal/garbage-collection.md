@@ -27,7 +27,7 @@ commit. That is also why an earlier trial of ZGC (flush-pacing.md) showed no gai
 ZGC on Java 21 and later. The large young generation is as good for p99 and cheaper, but its size would have to follow
 each heap, it commits that memory at the start, and each pause is still 7 ms.
 
-Heaps below 1 GiB keep G1 as a precaution: ZGC has no compressed references, and the limits on large rows were
+Heaps below 1 GiB do not use ZGC, as a precaution: ZGC has no compressed references, and the limits on large rows were
 derived under G1.
 
 ## Heap growth
