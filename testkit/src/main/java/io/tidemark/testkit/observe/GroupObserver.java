@@ -58,18 +58,19 @@ final class GroupObserver {
   }
 
   private void recordEvent(ChangeEvent event) {
+    if (event.key() == null) {
+      return;
+    }
     Token token = event.token();
-    if (event.table().table().equals(BenchSchema.MARKERS)) {
+    RowId row = new RowId(event.table().table(), event.key().getLong(0));
+    if (!row.table().equals(BenchSchema.MARKERS)) {
+      history.append(new HistoryRecord.GroupEvent(token.shard(), token.position(), row));
+    } else if (row.id() == BenchSchema.END_MARKER_ID) {
+      // A retried start marker can also follow the start token.
       unfinishedShards.remove(token.shard());
       if (unfinishedShards.isEmpty()) {
         finished.countDown();
       }
-    } else if (event.key() != null) {
-      history.append(
-          new HistoryRecord.GroupEvent(
-              token.shard(),
-              token.position(),
-              new RowId(event.table().table(), event.key().getLong(0))));
     }
   }
 }
