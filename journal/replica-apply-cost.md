@@ -126,3 +126,6 @@ binlog, and its replicas acknowledge without fsync.
 | 128 | 11,724, 12,969, 13,242 | 12,770, 13,153, 14,029 |
 
 With 128 writers the replicas of both systems fall behind. Native replicas, with 4 workers and `GTID_ONLY`, applied 8,800 to 10,600 tx/s.
+
+At `ad9bba5`, three more runs at five times the rate on the idle machine all kept up, with a p99 of 46, 42 and 84 ms and no unknown outcome.
+The failure did not recur, so its cause is still unknown.
