@@ -37,3 +37,34 @@ After those fixes, `e10f672` passed the same plan on all 26 machines: 520 faults
 ## The load generator's own pauses
 
 With 300 consumers the generator allocates about 1 GB a second, half of it in the client's frame buffers. Under G1 with a growing heap, its pauses were 20 to 500 ms about once a second on a busy machine, and they counted as latency. Once a backlog had promoted one version of a busy key, its link to the next kept the whole chain alive; decided versions are now unlinked. `bench` also has a fixed, pre-touched heap. The two changes were not measured apart on a quiet machine.
+
+## Five clusters on one machine
+
+`ad9bba5` ran 400 faults with seed 1, five clusters at a time on 32 cores. CPU pressure was about 80%, and one JVM held the clients of
+all five clusters. Three of 20 clusters failed. No limit was changed, and nothing was rerun.
+
+| Cluster seed | Late stream | Preceding fault, on that node | Lag at its end | Other shard's fault | Events above 5 s | Worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1000040 | `http-s1-a` | `stop-both-in-promotion` | 6.6 s | `kill-node-primary` | 1,834 | 6.5 s |
+| 1000080 | `http-s0-a` | `stop-both-in-rewind` | 11.3 s | `stop-mysql-in-clone` | 2,465 | 8.1 s |
+
+Both backlogs preceded the other shard's fault. The test starts a fault 1 s after all copies serve, without waiting for the observers.
+The two streams then often received only 150 to 700 events/s while about 370 or more arrived, so writes that started after the
+recovery were late too. The Java consumers of those shards stayed below 1 s.
+
+The histories do not show whether the node or the observer was slow. Socket queues were therefore sampled once a second in ten later
+clusters, outside each shard's own faults. The count is the client's receive queue plus the node's send queue on a node's HTTP port:
+
+| Smallest lag of the node's observer in that second | Samples | With more than 5 kB queued | Median per cluster and lag range |
+| --- | --- | --- | --- |
+| Below 0.2 s | 7,581 | 3,065 | 0 |
+| 0.2 to 1 s | 15 | 15 | 0.3 to 2.0 MB |
+| Above 1 s | 8 | 6 | 0.4 to 2.7 MB |
+
+In those samples the node had usually sent the events, and the observer had not read them. That suggests a starved test client, but the two
+failures were not sampled. One cluster per machine would separate the causes.
+
+Seed 1000200 reported 63,783 rows that the consumer group never handled, which first looked like lost events. The group had handled 12 events.
+The start token was position 27 and the first workload event 29 on both shards, instead of 28. In a running cluster with that gap on one shard,
+position 28 was a second start marker: `writeMarker` writes again whenever a poll returns without the marker, probably here with the table's DDL event.
+`GroupObserver` took any marker for the end and closed the group. It now ends only at the end marker.
