@@ -22,6 +22,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final long MIN_FIRST_REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Exceeds any idle duration, so that refused connections close first, the oldest one first. */
+  private static final long REFUSED_PRIORITY = Long.MAX_VALUE / 2;
+
   private final HttpExchange.Services services;
   private final Channel channel;
   private final Schedulers schedulers;
@@ -49,7 +52,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements HttpE
     if (idleDurationNs < (hasResponded ? 0 : MIN_FIRST_REQUEST_TIMEOUT_NS)) {
       return 0;
     }
-    return wasRefused ? Long.MAX_VALUE : idleDurationNs;
+    return (wasRefused ? REFUSED_PRIORITY : 0) + idleDurationNs;
   }
 
   boolean hasQueuedRequests() {
