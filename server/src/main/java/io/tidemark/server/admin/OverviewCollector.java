@@ -3,6 +3,7 @@ package io.tidemark.server.admin;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientTls;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -106,14 +107,13 @@ final class OverviewCollector implements AutoCloseable {
   }
 
   private static String describeFailure(Throwable failure) {
-    if (failure instanceof CompletionException && failure.getCause() != null) {
-      return describeFailure(failure.getCause());
-    } else if (failure instanceof HttpTimeoutException || failure instanceof TimeoutException) {
+    Throwable cause = TidemarkException.unwrapFailure(failure);
+    if (cause instanceof HttpTimeoutException || cause instanceof TimeoutException) {
       return "no response within " + TIMEOUT.toSeconds() + " s";
     }
-    return failure instanceof ConnectException
+    return cause instanceof ConnectException
         ? "the connection failed"
-        : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+        : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
   }
 
   private CompletableFuture<NodeOverview> fetchOverview(
