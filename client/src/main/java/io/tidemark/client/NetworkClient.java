@@ -94,7 +94,9 @@ final class NetworkClient extends TidemarkClient {
       checkTables(request)
           .whenComplete(
               (unused, failure) -> {
-                if (failure != null && failure.getCause() instanceof TidemarkException error) {
+                if (failure != null
+                    && TidemarkException.unwrapFailure(failure)
+                        instanceof TidemarkException error) {
                   subscription.fail(error);
                 } else {
                   openStreams.run();

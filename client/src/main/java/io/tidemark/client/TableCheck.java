@@ -85,7 +85,8 @@ final class TableCheck {
               (result, failure) -> {
                 boolean isRefused =
                     failure != null
-                        && failure.getCause() instanceof TidemarkException error
+                        && TidemarkException.unwrapFailure(failure)
+                            instanceof TidemarkException error
                         && error.getCode() == ErrorCode.UNKNOWN_TABLE;
                 if (!isRefused || refusalCount.incrementAndGet() == tokens.size()) {
                   isAbsent.complete(isRefused);

@@ -15,20 +15,13 @@ final class RequestQuotas {
   /** A smaller request is served even while other API keys have exhausted the memory. */
   static final int SMALL_BODY_BYTES = 16 << 10;
 
-  private static final class Usage {
-    int requestCount;
-    long byteCount;
-  }
-
   /** The resources of one request. */
   final class Permit {
     private final Principal principal;
-    private final Usage usage;
     private long byteCount;
 
-    private Permit(Principal principal, Usage usage) {
+    private Permit(Principal principal) {
       this.principal = principal;
-      this.usage = usage;
     }
 
     /**
@@ -37,34 +30,37 @@ final class RequestQuotas {
      */
     void reserveBytes(long additionalBytes) {
       synchronized (RequestQuotas.this) {
-        if (usage.byteCount - byteCount >= settings.maxBufferedBytes() / 2
+        long principalBytes = bytesByPrincipal.getOrDefault(principal, 0L);
+        if (principalBytes - byteCount >= settings.maxBufferedBytes() / 2
             || (totalBytes - byteCount >= settings.maxBufferedBytes()
                 && byteCount + additionalBytes >= SMALL_BODY_BYTES)) {
           throw TidemarkException.of(
               ErrorCode.OVERLOADED,
               "the requests of API key '%s' already buffer %d bytes"
-                  .formatted(principal, usage.byteCount));
+                  .formatted(principal, principalBytes));
         }
-        byteCount += additionalBytes;
-        usage.byteCount += additionalBytes;
-        totalBytes += additionalBytes;
+        addBytes(additionalBytes);
       }
     }
 
     void release() {
       requestLimit.release(principal, 1);
       synchronized (RequestQuotas.this) {
-        usage.byteCount -= byteCount;
-        totalBytes -= byteCount;
-        if (--usage.requestCount == 0) {
-          usageByPrincipal.remove(principal);
-        }
+        addBytes(-byteCount);
+      }
+    }
+
+    private void addBytes(long deltaBytes) {
+      byteCount += deltaBytes;
+      totalBytes += deltaBytes;
+      if (bytesByPrincipal.merge(principal, deltaBytes, Long::sum) == 0) {
+        bytesByPrincipal.remove(principal);
       }
     }
   }
 
   private final HttpSettings settings;
-  private final Map<Principal, Usage> usageByPrincipal = new HashMap<>();
+  private final Map<Principal, Long> bytesByPrincipal = new HashMap<>();
   private final FairLimit requestLimit;
   private long totalBytes;
 
@@ -74,15 +70,13 @@ final class RequestQuotas {
   }
 
   /** Admits one request, or throws {@code OVERLOADED}. */
-  synchronized Permit acquirePermit(Principal principal) {
+  Permit acquirePermit(Principal principal) {
     if (!requestLimit.tryAcquire(principal, 1)) {
       throw TidemarkException.of(
           ErrorCode.OVERLOADED,
           "the requests and streams of API key '%s' use its share of http.max_connections=%d"
               .formatted(principal, settings.maxConnections()));
     }
-    Usage usage = usageByPrincipal.computeIfAbsent(principal, unused -> new Usage());
-    usage.requestCount++;
-    return new Permit(principal, usage);
+    return new Permit(principal);
   }
 }

@@ -5,6 +5,7 @@ import io.tidemark.testkit.history.HistoryRecord;
 import io.tidemark.testkit.history.WriteOutcome;
 import io.tidemark.testkit.workload.Transaction;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -16,13 +17,16 @@ import javax.sql.DataSource;
  */
 final class ShardWriter implements AutoCloseable {
   private static final long RETRY_DELAY_MS = 20;
-  private static final int CONNECT_CONCURRENCY = 8;
+
+  /** Includes the wait behind the handshakes of up to 1,000 other connections. */
+  private static final int INITIAL_LOGIN_TIMEOUT_SECONDS = 120;
 
   /** How long after the end of the schedule an overloaded shard may work off its backlog. */
   private static final long BACKLOG_TIMEOUT_US = 10 * RunClock.SECOND_US;
 
   private final RunContext context;
   private final int shard;
+  private final DataSource primary;
   private final Recorder recorder;
   private final List<WriterConnection> connections;
   private final WriteOutcomes.Builder outcomes = new WriteOutcomes.Builder();
@@ -31,6 +35,7 @@ final class ShardWriter implements AutoCloseable {
   ShardWriter(RunContext context, int shard, DataSource primary, Recorder recorder) {
     this.context = context;
     this.shard = shard;
+    this.primary = primary;
     this.recorder = recorder;
     connections =
         Stream.generate(() -> new WriterConnection(primary))
@@ -42,12 +47,11 @@ final class ShardWriter implements AutoCloseable {
     return shard;
   }
 
-  void openConnections() throws IOException, InterruptedException {
-    for (int start = 0; start < connections.size(); start += CONNECT_CONCURRENCY) {
-      Tasks.runInParallel(
-          connections.subList(start, Math.min(connections.size(), start + CONNECT_CONCURRENCY)),
-          WriterConnection::openConnection);
-    }
+  void openConnections() throws IOException, InterruptedException, SQLException {
+    int previousTimeoutSeconds = primary.getLoginTimeout();
+    primary.setLoginTimeout(INITIAL_LOGIN_TIMEOUT_SECONDS);
+    Tasks.runInParallel(connections, WriterConnection::openConnection);
+    primary.setLoginTimeout(previousTimeoutSeconds);
   }
 
   /** Returns when every write of {@code schedule} has an outcome. */

@@ -49,45 +49,56 @@ public record BenchSchema(String database) {
   /** The marker that follows the run's last write. */
   public static final long END_MARKER_ID = 2;
 
+  static final long FIRST_VERSION = 1;
+  static final long FIRST_AMOUNT_CENTS = 1999;
+
+  private static final String EMAIL = "0".repeat(32);
+  private static final String ADDRESS = "0".repeat(80);
+  private static final String ORDER_NOTE = "0".repeat(100);
+  private static final String CUSTOMER_NOTE = "0".repeat(140);
+
+  /** The encoded text columns at the end of every order. */
+  static final byte[] ORDER_TEXT_VALUES = Key.of(EMAIL, ADDRESS, ORDER_NOTE).toByteArray();
+
   private static final int LOAD_BATCH_ROW_COUNT = 1000;
   private static final List<String> COMMON_COLUMNS =
       List.of(
           "id BIGINT PRIMARY KEY",
           "write_id BIGINT NOT NULL DEFAULT 0",
           "scheduled_us BIGINT NOT NULL DEFAULT 0",
-          "version BIGINT NOT NULL DEFAULT 1");
+          "version BIGINT NOT NULL DEFAULT " + FIRST_VERSION);
   private static final Map<String, List<String>> OTHER_COLUMNS =
       Map.of(
           ORDERS,
               List.of(
-                  "amount_cents BIGINT NOT NULL DEFAULT 1999",
+                  "amount_cents BIGINT NOT NULL DEFAULT " + FIRST_AMOUNT_CENTS,
                   "quantity INT NOT NULL DEFAULT 1",
                   "status VARCHAR(16) NOT NULL DEFAULT 'confirmed'",
                   "currency CHAR(3) NOT NULL DEFAULT 'USD'",
                   "created_at DATETIME(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6)",
-                  defineTextColumn("email", 60, 32),
-                  defineTextColumn("address", 120, 80),
-                  defineTextColumn("note", 200, 100)),
+                  defineTextColumn("email", 60, EMAIL),
+                  defineTextColumn("address", 120, ADDRESS),
+                  defineTextColumn("note", 200, ORDER_NOTE)),
           PAYMENTS,
               List.of(
                   "amount DECIMAL(12, 2) NOT NULL DEFAULT 19.99",
                   "method ENUM('card', 'transfer') NOT NULL DEFAULT 'card'",
-                  defineTextColumn("reference", 80, 64)),
+                  defineTextColumn("reference", 80, "0".repeat(64))),
           SHIPMENTS,
               List.of(
                   "carrier VARCHAR(16) NOT NULL DEFAULT 'postal'",
-                  defineTextColumn("tracking_number", 40, 24),
-                  defineTextColumn("address", 120, 80)),
+                  defineTextColumn("tracking_number", 40, "0".repeat(24)),
+                  defineTextColumn("address", 120, ADDRESS)),
           CUSTOMERS,
               List.of(
-                  defineTextColumn("email", 60, 32),
-                  defineTextColumn("address", 120, 80),
-                  defineTextColumn("note", 200, 140)),
+                  defineTextColumn("email", 60, EMAIL),
+                  defineTextColumn("address", 120, ADDRESS),
+                  defineTextColumn("note", 200, CUSTOMER_NOTE)),
           MARKERS, List.of());
 
   /** The encoded default values of a customer's columns after {@code id}. */
   private static final byte[] CUSTOMER_VALUES =
-      Key.of(0, 0, 1, "0".repeat(32), "0".repeat(80), "0".repeat(140)).toByteArray();
+      Key.of(0, 0, FIRST_VERSION, EMAIL, ADDRESS, CUSTOMER_NOTE).toByteArray();
 
   /** Creates the database and loads ids 1 to n into each table of {@code initialRowCounts}. */
   public void createTables(Connection connection, Map<String, Integer> initialRowCounts)
@@ -209,8 +220,7 @@ public record BenchSchema(String database) {
         COMMON_COLUMNS.stream(), Objects.requireNonNull(OTHER_COLUMNS.get(table)).stream());
   }
 
-  private static String defineTextColumn(String name, int maxLength, int defaultLength) {
-    return "%s VARCHAR(%d) NOT NULL DEFAULT '%s'"
-        .formatted(name, maxLength, "0".repeat(defaultLength));
+  private static String defineTextColumn(String name, int maxLength, String defaultValue) {
+    return "%s VARCHAR(%d) NOT NULL DEFAULT '%s'".formatted(name, maxLength, defaultValue);
   }
 }

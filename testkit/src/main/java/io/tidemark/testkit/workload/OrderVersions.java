@@ -1,6 +1,9 @@
 package io.tidemark.testkit.workload;
 
-import io.tidemark.protocol.row.Key;
+import static io.tidemark.testkit.workload.BenchSchema.FIRST_AMOUNT_CENTS;
+import static io.tidemark.testkit.workload.BenchSchema.FIRST_VERSION;
+import static io.tidemark.testkit.workload.BenchSchema.ORDER_TEXT_VALUES;
+
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.ValueReader;
 import java.util.Arrays;
@@ -13,13 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class OrderVersions {
   /** The result of {@link #readVersion} for a row that is no version of the order. */
   public static final long NO_VERSION = 0;
-
-  private static final long FIRST_VERSION = 1;
-  private static final long FIRST_AMOUNT_CENTS = 1999;
-
-  /** The encoded text columns at the end of every order. */
-  private static final byte[] TEXT_VALUES =
-      Key.of("0".repeat(32), "0".repeat(80), "0".repeat(100)).toByteArray();
 
   private final int[] updateCounts;
 
@@ -36,7 +32,7 @@ public final class OrderVersions {
 
   /** Returns the version of {@code row} if its id, amount and text are those of that version. */
   public static long readVersion(@Nullable Row row, long orderId) {
-    if (row == null || row.getLength() < TEXT_VALUES.length) {
+    if (row == null || row.getLength() < ORDER_TEXT_VALUES.length) {
       return NO_VERSION;
     }
     ValueReader reader = row.openReader();
@@ -48,7 +44,12 @@ public final class OrderVersions {
         id == orderId
             && amountCents - FIRST_AMOUNT_CENTS == version - FIRST_VERSION
             && Arrays.equals(
-                row.getArray(), end - TEXT_VALUES.length, end, TEXT_VALUES, 0, TEXT_VALUES.length);
+                row.getArray(),
+                end - ORDER_TEXT_VALUES.length,
+                end,
+                ORDER_TEXT_VALUES,
+                0,
+                ORDER_TEXT_VALUES.length);
     return isValid ? version : NO_VERSION;
   }
 }
