@@ -3,7 +3,7 @@
 # "pipeline tuned consumer_count=300 fetch_wait_ms=20" calls measure_pipeline with those arguments;
 # name=value arguments become Java system properties. Without measurements, the default list runs;
 # with "-", measurements are read from stdin, one per line.
-# Environment: JAVA_HOME (JDK 21+), CPU_LIST (default: all).
+# Environment: JAVA_HOME (JDK 21+), CPU_LIST (default: all), CONSUMER_JAVA_OPTS.
 # Listens on 127.0.0.1:13400-13420. Latencies are printed as p50/p99/p99.9.
 # Lists of JVM options, measurement arguments and pids are split into words on purpose.
 # shellcheck disable=SC2046,SC2086,SC2206
@@ -130,7 +130,7 @@ measure_pipeline() {
     -Dstate_directory="$state_directory" -Dtopic="${state_directory##*/}")
   "${command[@]}" baseline.Capture 2>"$state_directory/capture.log" &
   capture_pid=$!
-  "${command[@]}" -Xms3g -Xmx3g baseline.Consumers 2>"$state_directory/consumers.log" &
+  "${command[@]}" -Xms3g -Xmx3g ${CONSUMER_JAVA_OPTS:-} baseline.Consumers 2>"$state_directory/consumers.log" &
   consumers_pid=$!
   "${command[@]}" -Dpids="$mysql_pids,debezium:$capture_pid,kafka:$kafka_pid,consumers:$consumers_pid" baseline.Writer
   wait $capture_pid
