@@ -2,7 +2,6 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
-import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
@@ -69,9 +68,7 @@ final class EventScheduler {
 
   void addBatch(EventBatch batch) {
     // Resuming from an event's token would skip the rest of a snapshot.
-    boolean isSnapshot =
-        batch.snapshot() != null
-            || batch.events().stream().anyMatch(event -> event.operation() == Operation.READ);
+    boolean isSnapshot = Subscription.isSnapshotBatch(batch);
     for (ChangeEvent event : batch.events()) {
       Task task = new Task(event, isSnapshot ? null : StartPosition.after(event.token()));
       window.add(task);

@@ -70,7 +70,7 @@ public final class GroupConsumer implements AutoCloseable {
             request,
             handler,
             this::runOnCoordinator,
-            workers,
+            new HandlerPool(workers),
             this::requestStop);
     starts.forEach((shard, start) -> memberships.add(new ShardMembership(context, shard, start)));
     coordinator.scheduleWithFixedDelay(() -> runGuarded(this::onTick), 0, TICK_MS, MILLISECONDS);

@@ -1,7 +1,6 @@
 package io.tidemark.client;
 
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 
 /**
@@ -18,5 +17,5 @@ record GroupContext(
     SubscriptionRequest request,
     EventHandler handler,
     Executor coordinator,
-    ScheduledExecutorService workers,
+    HandlerPool workers,
     Consumer<Throwable> onFailure) {}

@@ -23,6 +23,7 @@ final class ShardProcessor {
   private static final long LEASE_POLL_INTERVAL_MS = 100;
 
   private final GroupContext context;
+  private final int shard;
   private final long epoch;
   private final Subscription subscription;
   private final EventScheduler scheduler;
@@ -35,12 +36,13 @@ final class ShardProcessor {
 
   ShardProcessor(GroupContext context, int shard, long epoch, StartPosition start) {
     this.context = context;
+    this.shard = shard;
     this.epoch = epoch;
     isStartDurable = !start.equals(StartPosition.latest());
     scheduler =
         new EventScheduler(
             (event, onHandled) ->
-                context.workers().execute(() -> callHandler(event, 0, onHandled)));
+                context.workers().submitTask(shard, () -> callHandler(event, 0, onHandled)));
     subscription = context.client().subscribe(context.request().restrictToShard(shard, start));
     subscription.setReadableListener(() -> context.coordinator().execute(this::acceptBatches));
   }
@@ -151,6 +153,6 @@ final class ShardProcessor {
       ChangeEvent event, int failureCount, Runnable onHandled, long delayNs) {
     context
         .workers()
-        .schedule(() -> callHandler(event, failureCount, onHandled), delayNs, NANOSECONDS);
+        .scheduleTask(shard, () -> callHandler(event, failureCount, onHandled), delayNs);
   }
 }

@@ -3,15 +3,14 @@ package io.tidemark.client;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,16 +21,22 @@ import org.jspecify.annotations.Nullable;
  * A stream of events from one or more shards. Each shard's events arrive in commit order, without
  * gaps or duplicates, across reconnects and failovers. Retryable failures are retried without a
  * time limit; any other failure is thrown by the poll methods, after the events that preceded it.
+ * Shards are served round-robin, so the events of one do not wait for the backlog of another.
  *
  * <p>Thread-safe, but order is meaningful only if one thread polls at a time.
  */
 public final class Subscription implements AutoCloseable {
   private static final int TARGET_POLL_EVENT_COUNT = 1000;
 
+  /** The number of one shard's events after which the next shard is served. */
+  static final int QUANTUM_EVENT_COUNT = 128;
+
   private record QueuedBatch(EventBatch batch, Runnable onConsumed) {}
 
   // Bounded by flow control: a shard's credit returns only when its batches are consumed.
-  private final Queue<QueuedBatch> queue = new ArrayDeque<>();
+  private final RoundRobinQueue<QueuedBatch> queue =
+      new RoundRobinQueue<>(
+          QUANTUM_EVENT_COUNT, queued -> Math.max(1, queued.batch().events().size()));
   private final Map<Integer, StartPosition> resumePositions;
   private final Set<Integer> unstartedShards;
   private final CompletableFuture<Void> started = new CompletableFuture<>();
@@ -151,7 +156,7 @@ public final class Subscription implements AutoCloseable {
       if (closed || failure != null) {
         return;
       }
-      queue.add(new QueuedBatch(batch, onConsumed));
+      enqueueBatch(batch, onConsumed);
       isLastStart = unstartedShards.remove(batch.getShard()) && unstartedShards.isEmpty();
       notifyAll();
     }
@@ -172,6 +177,32 @@ public final class Subscription implements AutoCloseable {
     started.completeExceptionally(error);
     terminated.complete(null);
     notifyListener();
+  }
+
+  /**
+   * Returns whether resuming from the token of an event in {@code batch} could skip snapshot rows.
+   */
+  static boolean isSnapshotBatch(EventBatch batch) {
+    return batch.snapshot() != null
+        || batch.events().stream().anyMatch(event -> event.operation() == Operation.READ);
+  }
+
+  /** Splits {@code batch} into quanta if other shards could wait for it. */
+  private void enqueueBatch(EventBatch batch, Runnable onConsumed) {
+    List<ChangeEvent> events = batch.events();
+    EventBatch remainder = batch;
+    if (events.size() > QUANTUM_EVENT_COUNT
+        && resumePositions.size() > 1
+        && !isSnapshotBatch(batch)) {
+      int index = 0;
+      for (; events.size() - index > QUANTUM_EVENT_COUNT; index += QUANTUM_EVENT_COUNT) {
+        List<ChangeEvent> slice = events.subList(index, index + QUANTUM_EVENT_COUNT);
+        var part = new EventBatch(slice, slice.get(slice.size() - 1).token(), null);
+        queue.add(batch.getShard(), new QueuedBatch(part, () -> {}));
+      }
+      remainder = new EventBatch(events.subList(index, events.size()), batch.resumeToken(), null);
+    }
+    queue.add(batch.getShard(), new QueuedBatch(remainder, onConsumed));
   }
 
   private void notifyListener() {

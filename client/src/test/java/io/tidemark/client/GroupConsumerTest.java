@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -82,6 +83,33 @@ class GroupConsumerTest {
       client.sendGroupRequest(reset, Duration.ZERO).get();
       waitUntil("the second delivery", () -> handled.size() == 2);
       assertThat(handled).containsExactly(event, event);
+    }
+  }
+
+  @Test
+  void backlogOfOneShardDoesNotDelayAnotherShard() throws Exception {
+    var twoShards = new InMemoryClient(2, Orders.SCHEMA);
+    Semaphore permits = new Semaphore(0);
+    EventHandler handler =
+        event -> {
+          permits.acquire();
+          handled.add(event);
+        };
+    var request = SubscriptionRequest.builder().from(StartPosition.earliest()).build();
+    try (GroupConsumer consumer = twoShards.joinGroup(OPTIONS, request, handler)) {
+      waitUntil("the member owns both shards", () -> consumer.getOwnedShards().size() == 2);
+      for (int id = 0; id < 1000; id++) {
+        twoShards.putRow(1, "shop.orders", id, "NEW");
+      }
+      ChangeEvent expected = twoShards.putRow(0, "shop.orders", 1, "NEW");
+      // The coordinator queues events asynchronously, so the handler advances one call at a time.
+      while (!handled.contains(expected)) {
+        int handledCount = handled.size();
+        permits.release();
+        waitUntil("the handler returns", () -> handled.size() > handledCount);
+      }
+      permits.release(1000);
+      assertThat(handled.indexOf(expected)).isLessThan(900);
     }
   }
 

@@ -66,10 +66,10 @@ final class KeyScan {
     for (String condition : cursor == null ? List.of("TRUE") : formatRanges(cursor)) {
       scanRange(statement, condition);
       if (isFull()) {
-        return new ScanChunk(rows, cursorWriter.toKey());
+        return new ScanChunk(rows, byteCount, cursorWriter.toKey());
       }
     }
-    return new ScanChunk(rows, null);
+    return new ScanChunk(rows, byteCount, null);
   }
 
   /**

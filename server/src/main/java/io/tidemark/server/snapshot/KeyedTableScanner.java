@@ -54,7 +54,7 @@ final class KeyedTableScanner {
         TableReader.scanRows(
             connection, description, cursor.rangeStart(), maxRows, RowChunk.TARGET_BYTES);
     long highPosition = windows.awaitUpperBound();
-    adjustMaxRows(scan.rows());
+    adjustMaxRows(scan);
 
     Map<Key, Row> chunkPrefix = indexOtherRows(movedRows, scan.rows());
     var reconciler =
@@ -139,9 +139,9 @@ final class KeyedTableScanner {
     return scan.rows().stream().map(Row::getKey).toList().indexOf(key) + 1;
   }
 
-  private void adjustMaxRows(List<Row> rows) {
-    long byteCount = Math.max(1, RowChunk.countBytes(rows));
-    long fittingRows = (long) RowChunk.TARGET_BYTES * rows.size() / byteCount;
+  private void adjustMaxRows(ScanChunk scan) {
+    long byteCount = Math.max(1, scan.byteCount());
+    long fittingRows = (long) RowChunk.TARGET_BYTES * scan.rows().size() / byteCount;
     maxRows =
         (int)
             Math.max(

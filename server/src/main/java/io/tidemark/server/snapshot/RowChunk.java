@@ -22,7 +22,7 @@ record RowChunk(
   static final int MAX_ROWS = 4096;
   static final int TARGET_BYTES = 512 << 10;
 
-  static long countBytes(List<Row> rows) {
+  long countBytes() {
     return rows.stream().mapToLong(Row::getLength).sum();
   }
 

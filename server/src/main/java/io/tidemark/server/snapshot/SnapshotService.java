@@ -209,7 +209,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
       RowChunk chunk = scan.scanner.scanChunk(connection);
       if (chunk != null) {
         scan.lastRowCount = chunk.rows().size();
-        scan.lastByteCount = RowChunk.countBytes(chunk.rows());
+        scan.lastByteCount = chunk.countBytes();
         scannedRows.increment(chunk.rows().size());
         result.complete(encodeChunk(chunk, scan));
       } else if (System.nanoTime() - startTimeNs < CONFLICT_TIMEOUT_NS) {

@@ -3,7 +3,7 @@ package io.tidemark.server.log.store;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** Thrown when an entry that was stored is missing or fails its checksum. */
+/** Thrown when an entry that was stored is missing or fails its checksum. Thread-safe. */
 public final class CorruptLogException extends IOException {
   private static final long serialVersionUID = 1L;
 

@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The file conventions of the log: versioned, checksummed envelopes and numbered names. */
+/**
+ * The file conventions of the log: versioned, checksummed envelopes and numbered names. Stateless.
+ */
 public final class LogFiles {
   /** The bytes that {@link #wrapInEnvelope} adds: CRC-32C, magic number and format version. */
   static final int ENVELOPE_BYTES = 12;

@@ -3,7 +3,10 @@ package io.tidemark.server.log.store;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes an entry as a segment record: CRC-32C, payload length, term, index and payload. */
+/**
+ * Encodes an entry as a segment record: CRC-32C, payload length, term, index and payload.
+ * Stateless.
+ */
 final class RecordCodec {
   static final int HEADER_BYTES = 24;
 
