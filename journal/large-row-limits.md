@@ -39,6 +39,10 @@ since each relay prefetches a row. Relays and reads now use the limiter, with th
 The cost is speed with a small heap, where each consumer fetches its own copy: eight consumers took 27 s to receive and read back
 four 32 MiB rows. A consumer that stalls just before a large row still holds the limit, and so delays other consumers' large rows.
 
+Relayed frames were limited to heap / 7 because their encoding was a copy, so the 64 MiB of a 32 MiB update needed `-Xmx450m`. `LargeEvent`
+(below) had removed that copy for gateways too. Relayed events now have the limit of a node's forwarded frames, heap / 3, and three consumers
+receive that update through `-Xmx256m`. Read results are still copied and keep heap / 7.
+
 ## Updates
 
 An update of a 32 MiB row held its binlog event (64 MiB), both decoded rows (68) and their encoding (64, or 86 as JSON). A check refused it

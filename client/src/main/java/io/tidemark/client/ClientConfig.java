@@ -180,6 +180,10 @@ public record ClientConfig(
     return shards.stream().flatMap(shard -> shard.nodes().stream()).anyMatch(Node::usesTls);
   }
 
+  boolean hasTlsGateway() {
+    return gateways.stream().anyMatch(Gateway::tls);
+  }
+
   static void checkShard(int shard, int shardCount) {
     if (shard < 0 || shard >= shardCount) {
       throw TidemarkException.of(

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -54,6 +55,9 @@ public final class ClientTls {
       for (Certificate certificate :
           CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
         trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+      }
+      if (trustStore.size() == 0) {
+        throw new CertificateException("the text is empty");
       }
       return trustStore;
     } catch (GeneralSecurityException | IOException e) {

@@ -15,12 +15,14 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one client's connections. Confined to the client's event loop after construction. */
 final class Connector {
-  /** A DNS lookup blocks, so it must not run on the event loop that other shards use. */
+  /** DNS lookups and file reads block, so they must not run on the shared event loop. */
   private static final Executor RESOLVER =
       new ThreadPerTaskExecutor(new DefaultThreadFactory("tidemark-resolver", true));
 
@@ -30,15 +32,23 @@ final class Connector {
   private final EventLoops eventLoops;
   private final EventLoop eventLoop;
   private final Message.Hello hello;
-  private final @Nullable SslContext sslContext;
+  private final Supplier<ClientConfig> configs;
+  private @Nullable SslContext sslContext;
+  private @Nullable String trustedAuthorities;
 
-  Connector(EventLoops eventLoops, EventLoop eventLoop, ClientConfig config, String clientName) {
+  Connector(
+      EventLoops eventLoops,
+      EventLoop eventLoop,
+      Supplier<ClientConfig> configs,
+      String clientName) {
     this.eventLoops = eventLoops;
     this.eventLoop = eventLoop;
+    this.configs = configs;
+    ClientConfig config = configs.get();
     hello = new Message.Hello(Frames.PROTOCOL_VERSION, config.apiKey(), clientName);
-    boolean usesTls =
-        config.usesTls() || config.gateways().stream().anyMatch(ClientConfig.Gateway::tls);
-    sslContext = usesTls ? ClientTls.createNettyContext(config) : null;
+    if (config.usesTls() || config.hasTlsGateway()) {
+      loadSslContext(); // Reports an invalid ca_certificate to the creator of the client.
+    }
   }
 
   EventLoop getEventLoop() {
@@ -52,27 +62,45 @@ final class Connector {
             node, endpoint.address(), hello, eventLoops.createFrameAssembler(), listener);
     HostPort unresolved = ClientConfig.parseAddress(endpoint.address(), "address");
     String host = unresolved.host();
-    Runnable resolveAndConnect =
+    boolean isIpAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+    Executor executor = isIpAddress && !endpoint.usesTls() ? Runnable::run : RESOLVER;
+    executor.execute(
         () -> {
-          InetSocketAddress address = unresolved.resolve();
+          Runnable task = prepareConnect(connection, unresolved, endpoint.usesTls());
           if (!eventLoop.isShuttingDown()) {
-            eventLoop.execute(() -> connectSocket(connection, address, endpoint.usesTls()));
+            eventLoop.execute(task);
           }
-        };
-    if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
-      resolveAndConnect.run();
-    } else {
-      RESOLVER.execute(resolveAndConnect);
-    }
+        });
     return connection;
   }
 
-  private void connectSocket(Connection connection, InetSocketAddress address, boolean usesTls) {
+  /** Runs the blocking steps on any thread, and returns the task for the event loop. */
+  private Runnable prepareConnect(Connection connection, HostPort unresolved, boolean usesTls) {
+    try {
+      InetSocketAddress address = unresolved.resolve();
+      SslContext context = usesTls ? loadSslContext() : null;
+      return () -> connectSocket(connection, address, context);
+    } catch (RuntimeException e) {
+      return () -> connection.closeAsUnavailable(e.toString());
+    }
+  }
+
+  private synchronized SslContext loadSslContext() {
+    ClientConfig config = configs.get();
+    if (sslContext == null || !Objects.equals(config.caCertificate(), trustedAuthorities)) {
+      sslContext = ClientTls.createNettyContext(config);
+      trustedAuthorities = config.caCertificate();
+    }
+    return sslContext;
+  }
+
+  private void connectSocket(
+      Connection connection, InetSocketAddress address, @Nullable SslContext context) {
     if (address.isUnresolved()) {
       connection.closeAsUnavailable("the host name does not resolve");
       return;
     }
-    if (!usesTls && !address.getAddress().isLoopbackAddress()) {
+    if (context == null && !address.getAddress().isLoopbackAddress()) {
       connection.close(
           TidemarkException.of(
               ErrorCode.INVALID_REQUEST,
@@ -83,9 +111,9 @@ final class Connector {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            if (usesTls && sslContext != null) {
+            if (context != null) {
               String host = address.getHostString();
-              var handler = sslContext.newHandler(channel.alloc(), host, address.getPort());
+              var handler = context.newHandler(channel.alloc(), host, address.getPort());
               channel.pipeline().addLast(handler);
             }
             channel.pipeline().addLast(connection);

@@ -10,6 +10,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,11 +31,12 @@ public final class JdbcClient implements AutoCloseable {
   private final Map<Integer, DataSource> primaryDataSources = new ConcurrentHashMap<>();
   private final Map<String, DataSource> replicaDataSources = new ConcurrentHashMap<>();
 
-  private JdbcClient(ClientConfig config, JdbcOptions options) {
-    this.config = config;
+  private JdbcClient(Supplier<ClientConfig> configs, JdbcOptions options) {
+    this.config = configs.get();
     this.options = options;
-    connector = new MysqlConnector(config, options.driverProperties());
-    client = new NetworkClient(config.withGateways(List.of()), options.clientOptions());
+    connector = new MysqlConnector(configs, options.driverProperties());
+    client =
+        new NetworkClient(() -> configs.get().withGateways(List.of()), options.clientOptions());
   }
 
   /** Creates a client with default options. */
@@ -44,7 +46,15 @@ public final class JdbcClient implements AutoCloseable {
 
   /** Creates a client. */
   public static JdbcClient connect(ClientConfig config, JdbcOptions options) {
-    return new JdbcClient(config, options);
+    return connect(() -> config, options);
+  }
+
+  /**
+   * Creates a client that follows {@code configs} as {@link TidemarkClient#connect(Supplier,
+   * ClientOptions)} does.
+   */
+  public static JdbcClient connect(Supplier<ClientConfig> configs, JdbcOptions options) {
+    return new JdbcClient(configs, options);
   }
 
   /**

@@ -2,11 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.client.ClientConfig.MysqlAccount;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.DriverManager;
@@ -14,31 +10,26 @@ import java.sql.SQLException;
 import java.sql.SQLInvalidAuthorizationSpecException;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens JDBC connections with a cluster's account and certificate authority. Thread-safe. */
 final class MysqlConnector implements AutoCloseable {
   private static final String HANDSHAKE_TIMEOUT_MS = "5000";
 
-  /** The format requires a password, but the store holds only public certificates. */
-  private static final String TRUST_STORE_PASSWORD = "tidemark";
-
   private final Properties properties = new Properties();
   private final int socketTimeoutMs;
-  private final @Nullable Path trustStoreFile;
+  private final Supplier<ClientConfig> configs;
+  private final boolean usesTls;
+  private final TrustStoreFile trustStoreFile = new TrustStoreFile();
 
-  MysqlConnector(ClientConfig config, Map<String, String> driverProperties) {
+  MysqlConnector(Supplier<ClientConfig> configs, Map<String, String> driverProperties) {
     checkDriver();
-    boolean usesTls = config.usesTls();
-    KeyStore trustStore = usesTls ? ClientTls.createTrustStore(config) : null;
-    trustStoreFile = trustStore == null ? null : writeTrustStore(trustStore);
+    this.configs = configs;
+    ClientConfig config = configs.get();
+    usesTls = config.usesTls();
     if (usesTls) {
       properties.put("sslMode", "VERIFY_IDENTITY");
-    }
-    if (trustStoreFile != null) {
-      properties.put("trustCertificateKeyStoreUrl", trustStoreFile.toUri().toString());
-      properties.put("trustCertificateKeyStoreType", KeyStore.getDefaultType());
-      properties.put("trustCertificateKeyStorePassword", TRUST_STORE_PASSWORD);
     }
     setAccount(properties, config.mysql());
     properties.put("connectTimeout", HANDSHAKE_TIMEOUT_MS);
@@ -56,6 +47,13 @@ final class MysqlConnector implements AutoCloseable {
       throw new SQLInvalidAuthorizationSpecException(
           "the client configuration has no 'mysql' account and no user was given", "28000");
     }
+    if (usesTls) {
+      try {
+        trustStoreFile.storeAuthorities(configs.get()).forEach(connectionProperties::putIfAbsent);
+      } catch (IOException | GeneralSecurityException e) {
+        throw new SQLException("cannot write the trust store for Connector/J: " + e, e);
+      }
+    }
     Connection connection =
         DriverManager.getConnection("jdbc:mysql://" + address + "/", connectionProperties);
     connection.setNetworkTimeout(Runnable::run, socketTimeoutMs);
@@ -64,9 +62,7 @@ final class MysqlConnector implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    if (trustStoreFile != null) {
-      Files.deleteIfExists(trustStoreFile);
-    }
+    trustStoreFile.close();
   }
 
   private static void checkDriver() {
@@ -87,19 +83,6 @@ final class MysqlConnector implements AutoCloseable {
     if (account != null) {
       target.put("user", account.user());
       target.put("password", account.password());
-    }
-  }
-
-  /** Connector/J reads trusted certificates only from a URL. */
-  private static Path writeTrustStore(KeyStore trustStore) {
-    try {
-      Path file = Files.createTempFile("tidemark-trust-store", null);
-      try (OutputStream output = Files.newOutputStream(file)) {
-        trustStore.store(output, TRUST_STORE_PASSWORD.toCharArray());
-      }
-      return file;
-    } catch (IOException | GeneralSecurityException e) {
-      throw new IllegalStateException("cannot write the trust store for Connector/J", e);
     }
   }
 }

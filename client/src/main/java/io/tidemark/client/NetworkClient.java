@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client of a real cluster: one {@link Router} per shard on one event loop. Thread-safe. */
@@ -49,8 +50,9 @@ final class NetworkClient extends TidemarkClient {
   private final long tickNs;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  NetworkClient(ClientConfig config, ClientOptions options) {
+  NetworkClient(Supplier<ClientConfig> configs, ClientOptions options) {
     super(options.requestTimeout());
+    ClientConfig config = configs.get();
     shardCount = config.shards().size();
     EventLoops eventLoops = options.eventLoops() == null ? new EventLoops(1) : options.eventLoops();
     ownedEventLoops = options.eventLoops() == null ? eventLoops : null;
@@ -58,7 +60,7 @@ final class NetworkClient extends TidemarkClient {
     long tickMs = Math.max(MIN_TICK_MS, Math.min(MAX_TICK_MS, options.hedgeDelay().toMillis() / 2));
     tickNs = MILLISECONDS.toNanos(tickMs);
     clock = new TickClock(MILLISECONDS.toNanos(MAX_CLOCK_STEP_MS), System.nanoTime());
-    Connector connector = new Connector(eventLoops, eventLoop, config, options.clientName());
+    Connector connector = new Connector(eventLoops, eventLoop, configs, options.clientName());
     for (ClientConfig.Shard shard : config.shards()) {
       pendingRequests.add(new PendingRequests(options.maxPendingRequests()));
       shardRouters.add(new Router(listEndpoints(shard), connector, clock, options));

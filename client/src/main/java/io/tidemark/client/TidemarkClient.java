@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +52,12 @@ public abstract sealed class TidemarkClient implements AutoCloseable
     this.requestTimeout = requestTimeout;
   }
 
-  /** Creates a client from a {@code client.json} file, with default options. */
+  /**
+   * Creates a client from a {@code client.json} file, with default options. Each new connection
+   * trusts the {@code ca_certificate} that the file has at that time.
+   */
   public static TidemarkClient connect(Path configFile) throws IOException {
-    return connect(ClientConfig.load(configFile));
+    return connect(ClientConfigFile.load(configFile), ClientOptions.DEFAULTS);
   }
 
   /** Creates a client with default options. */
@@ -63,7 +67,16 @@ public abstract sealed class TidemarkClient implements AutoCloseable
 
   /** Creates a client. */
   public static TidemarkClient connect(ClientConfig config, ClientOptions options) {
-    return new NetworkClient(config, options);
+    return connect(() -> config, options);
+  }
+
+  /**
+   * Creates a client that calls {@code configs}, such as a {@link ClientConfigFile}, for the {@code
+   * ca_certificate} of each new connection. It ignores later changes of the other fields. {@code
+   * configs} must be thread-safe, and may block.
+   */
+  public static TidemarkClient connect(Supplier<ClientConfig> configs, ClientOptions options) {
+    return new NetworkClient(configs, options);
   }
 
   /** Returns the number of shards, which are numbered from 0. */

@@ -52,7 +52,7 @@ class PrimaryDataSourceTest {
     var shards = List.of(new ClientConfig.Shard(0, List.of(node)));
     var config = new ClientConfig(MockNode.API_KEY, null, account, null, shards, List.of());
     dataSource =
-        new PrimaryDataSource(0, new MysqlConnector(config, Map.of()), Duration.ofMinutes(5));
+        new PrimaryDataSource(0, new MysqlConnector(() -> config, Map.of()), Duration.ofMinutes(5));
   }
 
   @AfterEach

@@ -1,6 +1,6 @@
 package io.tidemark.kafka;
 
-import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientConfigFile;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
@@ -117,19 +117,20 @@ final class TidemarkSourceConfig extends AbstractConfig {
   }
 
   /** Reads {@code client.json}, and checks the settings that depend on the cluster. */
-  ClientConfig loadClientConfig() {
-    ClientConfig clientConfig;
+  ClientConfigFile loadClientConfig() {
+    ClientConfigFile configFile;
     try {
-      clientConfig = ClientConfig.load(Path.of(getString(CLIENT_CONFIG)));
+      configFile = ClientConfigFile.load(Path.of(getString(CLIENT_CONFIG)));
     } catch (IOException e) {
       throw new ConfigException(CLIENT_CONFIG, getString(CLIENT_CONFIG), e.toString());
     }
-    if (clientConfig.shards().size() > 1 && getBoolean(KEY_INCLUDE_SHARD) == null) {
+    int shardCount = configFile.get().shards().size();
+    if (shardCount > 1 && getBoolean(KEY_INCLUDE_SHARD) == null) {
       throw new ConfigException(
           "The cluster has %d shards, so set %s: true if two shards can hold the same primary key, otherwise false"
-              .formatted(clientConfig.shards().size(), KEY_INCLUDE_SHARD));
+              .formatted(shardCount, KEY_INCLUDE_SHARD));
     }
-    return clientConfig;
+    return configFile;
   }
 
   List<TableName> getTables() {

@@ -37,7 +37,7 @@ public final class TidemarkSourceConnector extends SourceConnector {
   @Override
   public void start(Map<String, String> connectorProperties) {
     properties = connectorProperties;
-    shardCount = new TidemarkSourceConfig(properties).loadClientConfig().shards().size();
+    shardCount = new TidemarkSourceConfig(properties).loadClientConfig().get().shards().size();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
+import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
@@ -93,7 +94,8 @@ public final class TailCommand extends BaseCommand {
     } else if (startPositions.stream().allMatch(StartPosition.latest()::equals)) {
       request.requireTables(true);
     }
-    try (TidemarkClient client = TidemarkClient.connect(clientConfig.load());
+    try (TidemarkClient client =
+            TidemarkClient.connect(clientConfig.loadReloadable(), ClientOptions.DEFAULTS);
         Subscription subscription = client.subscribe(request.build());
         var output = new OrderedJsonOutput(System.out)) {
       long startNs = System.nanoTime();

@@ -47,7 +47,7 @@ public final class GatewayCommand extends BaseCommand {
         certificateDirectory == null ? null : NodeTls.load(getFiles(certificateDirectory));
     try {
       HostPort address = HostPort.parse(listenAddress);
-      Gateway gateway = Gateway.start(clientConfig.load(), address, tls);
+      Gateway gateway = Gateway.start(clientConfig.loadReloadable(), address, tls);
       if (httpPort != null) {
         gateway.startMonitoring(new HostPort(address.host(), httpPort));
       }

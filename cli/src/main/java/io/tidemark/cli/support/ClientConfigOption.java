@@ -1,6 +1,7 @@
 package io.tidemark.cli.support;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +21,16 @@ public final class ClientConfigOption {
   }
 
   public ClientConfig load() throws IOException {
+    return loadReloadable().get();
+  }
+
+  /** Returns the configuration of a command that may outlive a certificate authority. */
+  public ClientConfigFile loadReloadable() throws IOException {
     if (Files.notExists(file) || Files.isDirectory(file)) {
       throw new CommandException(
           file
               + " is not a file; pass --client-config with the client.json that 'cluster start' or 'cluster init' wrote");
     }
-    return ClientConfig.load(file);
+    return ClientConfigFile.load(file);
   }
 }

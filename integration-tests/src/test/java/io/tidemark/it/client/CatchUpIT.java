@@ -97,7 +97,7 @@ class CatchUpIT {
   void catchesUpThroughAGateway(boolean keysOnly) throws Exception {
     ClientConfig config = cluster.getClientConfig();
     String address = "127.0.0.1:" + TestPorts.reservePort();
-    try (Gateway gateway = Gateway.start(config, HostPort.parse(address), null)) {
+    try (Gateway gateway = Gateway.start(() -> config, HostPort.parse(address), null)) {
       assertCatchUp(
           config.withGateways(List.of(new ClientConfig.Gateway(startProxy(address), false))),
           keysOnly);

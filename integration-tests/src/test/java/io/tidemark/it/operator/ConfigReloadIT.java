@@ -4,9 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientConfigFile;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.JdbcClient;
+import io.tidemark.client.JdbcOptions;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Gateways;
 import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.NodeSpec;
@@ -14,12 +24,17 @@ import io.tidemark.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Changes of certificates and addresses that running nodes apply by themselves. */
+/**
+ * Changes of certificates and addresses that running nodes, gateways and clients apply by
+ * themselves.
+ */
 @Tag("procedures")
 @Timeout(600)
 class ConfigReloadIT {
@@ -71,6 +86,61 @@ class ConfigReloadIT {
       }
       waitUntilForwarded(cluster, "s0-b");
     }
+  }
+
+  @Test
+  void gatewayAndClientsFollowNewAuthorityWithoutRestart(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.builder().clientTls().start()) {
+      var gateways =
+          List.of(new ClientConfig.Gateway("127.0.0.1:" + TestPorts.reservePort(), true));
+      Gateways.issueCertificate(cluster, directory);
+      Process gateway =
+          ChildProcesses.start(
+              Gateways.createProcessBuilder(
+                  cluster,
+                  gateways.get(0).address(),
+                  Path.of("target/rotated-gateway.log"),
+                  "--certificates=" + directory));
+      ClientConfigFile configs = ClientConfigFile.load(cluster.getClientConfigFile());
+      ClientOptions options = ClientOptions.DEFAULTS.withRequestTimeout(TestCluster.TIMEOUT);
+      try (TidemarkClient consumer =
+              TidemarkClient.connect(() -> configs.get().withGateways(gateways), options);
+          JdbcClient writer =
+              JdbcClient.connect(configs, JdbcOptions.DEFAULTS.withClientOptions(options));
+          Subscription subscription = consumer.subscribe(SubscriptionRequest.builder().build())) {
+        subscription.whenStarted().get();
+        assertDdlIsDelivered(writer, subscription, "CREATE DATABASE old_authority");
+
+        rotateAuthority(cluster);
+        Gateways.issueCertificate(cluster, directory);
+        // Ends every connection to a node that the old authority has verified.
+        cluster.runCommand("rolling-restart").assertSuccess();
+        assertDdlIsDelivered(writer, subscription, "CREATE DATABASE new_authority");
+
+        String key =
+            cluster
+                .runCommand("keys", "create", "search", "--table=shop.allowed")
+                .assertSuccess()
+                .stdout()
+                .strip();
+        ClientConfig serviceConfig = configs.get().withGateways(gateways).withApiKey(key);
+        cluster.waitUntil(
+            "the gateway has its new certificate and the new API key",
+            () -> Gateways.isAuthenticated(serviceConfig));
+      } finally {
+        gateway.destroyForcibly();
+      }
+    }
+  }
+
+  private static void assertDdlIsDelivered(JdbcClient writer, Subscription subscription, String ddl)
+      throws Exception {
+    try (Connection connection = writer.getPrimaryDataSource(0).getConnection()) {
+      connection.createStatement().execute(ddl);
+    }
+    assertThat(subscription.poll(TestCluster.TIMEOUT))
+        .extracting(ChangeEvent::ddl)
+        .containsExactly(ddl);
   }
 
   private static void rotateAuthority(TestCluster cluster) throws Exception {

@@ -7,7 +7,7 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.Gateways;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.mysql.testing.TestPorts;
@@ -25,7 +25,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -47,10 +46,7 @@ class GatewayIT {
   @BeforeAll
   static void startClusterAndGateways() throws Exception {
     cluster = TestCluster.start(2);
-    cluster
-        .runCommand(
-            "certificates", "issue-gateway", "--host=127.0.0.1", "--output", certificateDirectory)
-        .assertSuccess();
+    Gateways.issueCertificate(cluster, certificateDirectory);
     for (int index = 0; index < 2; index++) {
       ADDRESSES.add(new ClientConfig.Gateway("127.0.0.1:" + TestPorts.reservePort(), true));
       GATEWAYS.add(startGateway(index));
@@ -157,7 +153,7 @@ class GatewayIT {
         cluster.runCommand("keys", "create", "search", "--table=shop.allowed").stdout().strip();
     ClientConfig config =
         cluster.getClientConfig().withGateways(ADDRESSES.subList(0, 1)).withApiKey(key);
-    cluster.waitUntil("the gateway accepts the key", () -> isAuthenticated(config));
+    cluster.waitUntil("the gateway accepts the key", () -> Gateways.isAuthenticated(config));
     var request = SubscriptionRequest.builder().shard(0).from(StartPosition.earliest()).build();
     try (TidemarkClient restricted = TidemarkClient.connect(config);
         Subscription subscription = restricted.subscribe(request)) {
@@ -171,19 +167,11 @@ class GatewayIT {
             .newHttpRequest("s0-a", "/")
             .uri(URI.create("https://127.0.0.1:" + FIRST_HTTP_PORT + "/metrics"));
     assertThat(cluster.sendHttpRequest(metrics).body())
-        .contains("tidemark_read_failures_total{code=\"PERMISSION_DENIED\"} 1.0");
+        .contains(
+            "tidemark_read_failures_total{code=\"PERMISSION_DENIED\"} 1.0",
+            "tidemark_certificate_expiry_timestamp_seconds");
     cluster.runCommand("keys", "revoke", "search").assertSuccess();
-    cluster.waitUntil("the gateway refuses the key", () -> !isAuthenticated(config));
-  }
-
-  private static boolean isAuthenticated(ClientConfig config) {
-    try (TidemarkClient probe = TidemarkClient.connect(config)) {
-      subscribeTo(probe, "shop.allowed").close();
-      return true;
-    } catch (CompletionException e) {
-      assertThat(e.getCause()).hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
-      return false;
-    }
+    cluster.waitUntil("the gateway refuses the key", () -> !Gateways.isAuthenticated(config));
   }
 
   /** Returns the version of child 1 after {@code statements}, or null if the row is absent. */
@@ -198,15 +186,12 @@ class GatewayIT {
 
   private static Process startGateway(int index) throws IOException, InterruptedException {
     return ChildProcesses.start(
-        Launcher.createProcessBuilder(
-                "gateway",
-                "--client-config=" + cluster.getClientConfigFile(),
-                "--listen=" + ADDRESSES.get(index).address(),
-                "--http-port=" + (FIRST_HTTP_PORT + index),
-                "--certificates=" + certificateDirectory)
-            .redirectErrorStream(true)
-            .redirectOutput(
-                cluster.getLogFile("s0-a").resolveSibling("gateway-" + index).toFile()));
+        Gateways.createProcessBuilder(
+            cluster,
+            ADDRESSES.get(index).address(),
+            cluster.getLogFile("s0-a").resolveSibling("gateway-" + index),
+            "--http-port=" + (FIRST_HTTP_PORT + index),
+            "--certificates=" + certificateDirectory));
   }
 
   private static void createTable(String table) throws Exception {

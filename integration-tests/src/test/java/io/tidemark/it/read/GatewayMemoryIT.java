@@ -1,5 +1,6 @@
 package io.tidemark.it.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +9,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.Gateways;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.mysql.testing.TestPorts;
@@ -18,8 +19,10 @@ import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -61,12 +64,9 @@ class GatewayMemoryIT {
   @BeforeEach
   void startGateway(@TempDir Path directory) throws Exception {
     logFile = directory.resolve("gateway.log");
-    ProcessBuilder builder =
-        Launcher.createProcessBuilder(
-            "gateway", "--client-config=" + cluster.getClientConfigFile(), "--listen=" + address);
+    ProcessBuilder builder = Gateways.createProcessBuilder(cluster, address, logFile);
     builder.environment().put("TIDEMARK_NODE_JAVA_OPTS", "-Xmx256m");
-    gateway =
-        ChildProcesses.start(builder.redirectErrorStream(true).redirectOutput(logFile.toFile()));
+    gateway = ChildProcesses.start(builder);
   }
 
   @AfterEach
@@ -108,6 +108,28 @@ class GatewayMemoryIT {
     }
   }
 
+  @Test
+  void deliversAnUpdateWhoseRowsTogetherExceedTheRowLimit() throws Exception {
+    String table = createTable("shop.updated");
+    List<Subscription> subscriptions = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      subscriptions.add(GatewayIT.subscribeTo(connectClient(), table));
+    }
+    insertRow(table, 1, 32 << 20);
+    cluster.executeSql(0, "UPDATE %s SET body = REPEAT('y', %d)".formatted(table, 32 << 20));
+
+    for (Subscription subscription : subscriptions) {
+      Row insertedRow = takeRowEvent(subscription).after();
+      ChangeEvent update = takeRowEvent(subscription);
+      // AssertJ would print the 32 MiB values of a failed comparison.
+      assertThat(update.before().equals(insertedRow)).isTrue();
+      assertThat(
+              Arrays.mismatch(
+                  update.after().getBytes("body"), "y".repeat(32 << 20).getBytes(UTF_8)))
+          .isEqualTo(-1);
+    }
+  }
+
   @ParameterizedTest
   @Tag("long")
   @ValueSource(strings = {"earliest", "snapshot"})
@@ -141,10 +163,12 @@ class GatewayMemoryIT {
     assertThat(client.readRow(takeInsert(smallRows, 1, 10), largeTable, Key.of(1))).isNull();
 
     insertRow(largeTable, 1, 48 << 20);
+    cluster.executeSql(0, "UPDATE " + largeTable + " SET body = CONCAT(body, 'y')");
     insertRow(smallTable, 2, 10);
 
     Token token = takeInsert(smallRows, 2, 10);
-    assertThatThrownBy(() -> takeInsert(largeRows, 1, 48 << 20))
+    takeInsert(largeRows, 1, 48 << 20);
+    assertThatThrownBy(() -> takeRowEvent(largeRows))
         .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_TOO_LARGE)
         .hasMessageContaining("gateway's heap");
     assertThatThrownBy(() -> client.readRow(token, largeTable, Key.of(1)))
@@ -177,12 +201,17 @@ class GatewayMemoryIT {
   /** Checks that the next row event has {@code id} and {@code bodyBytes}, and returns its token. */
   private static Token takeInsert(Subscription subscription, int id, int bodyBytes)
       throws InterruptedException {
+    ChangeEvent event = takeRowEvent(subscription);
+    assertThat(event.key()).isEqualTo(Key.of(id));
+    assertThat(event.after().getLength()).isGreaterThan(bodyBytes);
+    return event.token();
+  }
+
+  private static ChangeEvent takeRowEvent(Subscription subscription) throws InterruptedException {
     while (true) {
       for (ChangeEvent event : subscription.pollBatch(TestCluster.TIMEOUT).events()) {
         if (event.operation() != Operation.DDL) {
-          assertThat(event.key()).isEqualTo(Key.of(id));
-          assertThat(event.after().getLength()).isGreaterThan(bodyBytes);
-          return event.token();
+          return event;
         }
       }
     }

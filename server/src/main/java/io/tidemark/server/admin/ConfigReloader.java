@@ -1,8 +1,6 @@
 package io.tidemark.server.admin;
 
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.MysqlEndpoint;
@@ -16,13 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,14 +27,11 @@ import org.slf4j.LoggerFactory;
  */
 final class ConfigReloader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigReloader.class);
-  private static final long INTERVAL_SECONDS = 1;
 
   private final NodeTls tls;
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("config-reloader", true));
+  private final FileReloader fileReloader;
   private volatile NodeConfig config;
   private volatile ClientConfig clientConfig;
-  private volatile String lastProblems = "";
   private byte[] appliedConfigBytes = new byte[0];
   private boolean isMysqlReloadPending;
 
@@ -51,20 +42,13 @@ final class ConfigReloader implements AutoCloseable {
     this.config = config;
     this.tls = tls;
     tls.setPeers(config.getPeers());
-    Gauge.builder(
-            "tidemark.certificate.expiry.timestamp", () -> tls.getExpiryTime().getEpochSecond())
-        .baseUnit("seconds")
-        .description("When the certificate in use expires")
-        .register(registry);
-    Gauge.builder("tidemark.config.reload.failing", () -> lastProblems.isEmpty() ? 0 : 1)
-        .description("1 while a changed configuration or certificate file is invalid")
-        .register(registry);
+    fileReloader = new FileReloader(tls, registry);
   }
 
   /** Checks the files every second from now on. */
   void start(MysqlEndpoint mysql) {
-    executor.scheduleWithFixedDelay(
-        () -> reloadFiles(mysql), INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+    fileReloader.start(
+        this::onCertificateChange, List.of(this::reloadPeers, () -> reloadMysqlCertificate(mysql)));
   }
 
   /** Returns the address at which this node now dials the Raft listener of {@code peerId}. */
@@ -78,23 +62,12 @@ final class ConfigReloader implements AutoCloseable {
     return clientConfig;
   }
 
-  private void reloadFiles(MysqlEndpoint mysql) {
-    List<String> problems = new ArrayList<>();
-    try {
-      if (tls.reloadIfChanged()) {
-        LOGGER.info("Loaded changed certificates; this node's expires at {}", tls.getExpiryTime());
-        isMysqlReloadPending = true;
-        updateClientConfig();
-      }
-    } catch (IOException e) {
-      problems.add(e.toString());
-    }
-    try {
-      reloadPeers();
-    } catch (IOException | RuntimeException e) {
-      problems.add(e.toString());
-    }
-    reportProblems(String.join("; ", problems));
+  private void onCertificateChange() {
+    isMysqlReloadPending = true;
+    updateClientConfig();
+  }
+
+  private void reloadMysqlCertificate(MysqlEndpoint mysql) {
     if (isMysqlReloadPending) {
       try (AdminSession session = new AdminSession(mysql)) {
         session.execute(Duration.ofSeconds(5), "ALTER INSTANCE RELOAD TLS");
@@ -140,19 +113,12 @@ final class ConfigReloader implements AutoCloseable {
     }
   }
 
-  private void reportProblems(String problems) {
-    if (!problems.isEmpty() && !problems.equals(lastProblems)) {
-      LOGGER.error("Keeping the previous configuration: {}", problems);
-    }
-    lastProblems = problems;
-  }
-
   private static Set<String> getPeerIds(NodeConfig config) {
     return config.getPeers().stream().map(NodeSpec::id).collect(Collectors.toSet());
   }
 
   @Override
   public void close() {
-    executor.shutdown();
+    fileReloader.close();
   }
 }

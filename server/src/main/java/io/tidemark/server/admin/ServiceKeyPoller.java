@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,22 +25,24 @@ public final class ServiceKeyPoller implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyPoller.class);
   private static final long INTERVAL_SECONDS = 2;
 
-  private final AdminClient client;
+  private final Supplier<ClientConfig> configs;
   private final ApiKeys apiKeys;
   private final Map<Integer, Set<ApiKeyRecord>> keysByShard = new HashMap<>();
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("service-key-poller", true));
   private volatile boolean isLoaded;
+  private AdminClient client;
 
-  private ServiceKeyPoller(AdminClient client, ApiKeys apiKeys) {
-    this.client = client;
+  private ServiceKeyPoller(Supplier<ClientConfig> configs, ApiKeys apiKeys) {
+    this.configs = configs;
+    this.client = new AdminClient(configs.get());
     this.apiKeys = apiKeys;
   }
 
-  /** Keeps {@code apiKeys} up to date from now on. {@code config} must have the admin key. */
-  public static ServiceKeyPoller start(ClientConfig config, ApiKeys apiKeys) {
-    ServiceKeyPoller poller = new ServiceKeyPoller(new AdminClient(config), apiKeys);
+  /** Keeps {@code apiKeys} up to date from now on. {@code configs} must have the admin key. */
+  public static ServiceKeyPoller start(Supplier<ClientConfig> configs, ApiKeys apiKeys) {
+    ServiceKeyPoller poller = new ServiceKeyPoller(configs, apiKeys);
     apiKeys.setLoadedCondition(() -> poller.isLoaded);
     poller.executor.scheduleWithFixedDelay(
         poller::pollShards, 0, INTERVAL_SECONDS, TimeUnit.SECONDS);
@@ -47,7 +50,11 @@ public final class ServiceKeyPoller implements AutoCloseable {
   }
 
   private void pollShards() {
-    for (int shard = 0; shard < client.getConfig().shards().size(); shard++) {
+    ClientConfig config = configs.get();
+    if (!config.equals(client.getConfig())) {
+      client = new AdminClient(config);
+    }
+    for (int shard = 0; shard < config.shards().size(); shard++) {
       try {
         keysByShard.put(
             shard,

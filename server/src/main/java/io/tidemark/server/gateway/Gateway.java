@@ -11,6 +11,7 @@ import io.tidemark.client.EventLoops;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.admin.FileReloader;
 import io.tidemark.server.admin.ServiceKeyPoller;
 import io.tidemark.server.http.HttpListener;
 import io.tidemark.server.http.HttpSettings;
@@ -33,8 +34,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +49,6 @@ public final class Gateway implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final long MAX_RECENT_BYTES = 64 << 20;
   private static final int MAX_FORWARDED_WAITS = 16_384;
-  private static final long CERTIFICATE_CHECK_INTERVAL_SECONDS = 5;
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -68,20 +68,21 @@ public final class Gateway implements AutoCloseable {
   /**
    * Returns once the listener is bound. Each shard is served as soon as it is reachable.
    *
-   * @param config must hold the cluster's built-in API key and admin key
+   * @param configs gives the current authorities, and the cluster's built-in API key and admin key
    * @param tls may be null only for a loopback {@code address}
    * @throws IllegalArgumentException if the admin key or a required certificate is missing
    */
-  public static Gateway start(ClientConfig config, HostPort address, @Nullable NodeTls tls)
-      throws IOException {
+  public static Gateway start(
+      Supplier<ClientConfig> configs, HostPort address, @Nullable NodeTls tls) throws IOException {
     checkTls(address, tls);
+    ClientConfig config = configs.get();
     if (config.adminKey() == null) {
       throw new IllegalArgumentException(
           "a gateway needs admin_key to load the services' API keys");
     }
     Gateway gateway = new Gateway(new ApiKeys(config.apiKey(), config.adminKey()), tls);
     try {
-      gateway.startComponents(config, address);
+      gateway.startComponents(configs, address);
     } catch (IOException | RuntimeException e) {
       gateway.close();
       throw e;
@@ -104,37 +105,41 @@ public final class Gateway implements AutoCloseable {
     }
   }
 
-  private void startComponents(ClientConfig config, HostPort address) throws IOException {
-    closeActions.push(ServiceKeyPoller.start(config, apiKeys)::close);
+  private void startComponents(Supplier<ClientConfig> configs, HostPort address)
+      throws IOException {
+    closeActions.push(ServiceKeyPoller.start(configs, apiKeys)::close);
     // The cache is correct only if the subscription omits no table, which the admin key ensures.
-    ClientConfig nodes =
-        config.withGateways(List.of()).withApiKey(requireNonNull(config.adminKey()));
+    String adminKey = requireNonNull(configs.get().adminKey());
+    List<ServedShard> shards =
+        startShards(() -> configs.get().withGateways(List.of()).withApiKey(adminKey));
     servingState.update(NodeRole.REPLICA, true);
     ListenerContext context =
         new ListenerContext(
             "gateway " + address,
             servingState,
-            startShards(nodes),
+            shards,
             apiKeys::authenticate,
             tls == null ? null : tls::newListenerHandler);
     var socketAddress = new InetSocketAddress(address.host(), address.port());
     closeActions.push(
         BinaryServer.start(socketAddress, context, ListenerSettings.DEFAULTS, registry)::close);
     if (tls != null) {
-      scheduler.scheduleWithFixedDelay(
-          () -> reloadCertificate(tls), 0, CERTIFICATE_CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+      FileReloader reloader = new FileReloader(tls, registry);
+      closeActions.push(reloader::close);
+      reloader.start(() -> {}, List.of());
     }
-    LOGGER.info("Serving {} shards on {}", nodes.shards().size(), address);
+    LOGGER.info("Serving {} shards on {}", shards.size(), address);
   }
 
   private List<TidemarkClient> connectClients(
-      ClientConfig nodes, IntFunction<byte[]> frameAllocator) {
+      Supplier<ClientConfig> nodes, IntFunction<byte[]> frameAllocator) {
     return Stream.generate(() -> connectClient(nodes, frameAllocator))
-        .limit(Math.min(nodes.shards().size(), ListenerSettings.DEFAULTS.threadCount()))
+        .limit(Math.min(nodes.get().shards().size(), ListenerSettings.DEFAULTS.threadCount()))
         .toList();
   }
 
-  private TidemarkClient connectClient(ClientConfig nodes, IntFunction<byte[]> frameAllocator) {
+  private TidemarkClient connectClient(
+      Supplier<ClientConfig> nodes, IntFunction<byte[]> frameAllocator) {
     EventLoops eventLoops = new EventLoops(1, frameAllocator);
     closeActions.push(eventLoops::close);
     TidemarkClient client =
@@ -144,16 +149,16 @@ public final class Gateway implements AutoCloseable {
     return client;
   }
 
-  private List<ServedShard> startShards(ClientConfig nodes) {
-    int shardCount = nodes.shards().size();
+  private List<ServedShard> startShards(Supplier<ClientConfig> nodes) {
+    int shardCount = nodes.get().shards().size();
     long heapBytes = Runtime.getRuntime().maxMemory();
     long recentBytes = Math.min(MAX_RECENT_BYTES, heapBytes / 8 / shardCount);
     // Live events, replays and reads have separate threads and connections. A consumer that is
     // behind needs both of the latter, and its cache misses must not queue behind its events.
     List<TidemarkClient> liveClients =
         connectClients(nodes, length -> UpstreamFrames.allocateLiveFrame(length, recentBytes));
-    List<TidemarkClient> relayClients = connectClients(nodes, UpstreamFrames::allocateRelayedFrame);
-    List<TidemarkClient> readClients = connectClients(nodes, UpstreamFrames::allocateRelayedFrame);
+    List<TidemarkClient> relayClients = connectClients(nodes, UpstreamFrames::allocateEventFrame);
+    List<TidemarkClient> readClients = connectClients(nodes, UpstreamFrames::allocateResultFrame);
     // Decoded events take about three times their encoded size.
     FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * RelayReader.UPSTREAM_BUFFER_BYTES));
     FairLimit waitLimit = new FairLimit(MAX_FORWARDED_WAITS);
@@ -178,16 +183,6 @@ public final class Gateway implements AutoCloseable {
       shards.add(shard.toServedShard());
     }
     return shards;
-  }
-
-  private static void reloadCertificate(NodeTls tls) {
-    try {
-      if (tls.reloadIfChanged()) {
-        LOGGER.info("Loaded a certificate that expires at {}", tls.getExpiryTime());
-      }
-    } catch (IOException e) {
-      LOGGER.warn("Keeping the current certificate: {}", e.getMessage());
-    }
   }
 
   @Override

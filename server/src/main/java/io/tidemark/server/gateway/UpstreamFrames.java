@@ -7,11 +7,6 @@ import io.tidemark.server.stream.LargeEventLimiter;
 
 /** Bounds the memory of the frames that a gateway receives from nodes. Thread-safe. */
 final class UpstreamFrames {
-  /** A relayed frame and its encoding for the subscriber are in memory together. */
-  private static final int HEAP_DIVISOR = 7;
-
-  private static final long MAX_RELAYED_BYTES = Runtime.getRuntime().maxMemory() / HEAP_DIVISOR;
-
   private UpstreamFrames() {}
 
   /**
@@ -29,18 +24,26 @@ final class UpstreamFrames {
     return new byte[frameBytes];
   }
 
+  /** Allocates a frame of one subscriber's events, whose large rows are relayed without a copy. */
+  static byte[] allocateEventFrame(int frameBytes) {
+    return allocateRelayedFrame("an event", frameBytes, HeapLimit.FRAME);
+  }
+
+  /** Allocates a frame of a read, which is in memory together with its encoding for the reader. */
+  static byte[] allocateResultFrame(int frameBytes) {
+    return allocateRelayedFrame("a result", frameBytes, HeapLimit.ROW);
+  }
+
   /**
-   * Allocates a frame of a read or of one subscriber's events.
-   *
-   * @throws TidemarkException {@code REQUEST_TOO_LARGE} if it can never fit, or {@code OVERLOADED}
-   *     while other frames hold the memory
+   * Throws {@code REQUEST_TOO_LARGE} above {@code limit}, or {@code OVERLOADED} while other frames
+   * hold the memory.
    */
-  static byte[] allocateRelayedFrame(int frameBytes) {
-    if (frameBytes > MAX_RELAYED_BYTES) {
+  private static byte[] allocateRelayedFrame(String description, int frameBytes, HeapLimit limit) {
+    if (frameBytes > limit.getMaxBytes()) {
       throw TidemarkException.of(
           ErrorCode.REQUEST_TOO_LARGE,
-          "an event or result of %d bytes exceeds the limit of %d bytes, which is 1/%d of the gateway's heap (-Xmx)"
-              .formatted(frameBytes, MAX_RELAYED_BYTES, HEAP_DIVISOR));
+          "%s of %d bytes exceeds the limit of %d bytes, which depends on the gateway's heap (-Xmx)"
+              .formatted(description, frameBytes, limit.getMaxBytes()));
     }
     return LargeEventLimiter.SHARED.allocateArray(frameBytes);
   }

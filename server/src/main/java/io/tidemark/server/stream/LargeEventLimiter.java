@@ -77,9 +77,11 @@ public final class LargeEventLimiter {
 
   /** Returns a new, tracked array, or throws {@code OVERLOADED} without waiting for memory. */
   public byte[] allocateArray(int length) {
-    if (length < LARGE_FRAME_BYTES) {
-      return new byte[length];
-    }
+    return length < LARGE_FRAME_BYTES ? new byte[length] : allocateLargeArray(length);
+  }
+
+  /** Synchronized, so that two threads cannot both be admitted to the same free memory. */
+  private synchronized byte[] allocateLargeArray(int length) {
     if (!hasRoomFor(length) && System.nanoTime() - nextCollectionTimeNs >= 0) {
       collectGarbage();
     }

@@ -23,6 +23,7 @@ final class SimulatedDatabase implements Database {
   }
 
   @Nullable MysqlModel server;
+  int disconnectionCount;
   private final SimulatedNode node;
   private final Machine machine;
   private final Scheduler scheduler;
@@ -138,6 +139,7 @@ final class SimulatedDatabase implements Database {
   @Override
   public void setOffline(boolean isOffline) throws DatabaseException {
     runStatement().isOffline = isOffline;
+    disconnectionCount += isOffline ? 1 : 0;
   }
 
   @Override

@@ -15,7 +15,7 @@ final class Simulation {
 
   final Scheduler scheduler;
   final History history;
-  private final List<Machine> machines;
+  final List<Machine> machines;
 
   Simulation(long seed) {
     scheduler = new Scheduler(seed);
