@@ -197,7 +197,15 @@ class AdoptionIT {
             getNode(nodeId).dataDirectory().resolve("mysql"),
             MysqlAccounts.NODE_USER,
             Credentials.load(cluster.getConfig().credentialsDirectory()).nodePassword(),
-            Map.of("skip_replica_start", "ON", "skip_name_resolve", "ON", "relay_log", "relay"));
+            Map.of(
+                "skip_replica_start",
+                "ON",
+                "skip_name_resolve",
+                "ON",
+                "relay_log",
+                "relay",
+                "event_scheduler",
+                "OFF"));
     server.execute("RESET REPLICA ALL");
     return server;
   }

@@ -77,7 +77,10 @@ public final class MysqlProcess {
   /** Starts a fenced server. It accepts connections once {@link #awaitReady} returns. */
   public static MysqlProcess start(MysqlServerConfig config, Path dataDirectory)
       throws IOException, InterruptedException {
-    return start(config.installation(), dataDirectory, config.createServerOptions(dataDirectory));
+    MysqlProcess server =
+        start(config.installation(), dataDirectory, config.createServerOptions(dataDirectory));
+    BinlogWriteback.startThread(dataDirectory, server::isAlive);
+    return server;
   }
 
   /** Starts a server with exactly the given {@code options}. */
