@@ -6,7 +6,6 @@ import static io.tidemark.protocol.row.TableName.quoteIdentifier;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.decode.DependentExpression;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,10 +126,8 @@ final class Preflight {
   }
 
   private void checkExpressions() throws SQLException {
-    Connection connection = source.getConnection();
     for (DependentExpression expression :
-        DependentExpression.findInTables(
-            connection, DependentExpression.listTablesWithExpressions(connection))) {
+        DependentExpression.findInAllTables(source.getConnection())) {
       addObstacle("The " + expression.describeProblem(), expression.dependency().getFix());
     }
   }

@@ -77,7 +77,9 @@ public final class QueryEvent {
         startsWith("CREATE TABLE ")
             && isGenerated(getStatement(StandardCharsets.UTF_8), usesTemporaryTable);
     clientCollationId = isGeneratedCreateTable ? UTF8MB4_COLLATION_ID : collationId;
-    sqlMode = isGeneratedCreateTable ? mode & ~NO_BACKSLASH_ESCAPES_MODE : mode;
+    // Under that mode, an applier that opens a table would misread the literals in its expressions.
+    sqlMode =
+        isGeneratedCreateTable || isTransactionControl() ? mode & ~NO_BACKSLASH_ESCAPES_MODE : mode;
   }
 
   /**
@@ -126,6 +128,8 @@ public final class QueryEvent {
                 (short) (original.getShort(STATUS_LENGTH_OFFSET) + timeZoneVariable.length));
     if (query.isGeneratedCreateTable) {
       body.putShort(query.clientCollationOffset, UTF8MB4_COLLATION_ID);
+    }
+    if (query.sqlModeOffset != 0) {
       body.putLong(query.sqlModeOffset, query.sqlMode);
     }
     return body.array();

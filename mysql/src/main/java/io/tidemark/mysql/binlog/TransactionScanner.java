@@ -28,15 +28,17 @@ public final class TransactionScanner {
   private static final String NON_TRANSACTIONAL = "it changes a table whose engine is not InnoDB";
 
   private final GtidEvent gtidEvent;
+  private final RowEventListener listener;
   private TransactionKind kind = TransactionKind.ROWS;
   private @Nullable String xid;
-  private boolean hasBegun;
+  private @Nullable QueryEvent begin;
   private boolean hasRows;
   private boolean isComplete;
   private boolean mayHaveLostLabels;
   private long sizeBytes;
 
-  private TransactionScanner(GtidEvent gtidEvent) {
+  private TransactionScanner(GtidEvent gtidEvent, RowEventListener listener) {
+    this.listener = listener;
     this.gtidEvent = gtidEvent;
   }
 
@@ -48,8 +50,10 @@ public final class TransactionScanner {
    * @throws UnsupportedTransactionException if the transaction has statement-format changes,
    *     partial row images, no column names, non-transactional changes or unknown events
    */
-  public static TransactionInfo scan(EventStream events) throws IOException {
-    return new TransactionScanner(GtidEvent.parse(events.readPrefix())).scanEvents(events);
+  public static TransactionInfo scan(EventStream events, RowEventListener listener)
+      throws IOException {
+    return new TransactionScanner(GtidEvent.parse(events.readPrefix()), listener)
+        .scanEvents(events);
   }
 
   private TransactionInfo scanEvents(EventStream events) throws IOException {
@@ -104,18 +108,23 @@ public final class TransactionScanner {
       }
       // These also precede a CREATE EVENT whose schedule uses a user variable or RAND().
       case EventType.INTVAR, EventType.RAND, EventType.USER_VAR ->
-          checkSupported(!hasBegun, STATEMENT_FORMAT);
+          checkSupported(begin == null, STATEMENT_FORMAT);
       case EventType.INCIDENT ->
           throw createUnsupportedError("MySQL reports changes that are missing from the binlog");
       default -> throw createUnsupportedError("it has an unexpected " + event);
+    }
+    boolean isRowEvent =
+        event.getType() == EventType.TABLE_MAP || EventType.isRows(event.getType());
+    if (isRowEvent && begin != null && kind != TransactionKind.DDL) {
+      listener.handleEvent(gtidEvent.gtid(), begin, event, events);
     }
   }
 
   private void inspectQuery(QueryEvent query) {
     switch (query.getControl()) {
-      case BEGIN -> hasBegun = true;
+      case BEGIN -> begin = query;
       case XA_START -> {
-        hasBegun = true;
+        begin = query;
         xid = query.getControlArgument();
       }
       case SAVEPOINT, XA_END -> {}
@@ -128,14 +137,14 @@ public final class TransactionScanner {
       case XA_COMMIT -> completeAs(TransactionKind.XA_COMMIT, query.getControlArgument());
       case XA_ROLLBACK -> completeAs(TransactionKind.XA_ROLLBACK, query.getControlArgument());
       case NONE -> {
-        checkSupported(!hasBegun || isCreateTableSelect(query), STATEMENT_FORMAT);
+        checkSupported(begin == null || isCreateTableSelect(query), STATEMENT_FORMAT);
         mayHaveLostLabels =
             query.isGeneratedCreateTable()
                 && LABEL_WITH_QUESTION_MARK
                     .matcher(query.getStatement(StandardCharsets.UTF_8))
                     .find();
         kind = TransactionKind.DDL;
-        isComplete = !hasBegun;
+        isComplete = begin == null;
       }
     }
   }

@@ -3,6 +3,7 @@ package io.tidemark.mysql.control;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Properties;
 
 /**
@@ -26,7 +27,14 @@ public record MysqlEndpoint(String host, int port, String user, String password)
   }
 
   public Connection openConnection() throws SQLException {
-    return DriverManager.getConnection(getJdbcUrl(), createProperties());
+    return openConnection(Map.of());
+  }
+
+  /** Opens a connection with further Connector/J properties. */
+  public Connection openConnection(Map<String, String> options) throws SQLException {
+    Properties properties = createProperties();
+    properties.putAll(options);
+    return DriverManager.getConnection(getJdbcUrl(), properties);
   }
 
   @Override

@@ -75,6 +75,9 @@ final class ExpressionAnalyzer {
   /** Analyzes a generated column. Call it in table order, before the other methods. */
   @Nullable SessionDependency analyzeColumn(Column column, String expression) {
     SessionDependency dependency = analyzeGroups(parseGroups(expression), column);
+    if (dependency == null && expression.contains("\\")) {
+      dependency = SessionDependency.ESCAPE_SEQUENCE;
+    }
     if (dependency != null) {
       dependenciesByColumnName.put(column.name(), dependency);
     }

@@ -1,11 +1,7 @@
 package io.tidemark.mysql.decode;
 
-import io.tidemark.mysql.binlog.QueryEvent;
-import io.tidemark.mysql.catalog.Catalog;
-import io.tidemark.protocol.row.TableName;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
@@ -14,16 +10,12 @@ public final class ExpressionDdl {
   /** Tokens before the parenthesis of a generated column, a constraint or an index expression. */
   private static final Set<String> EXPRESSION_PREFIXES = Set.of("AS", "CHECK", "(", ",");
 
-  private final List<TableName> tables;
   private boolean hasExpression;
   private boolean canAddDependency;
   private boolean hasWeekWithoutMode;
 
-  public ExpressionDdl(QueryEvent event, Catalog catalog) {
-    Deque<Change> changes = new ArrayDeque<>();
-    StatementDecoder.decodeChanges(event, catalog, changes);
-    tables = changes.stream().map(Change::table).toList();
-    SqlTokenizer tokens = new SqlTokenizer(event);
+  public ExpressionDdl(DdlStatement statement) {
+    SqlTokenizer tokens = statement.createTokenizer();
     String verb = tokens.readKeyword();
     tokens.acceptKeyword("UNIQUE");
     String command = verb + " " + tokens.readKeyword();
@@ -31,11 +23,6 @@ public final class ExpressionDdl {
       scanTokens(tokens);
       canAddDependency = !command.equals("CREATE TABLE") || (canAddDependency && hasExpression);
     }
-  }
-
-  /** Returns the affected tables, under their old and new names. */
-  public List<TableName> getTables() {
-    return tables;
   }
 
   /** Returns false if the statement neither defines nor copies an expression. */
@@ -60,6 +47,7 @@ public final class ExpressionDdl {
     for (String previous = ""; !tokens.isAtEnd(); previous = tokens.readKeyword()) {
       canAddDependency |=
           ExpressionAnalyzer.isRelevantKeyword(tokens.peekIdentifier().toUpperCase(Locale.ROOT));
+      canAddDependency |= expressionDepth > 0 && tokens.needsEscapes();
       switch (tokens.peekKeyword()) {
         case "(" -> {
           // Outside an expression, "week" is the name of a table or an index.

@@ -132,7 +132,7 @@ final class JsonFormatter {
   }
 
   /** Reads a length of up to five 7-bit groups, and returns that many bytes. */
-  private static ByteCursor readVariableLength(ByteCursor data) {
+  static ByteCursor readVariableLength(ByteCursor data) {
     long length = 0;
     for (int shift = 0; shift < Integer.SIZE; shift += 7) {
       int group = data.readByte();

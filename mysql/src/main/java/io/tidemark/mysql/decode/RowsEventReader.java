@@ -96,6 +96,21 @@ final class RowsEventReader {
     return true;
   }
 
+  @Nullable RowImage getBeforeImage() {
+    return beforeImage;
+  }
+
+  @Nullable RowImage getAfterImage() {
+    return afterImage;
+  }
+
+  /** Throws {@link TidemarkException} if large objects of the current row were skipped. */
+  void checkRowLoaded() {
+    if (skippedImageBytes > 0) {
+      throw HeapLimit.ROW.createSizeError(skippedImageBytes);
+    }
+  }
+
   /** Returns true only if the current row is known to give exactly one change. */
   boolean isSingleChange() {
     return !canCascade && !isKeyChanged();
@@ -108,9 +123,7 @@ final class RowsEventReader {
    */
   @Nullable String decodeChanges(ValueDecoder decoder, Queue<Change> changes) {
     try {
-      if (skippedImageBytes > 0) {
-        throw HeapLimit.ROW.createSizeError(skippedImageBytes);
-      }
+      checkRowLoaded();
       addChanges(decoder, changes);
       return null;
     } catch (TidemarkException e) {

@@ -12,6 +12,9 @@ public enum SessionDependency {
       "multiply, use DIV, or cast an operand to DOUBLE"),
   WEEK_FORMAT("uses the session's default_week_format", "use WEEK(date, mode)"),
   LOCALE("names a day or month in the writer's lc_time_names", "use a numeric format"),
+  ESCAPE_SEQUENCE(
+      "has a string with a quote, a backslash or a control character, which a session with NO_BACKSLASH_ESCAPES misreads when it opens the table",
+      "write that string as CONVERT(0x... USING utf8mb4)"),
   ENCRYPTION_MODE("uses the writer's block_encryption_mode", "encrypt in the INSERT statement");
 
   private final String cause;

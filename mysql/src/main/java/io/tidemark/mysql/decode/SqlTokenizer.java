@@ -9,12 +9,14 @@ import java.util.Locale;
 final class SqlTokenizer {
   private static final long ANSI_QUOTES_MODE = 1L << 2;
   private static final int VERSION_DIGITS = 5;
+  private static final String ESCAPED_CHARACTERS = "\\'\0\n\r\032";
 
   private final String sql;
   private final long sqlMode;
   private int position;
   private boolean isInExecutableComment;
   private boolean isAtEnd;
+  private boolean needsEscapes;
   private String text = "";
   private String keyword = "";
 
@@ -41,6 +43,11 @@ final class SqlTokenizer {
 
   boolean isBacktickQuoted() {
     return !isAtEnd && peekCharacter(-1) == '`';
+  }
+
+  /** Returns whether the current token is quoted, and MySQL may print it with a backslash. */
+  boolean needsEscapes() {
+    return needsEscapes;
   }
 
   /** Returns the current word or symbol in upper case, or the empty string if it is quoted. */
@@ -101,6 +108,7 @@ final class SqlTokenizer {
     // After these symbols a word is part of a name, even if it is a reserved word.
     boolean isNamePart = keyword.equals(".") || keyword.equals("@");
     skipSpaceAndComments();
+    needsEscapes = false;
     keyword = "";
     text = "";
     isAtEnd = position >= sql.length();
@@ -129,6 +137,7 @@ final class SqlTokenizer {
       if (character == quote && peekCharacter(0) != quote) {
         break;
       }
+      needsEscapes |= ESCAPED_CHARACTERS.indexOf(character) >= 0;
       if (character == quote || (character == '\\' && hasEscapes)) {
         character = peekCharacter(0);
         position++;

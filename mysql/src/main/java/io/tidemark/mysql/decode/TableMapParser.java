@@ -56,9 +56,8 @@ final class TableMapParser {
   private TableMapParser() {}
 
   static TableMap parseTableMap(ByteCursor body) {
-    long id = body.readLittleEndian(TableMap.ID_BYTES);
-    body.skipBytes(Short.BYTES); // Flags.
-    TableName table = new TableName(readName(body), readName(body));
+    long id = body.sliceFrom(0).readLittleEndian(TableMap.ID_BYTES);
+    TableName table = parseTableName(body);
     try {
       TableMapParser parser = new TableMapParser();
       parser.readColumns(body);
@@ -69,6 +68,12 @@ final class TableMapParser {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("table map of " + table + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Consumes the start of {@code body}, up to the table's name. */
+  static TableName parseTableName(ByteCursor body) {
+    body.skipBytes(TableMap.ID_BYTES + Short.BYTES); // The id and the flags.
+    return new TableName(readName(body), readName(body));
   }
 
   private static String readName(ByteCursor body) {

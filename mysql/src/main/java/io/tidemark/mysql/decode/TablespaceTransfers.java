@@ -1,8 +1,5 @@
 package io.tidemark.mysql.decode;
 
-import io.tidemark.mysql.binlog.BinlogEventReader;
-import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 
 /** Recognizes the statements that replace a table's file outside the binlog. Stateless. */
@@ -14,13 +11,11 @@ public final class TablespaceTransfers {
    *
    * @throws UnsupportedTransactionException if it discards or imports a tablespace
    */
-  public static void checkDdl(BinlogTransaction transaction) {
-    try (BinlogEventReader events = BinlogEventReader.of(transaction.bytes())) {
-      if (isTransfer(new SqlTokenizer(QueryEvent.parse(events.readNextQuery())))) {
-        throw new UnsupportedTransactionException(
-            transaction.info().gtid(),
-            "DISCARD TABLESPACE and IMPORT TABLESPACE replace rows outside the log; load the rows with INSERT or LOAD DATA");
-      }
+  public static void checkDdl(DdlStatement statement) {
+    if (isTransfer(statement.createTokenizer())) {
+      throw new UnsupportedTransactionException(
+          statement.gtid(),
+          "DISCARD TABLESPACE and IMPORT TABLESPACE replace rows outside the log; load the rows with INSERT or LOAD DATA");
     }
   }
 

@@ -47,6 +47,24 @@ final class ValueDecoder {
     }
   }
 
+  static int readYear(ByteCursor value) {
+    int storedYear = value.readByte();
+    return storedYear == 0 ? 0 : YEAR_BASE + storedYear;
+  }
+
+  /** Appends a DECIMAL or temporal {@code value} to {@code text}. */
+  static void formatDigits(ColumnLayout layout, ByteCursor value, TextBuffer text) {
+    switch (layout.type()) {
+      case DECIMAL ->
+          DecimalFormatter.formatDecimal(value, layout.precision(), layout.scale(), text);
+      case DATE -> TemporalFormatter.formatDate(value, text);
+      case TIME -> TemporalFormatter.formatTime(value, layout.scale(), text);
+      case DATETIME -> TemporalFormatter.formatDateTime(value, layout.scale(), text);
+      case TIMESTAMP -> TemporalFormatter.formatTimestamp(value, layout.scale(), text);
+      default -> throw new IllegalStateException(layout.type() + " has no text format");
+    }
+  }
+
   private void writeValue(ColumnFormat format, ByteCursor value) {
     int length = value.getRemaining();
     checkGrowth(length);
@@ -58,10 +76,7 @@ final class ValueDecoder {
           writer.writeLong(value.readSignedLittleEndian(length));
         }
       }
-      case YEAR -> {
-        int storedYear = value.readByte();
-        writer.writeLong(storedYear == 0 ? 0 : YEAR_BASE + storedYear);
-      }
+      case YEAR -> writer.writeLong(readYear(value));
       case BIT -> writer.writeUnsignedLong(value.readBigEndian(length));
       case FLOAT -> writer.writeFloat(Float.intBitsToFloat((int) value.readLittleEndian(length)));
       case DOUBLE -> writer.writeDouble(Double.longBitsToDouble(value.readLittleEndian(length)));
@@ -100,15 +115,9 @@ final class ValueDecoder {
   private void writeFormatted(ColumnFormat format, ByteCursor value) {
     ColumnLayout layout = format.layout();
     switch (layout.type()) {
-      case DECIMAL ->
-          DecimalFormatter.formatDecimal(value, layout.precision(), layout.scale(), text);
-      case DATE -> TemporalFormatter.formatDate(value, text);
-      case TIME -> TemporalFormatter.formatTime(value, layout.scale(), text);
-      case DATETIME -> TemporalFormatter.formatDateTime(value, layout.scale(), text);
-      case TIMESTAMP -> TemporalFormatter.formatTimestamp(value, layout.scale(), text);
       case ENUM -> formatEnum(format, (int) value.readLittleEndian(layout.valueBytes()));
       case SET -> formatSet(format, value.readLittleEndian(layout.valueBytes()));
-      default -> throw new IllegalStateException(layout.type() + " has no text format");
+      default -> formatDigits(layout, value, text);
     }
     flushText(layout.type());
   }

@@ -36,7 +36,8 @@ class DependentExpressionIT extends RecordingTest {
           INT AS (IF(ts IS NULL, 1, NULL)) |
           INT AS (CASE WHEN ts IS NOT NULL THEN 1 ELSE ISNULL(ts) END) |
           DATE AS (DATE(dt)) |
-          CHAR(60) AS (CONCAT(s, 'ts', '''/', '\\\\', '/`ts`')) |
+          CHAR(60) AS (CONCAT(s, 'ts', '/', '/`ts`')) |
+          CHAR(60) AS (CONCAT(s, '\\\\', '/`ts`')) | ESCAPE_SEQUENCE
           DATETIME AS (j->>'$.a') | TEXT_CONVERSION
           INT AS (HOUR(TRIM(s))) | TEXT_CONVERSION
           CHAR(30) AS (DATE(s)) | TEXT_CONVERSION
@@ -74,6 +75,10 @@ class DependentExpressionIT extends RecordingTest {
               "time_zone = '+00:00', div_precision_increment = 4, default_week_format = 0,"
                   + " lc_time_names = DEFAULT, block_encryption_mode = DEFAULT")) {
         statement.execute("SET " + variables);
+        if (expected == SessionDependency.ESCAPE_SEQUENCE && variables.contains("de_DE")) {
+          // A table with a quote in a literal cannot be opened under this mode at all.
+          statement.execute("SET sql_mode = NO_BACKSLASH_ESCAPES");
+        }
         // MySQL reads some of the variables when it opens the table.
         statement.execute("FLUSH LOCAL TABLES shop.t");
         statement.execute("INSERT INTO shop.t () VALUES ()");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.EventStream;
+import io.tidemark.mysql.binlog.RowEventListener;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionScanner;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
@@ -201,7 +202,7 @@ class DumpClientIT {
       assertThatThrownBy(
               () -> {
                 events.readHeader();
-                TransactionScanner.scan(events);
+                TransactionScanner.scan(events, RowEventListener.NONE);
               })
           .isInstanceOfAny(
               BinlogFormatException.class,

@@ -6,18 +6,22 @@ import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.mysql.binlog.AccountStatements;
-import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.EventStream;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.RowEventListener;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.mysql.decode.Change;
-import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.DdlStatement;
+import io.tidemark.mysql.decode.ExpressionVerifier;
 import io.tidemark.mysql.decode.TablespaceTransfers;
-import io.tidemark.mysql.decode.TransactionDecoder;
+import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.replication.BinlogOffset;
 import io.tidemark.mysql.replication.DumpClient;
 import io.tidemark.mysql.replication.ReplicaSession;
@@ -57,6 +61,8 @@ public final class BinlogCapture extends ReplicationTask {
   private final Acknowledger acknowledger;
   private final CatalogTracker catalogTracker;
   private final ExpressionGuard expressionGuard = new ExpressionGuard();
+  private final ExpressionVerifier expressionVerifier;
+  private final RowEventListener rowEventListener = this::handleRowEvent;
   private final Timer acknowledgmentTimer;
   private final Counter capturedBytes;
   private final AtomicLong inFlightBytes = new AtomicLong();
@@ -88,6 +94,10 @@ public final class BinlogCapture extends ReplicationTask {
     try {
       // A waiting account statement blocks logins, so all connections are opened now.
       catalogTracker = new CatalogTracker(openConnection(endpoint), openConnection(endpoint));
+      expressionVerifier =
+          new ExpressionVerifier(
+              openConnection(endpoint, ExpressionVerifier.DRIVER_OPTIONS),
+              catalogTracker.getExpressions());
       dump =
           DumpClient.open(
               openConnection(endpoint), ReplicaSession.SERVER_ID, log.getEnd().gtidSet(), true);
@@ -122,7 +132,7 @@ public final class BinlogCapture extends ReplicationTask {
       capture.close();
       throw e;
     }
-    capture.expressionGuard.startScan(endpoint);
+    ExpressionGuard.logExistingExpressions(capture.catalogTracker.getExpressions());
     capture.startThread();
     return capture;
   }
@@ -134,11 +144,23 @@ public final class BinlogCapture extends ReplicationTask {
         proposeBatch();
         refreshCatalogWhileIdle();
       }
-      TransactionInfo info = dump.readTransaction(buffer);
+      TransactionInfo info = dump.readTransaction(buffer, rowEventListener);
       if (info != null) {
         addTransaction(info, buffer.takeRemainder());
       }
     }
+  }
+
+  private void handleRowEvent(
+      Gtid gtid, QueryEvent begin, BinlogEvent prefix, EventStream remainder) throws IOException {
+    // No entry may come between two chunks, and the first chunk has refreshed the catalog.
+    if (catalogTracker.hasPendingDdl()
+        && prefix.getType() == EventType.TABLE_MAP
+        && !buffer.hasPassedChunk()) {
+      proposeBatch();
+      refreshCatalog();
+    }
+    expressionVerifier.handleEvent(gtid, begin, prefix, remainder);
   }
 
   private void addTransaction(TransactionInfo info, byte[] bytes) throws IOException {
@@ -146,9 +168,9 @@ public final class BinlogCapture extends ReplicationTask {
     if (bytes.length < info.sizeBytes()) {
       ByteBuf leadingBytes = buffer.takeLeadingBytes();
       if (info.kind() == TransactionKind.DDL) {
-        checkLargeDdl(new BinlogTransaction(info, ByteBufUtil.getBytes(leadingBytes)));
-        catalogTracker.addDdl(info.gtid(), null);
+        addDdl(new BinlogTransaction(info, ByteBufUtil.getBytes(leadingBytes)));
       }
+      expressionVerifier.verifyPendingRows();
       proposeAndAcknowledge(
           bytes.length, dump.getOffset(), () -> writer.appendLastChunk(info, bytes));
       return;
@@ -165,6 +187,7 @@ public final class BinlogCapture extends ReplicationTask {
     if (batch.isEmpty()) {
       return;
     }
+    expressionVerifier.verifyPendingRows();
     List<BinlogTransaction> transactions = batch;
     // A DDL statement needs no catalog, and may be the account statement that the lock waits for.
     if (!catalogTracker.isLockPending() || !transactions.stream().allMatch(BinlogCapture::isDdl)) {
@@ -181,50 +204,33 @@ public final class BinlogCapture extends ReplicationTask {
   }
 
   private void addDdl(BinlogTransaction transaction) throws IOException {
-    List<Change> changes = decodeChanges(transaction);
-    if (changes != null && !changes.isEmpty()) {
-      checkDdl(transaction, changes.get(0));
-    }
-    catalogTracker.addDdl(transaction.info().gtid(), changes);
-  }
-
-  /** Checks the statement in {@code start}, which has only the first bytes of its transaction. */
-  private void checkLargeDdl(BinlogTransaction start) throws IOException {
-    try (ChangeReader reader = openChanges(start)) {
-      Change firstChange = reader.next();
-      if (firstChange != null) {
-        checkDdl(start, firstChange);
-      }
-    } catch (BinlogFormatException e) {
-      throw new UnsupportedTransactionException(
-          start.info().gtid(),
-          "its statement exceeds %d bytes or is malformed: %s"
-              .formatted(ChunkBuffer.MAX_LEADING_BYTES, e.getMessage()));
-    }
-  }
-
-  private void checkDdl(BinlogTransaction transaction, Change firstChange) throws IOException {
-    TablespaceTransfers.checkDdl(transaction);
+    DdlStatement statement;
     try {
-      RowNumberingGuard.checkDdl(transaction, firstChange, catalogTracker, log);
-      expressionGuard.checkDdl(transaction, Objects.requireNonNull(loggedCatalog), catalogTracker);
-    } catch (SQLException e) {
-      throw new IOException("Cannot read the definition of " + firstChange.table(), e);
-    }
-  }
-
-  private ChangeReader openChanges(BinlogTransaction transaction) {
-    return new TransactionDecoder()
-        .openChanges(
-            BinlogEventReader.of(transaction.bytes()), Objects.requireNonNull(loggedCatalog));
-  }
-
-  /** Returns null on a decode error, which stops events but not commits. */
-  private @Nullable List<Change> decodeChanges(BinlogTransaction transaction) {
-    try (ChangeReader reader = openChanges(transaction)) {
-      return reader.readAll();
+      statement = DdlStatement.parse(transaction, Objects.requireNonNull(loggedCatalog));
     } catch (BinlogFormatException e) {
-      return null;
+      if (transaction.bytes().length < transaction.info().sizeBytes()) {
+        throw new UnsupportedTransactionException(
+            transaction.info().gtid(),
+            "its statement exceeds %d bytes or is malformed: %s"
+                .formatted(ChunkBuffer.MAX_LEADING_BYTES, e.getMessage()));
+      }
+      // A decode error stops events, but not commits.
+      catalogTracker.addDdl(transaction.info().gtid(), null);
+      return;
+    }
+    if (!statement.tables().isEmpty()) {
+      checkDdl(statement);
+    }
+    catalogTracker.addDdl(statement.gtid(), statement.tables());
+  }
+
+  private void checkDdl(DdlStatement statement) throws IOException {
+    TablespaceTransfers.checkDdl(statement);
+    try {
+      RowNumberingGuard.checkDdl(statement, catalogTracker, log);
+      expressionGuard.checkDdl(statement, catalogTracker);
+    } catch (SQLException e) {
+      throw new IOException("Cannot read the definition of " + statement.tables().get(0), e);
     }
   }
 

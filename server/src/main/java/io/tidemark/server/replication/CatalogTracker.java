@@ -3,8 +3,8 @@ package io.tidemark.server.replication;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.catalog.ColumnDefinition;
-import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.DependentExpression;
+import io.tidemark.mysql.decode.ExpressionCatalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.replication.ExecutedGtidReader;
@@ -15,6 +15,7 @@ import java.sql.SQLTransientException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class CatalogTracker {
   private final Connection lockConnection;
   private final ExecutedGtidReader gtidReader;
   private final CatalogReader catalogReader = new CatalogReader();
+  private final ExpressionCatalog expressions = new ExpressionCatalog();
 
   /** The DDL statements that no catalog read reflects yet. */
   private GtidSet pendingDdl = GtidSet.EMPTY;
@@ -68,9 +70,14 @@ final class CatalogTracker {
   /** Reads the catalog of a server that accepts no writes. */
   Catalog readInitialCatalog() throws SQLException {
     setReadTimeout(LOCKED_READ_TIMEOUT);
-    Catalog catalog = catalogReader.readCatalog(readConnection);
+    Catalog catalog = readDictionary();
     catalogReader.clearChanges();
     return catalog;
+  }
+
+  /** Returns the tables' expressions, which each read of the catalog updates. */
+  ExpressionCatalog getExpressions() {
+    return expressions;
   }
 
   /** Returns the columns in the committed definition of {@code table}. */
@@ -96,13 +103,13 @@ final class CatalogTracker {
   }
 
   /**
-   * Records a DDL statement that has not been acknowledged yet; {@code changes} is null if unknown.
+   * Records a DDL statement that has not been acknowledged yet; {@code tables} is null if unknown.
    */
-  void addDdl(Gtid gtid, @Nullable List<Change> changes) {
-    if (changes == null) {
+  void addDdl(Gtid gtid, @Nullable List<TableName> tables) {
+    if (tables == null) {
       catalogReader.markAllChanged();
     } else {
-      changes.forEach(change -> catalogReader.markChanged(change.table()));
+      tables.forEach(catalogReader::markChanged);
     }
     if (pendingDdl.isEmpty()) {
       isLocked = CompletableFuture.supplyAsync(this::lockAccounts, CatalogTracker::startLockThread);
@@ -147,7 +154,7 @@ final class CatalogTracker {
     for (int attempt = 1; attempt <= MAX_READ_ATTEMPTS; attempt++) {
       GtidSet invisibleDdl = findInvisibleDdl();
       try {
-        Catalog catalog = catalogReader.readCatalog(readConnection);
+        Catalog catalog = readDictionary();
         if (findInvisibleDdl().equals(invisibleDdl)) {
           pendingDdl = invisibleDdl;
           return catalog;
@@ -157,6 +164,16 @@ final class CatalogTracker {
       }
     }
     throw new SQLException("The catalog changed during each of " + MAX_READ_ATTEMPTS + " reads");
+  }
+
+  private Catalog readDictionary() throws SQLException {
+    Set<TableName> changedTables = catalogReader.getChangedTables();
+    if (changedTables == null) {
+      expressions.readAllTables(readConnection);
+    } else {
+      expressions.readTables(readConnection, changedTables);
+    }
+    return catalogReader.readCatalog(readConnection);
   }
 
   private GtidSet findInvisibleDdl() throws SQLException {

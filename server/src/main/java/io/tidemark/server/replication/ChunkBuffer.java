@@ -52,6 +52,11 @@ final class ChunkBuffer extends OutputStream {
     }
   }
 
+  /** Returns whether the handler has received a chunk of the current transaction. */
+  boolean hasPassedChunk() {
+    return !isFirstChunk;
+  }
+
   /** Returns the bytes that the handler has not received, and starts the next transaction. */
   byte[] takeRemainder() {
     byte[] remainder = Arrays.copyOf(buffer, length);

@@ -1,20 +1,16 @@
 package io.tidemark.server.replication;
 
-import io.tidemark.mysql.binlog.BinlogEventReader;
-import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
-import io.tidemark.mysql.catalog.Catalog;
-import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.decode.DdlStatement;
 import io.tidemark.mysql.decode.DependentExpression;
+import io.tidemark.mysql.decode.ExpressionCatalog;
 import io.tidemark.mysql.decode.ExpressionDdl;
 import io.tidemark.mysql.decode.SessionDependency;
 import io.tidemark.protocol.row.TableName;
-import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,18 +23,18 @@ import org.slf4j.LoggerFactory;
  */
 final class ExpressionGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExpressionGuard.class);
-  private static final int MAX_CANDIDATE_TABLES = 100_000;
 
-  /** After the scan and below its limit, a superset of the tables that have expressions. */
-  private final Set<TableName> candidateTables = ConcurrentHashMap.newKeySet();
+  /** The tables that can have expressions through DDL that the tracker has not read yet. */
+  private final Set<TableName> unreadTables = new HashSet<>();
 
-  private volatile boolean isScanned;
-
-  /** Scans the existing tables on another thread, so that a promotion does not wait for it. */
-  void startScan(MysqlEndpoint endpoint) {
-    Thread thread = new Thread(() -> scanTables(endpoint), "expression-scan");
-    thread.setDaemon(true);
-    thread.start();
+  /** Logs the expressions that were created before DDL was checked for them. */
+  static void logExistingExpressions(ExpressionCatalog expressions) {
+    for (DependentExpression expression : expressions.listDependentExpressions()) {
+      LOGGER.warn(
+          "Unsupported expression: {}; {}",
+          expression.describeProblem(),
+          expression.dependency().getFix());
+    }
   }
 
   /**
@@ -46,59 +42,35 @@ final class ExpressionGuard {
    *
    * @throws UnsupportedTransactionException if the copies could diverge
    */
-  void checkDdl(BinlogTransaction transaction, Catalog catalog, CatalogTracker catalogTracker)
-      throws SQLException {
-    ExpressionDdl ddl = new ExpressionDdl(readStatement(transaction), catalog);
+  void checkDdl(DdlStatement statement, CatalogTracker catalogTracker) throws SQLException {
+    ExpressionDdl ddl = new ExpressionDdl(statement);
     if (ddl.hasWeekWithoutMode()) {
       throw createRefusal(
-          transaction,
+          statement,
           new DependentExpression(
-              "WEEK(date) in " + ddl.getTables().get(0), "", SessionDependency.WEEK_FORMAT));
+              "WEEK(date) in " + statement.tables().get(0), "", SessionDependency.WEEK_FORMAT));
     }
-    if (candidateTables.size() < MAX_CANDIDATE_TABLES) {
-      if (isScanned
-          && !ddl.hasExpression()
-          && ddl.getTables().stream().noneMatch(candidateTables::contains)) {
-        return;
-      }
-      candidateTables.addAll(ddl.getTables());
+    if (!catalogTracker.hasPendingDdl()) {
+      unreadTables.clear();
     }
+    if (!ddl.hasExpression()
+        && statement.tables().stream().noneMatch(unreadTables::contains)
+        && statement.tables().stream().noneMatch(catalogTracker.getExpressions()::hasExpressions)) {
+      return;
+    }
+    unreadTables.addAll(statement.tables());
     if (ddl.canAddDependency()) {
-      List<DependentExpression> added = catalogTracker.findUncommittedExpressions(ddl.getTables());
+      List<DependentExpression> added =
+          catalogTracker.findUncommittedExpressions(statement.tables());
       if (!added.isEmpty()) {
-        throw createRefusal(transaction, added.get(0));
+        throw createRefusal(statement, added.get(0));
       }
-    }
-  }
-
-  private void scanTables(MysqlEndpoint endpoint) {
-    try (Connection connection = endpoint.openConnection()) {
-      List<TableName> tables = DependentExpression.listTablesWithExpressions(connection);
-      candidateTables.addAll(tables);
-      isScanned = true;
-      for (DependentExpression expression : DependentExpression.findInTables(connection, tables)) {
-        LOGGER.warn(
-            "Unsupported expression: {}; {}",
-            expression.describeProblem(),
-            expression.dependency().getFix());
-      }
-    } catch (SQLException e) {
-      LOGGER.warn("Cannot check the expressions of existing tables: {}", e.getMessage());
-    }
-  }
-
-  private static QueryEvent readStatement(BinlogTransaction transaction) {
-    try (BinlogEventReader events = BinlogEventReader.of(transaction.bytes())) {
-      QueryEvent first = QueryEvent.parse(events.readNextQuery());
-      // BEGIN precedes CREATE TABLE ... SELECT.
-      return first.isTransactionControl() ? QueryEvent.parse(events.readNextQuery()) : first;
     }
   }
 
   private static UnsupportedTransactionException createRefusal(
-      BinlogTransaction transaction, DependentExpression expression) {
+      DdlStatement statement, DependentExpression expression) {
     return new UnsupportedTransactionException(
-        transaction.info().gtid(),
-        expression.describeProblem() + "; " + expression.dependency().getFix());
+        statement.gtid(), expression.describeProblem() + "; " + expression.dependency().getFix());
   }
 }

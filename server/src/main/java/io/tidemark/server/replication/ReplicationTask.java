@@ -7,11 +7,11 @@ import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.watermark.Watermark;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Properties;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -83,17 +83,28 @@ public abstract class ReplicationTask implements AutoCloseable {
 
   /** Opens a connection that is aborted when the task stops. */
   final Connection openConnection(MysqlEndpoint endpoint) throws SQLException {
-    Connection connection = openTimedConnection(endpoint);
+    return openConnection(endpoint, Map.of());
+  }
+
+  /** Like {@link #openConnection(MysqlEndpoint)}, with further Connector/J properties. */
+  final Connection openConnection(MysqlEndpoint endpoint, Map<String, String> options)
+      throws SQLException {
+    Connection connection = openTimedConnection(endpoint, options);
     addResource(() -> connection.abort(Runnable::run));
     return connection;
   }
 
   /** Opens a connection on which no call blocks indefinitely. */
   static Connection openTimedConnection(MysqlEndpoint endpoint) throws SQLException {
-    Properties properties = endpoint.createProperties();
-    properties.setProperty("socketTimeout", Long.toString(NETWORK_TIMEOUT.toMillis()));
-    properties.setProperty("useLocalSessionState", "true");
-    return DriverManager.getConnection(endpoint.getJdbcUrl(), properties);
+    return openTimedConnection(endpoint, Map.of());
+  }
+
+  private static Connection openTimedConnection(MysqlEndpoint endpoint, Map<String, String> options)
+      throws SQLException {
+    Map<String, String> properties = new HashMap<>(options);
+    properties.put("socketTimeout", Long.toString(NETWORK_TIMEOUT.toMillis()));
+    properties.put("useLocalSessionState", "true");
+    return endpoint.openConnection(properties);
   }
 
   final void wakeThread() {

@@ -2,13 +2,13 @@ package io.tidemark.server.replication;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
-import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.decode.AutoIncrementChange;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.DdlStatement;
 import io.tidemark.mysql.decode.PhysicalRowOrder;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.Operation;
@@ -18,7 +18,6 @@ import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -57,23 +56,16 @@ final class RowNumberingGuard {
    * Checks a DDL transaction that has not been acknowledged. It holds the table's metadata lock, so
    * {@code log} has all earlier changes and the dictionary still has the old definition.
    *
-   * @param firstChange the transaction's first change, which names the altered table
    * @throws UnsupportedTransactionException if the copies could diverge
    */
-  static void checkDdl(
-      BinlogTransaction transaction,
-      Change firstChange,
-      CatalogTracker catalogTracker,
-      CommittedLog log)
+  static void checkDdl(DdlStatement statement, CatalogTracker catalogTracker, CommittedLog log)
       throws SQLException {
     AutoIncrementChange alteration =
-        AutoIncrementChange.fromStatement(
-            Objects.requireNonNullElse(firstChange.ddl(), ""),
-            readSqlMode(BinlogEventReader.of(transaction.bytes())));
+        AutoIncrementChange.fromStatement(statement.sql(), statement.sqlMode());
     if (alteration == null) {
       return;
     }
-    TableName table = firstChange.table();
+    TableName table = statement.tables().get(0);
     List<ColumnDefinition> columns = catalogTracker.readColumns(table);
     Optional<String> previousName =
         columns.stream()
@@ -86,7 +78,7 @@ final class RowNumberingGuard {
     // A table's counter differs between copies, because a rollback advances it on only one.
     if (previousName.filter(alteration::inheritsCounterOf).isPresent()) {
       throw new UnsupportedTransactionException(
-          transaction.info().gtid(),
+          statement.gtid(),
           "it moves AUTO_INCREMENT to another column of "
               + table
               + ", so each copy would number the rows from its own counter;"
@@ -95,7 +87,7 @@ final class RowNumberingGuard {
     if (columns.stream().noneMatch(ColumnDefinition::isInPrimaryKey)
         && !hasEqualOrder(log, table)) {
       throw new UnsupportedTransactionException(
-          transaction.info().gtid(),
+          statement.gtid(),
           "it adds an AUTO_INCREMENT column to "
               + table
               + ", which has no primary key, so each copy could number the rows differently;"

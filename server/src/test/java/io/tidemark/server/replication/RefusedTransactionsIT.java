@@ -16,9 +16,16 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that transactions which another copy could not repeat are rolled back with the cause. */
 class RefusedTransactionsIT extends ReplicationFixture {
+  private static final String CREATE_PADDED_TABLE =
+      "CREATE TABLE u (id SERIAL, c CHAR(40), g INT AS (LENGTH(c)) STORED);";
+  private static final String INSERT_SEVERAL_CHUNKS =
+      "INSERT INTO u (c) WITH RECURSIVE s (n) AS (SELECT 1 UNION SELECT n + 1 FROM s WHERE n < 200)"
+          + " SELECT MD5(RAND()) FROM s, s other";
+
   @BeforeEach
   void createTable() throws SQLException {
     writeScript("DROP TABLE IF EXISTS t, u; CREATE TABLE t (id INT PRIMARY KEY, ts TIMESTAMP)");
@@ -35,6 +42,7 @@ class RefusedTransactionsIT extends ReplicationFixture {
           CREATE INDEX i ON t ((DATE(ts))) | index `i` of shop.t converts a TIMESTAMP
           ALTER TABLE t ADD v DATE AS (ts); RENAME TABLE t TO u; ALTER TABLE u ADD KEY (v) | column `v`
           CREATE TABLE u (d DATETIME, g DATE AS (d) STORED); ALTER TABLE u MODIFY d TIMESTAMP | column `g`
+          CREATE TABLE u (s TEXT, g INT AS (s LIKE 'a\\\\_') STORED) | NO_BACKSLASH_ESCAPES
           SET default_week_format = 3; CREATE TABLE u (d DATE, v INT AS (WEEK(IFNULL(d, d)))) | WEEK(date, mode)
           """)
   void refusesASessionDependentExpression(String script, String expectedCause) throws Exception {
@@ -71,6 +79,90 @@ class RefusedTransactionsIT extends ReplicationFixture {
     assertThat(replica.query("SELECT id FROM shop.t WHERE day = '2027-01-02'")).hasSize(5);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          g DATE AS (DATE(ts)) STORED | time_zone = '+09:00' | column `g` of shop.t converts a TIMESTAMP
+          CHECK (HOUR(ts) < 8) | time_zone = '+09:00' | constraint `t_chk_1` of shop.t converts a TIMESTAMP
+          g DECIMAL(9, 2) AS (id / 7) STORED | div_precision_increment = 0 | div_precision_increment
+          g BLOB AS (AES_ENCRYPT(id, 'k')) STORED | block_encryption_mode = 'aes-256-ecb' | block_encryption_mode
+          """)
+  void refusesADivergingWriteToAnExistingDependentExpression(
+      String definition, String variable, String expectedCause) throws Exception {
+    executeOnEachCopy("ALTER TABLE shop.t ADD " + definition);
+    switchOver();
+    String insert = "INSERT INTO t SET ts = '2027-01-02 01:00', id = ";
+    writeScript("CREATE TABLE u (id INT);" + insert + "1; FLUSH LOCAL TABLES");
+    assertRefused(
+        "SET " + variable + "; BEGIN; INSERT INTO u VALUES (1);" + insert + "2; COMMIT",
+        expectedCause);
+    assertThat(primary.query("SELECT id FROM shop.t")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; %1$s; %2$s; COMMIT",
+        "XA START 'x'; %1$s; %2$s; XA END 'x'; XA PREPARE 'x'",
+        "BEGIN; %3$s; %2$s; COMMIT",
+        "SET binlog_transaction_compression = ON; BEGIN; %3$s; %2$s; %3$s; COMMIT",
+        "BEGIN; %1$s; INSERT /*+ SET_VAR(sql_mode = PAD_CHAR_TO_FULL_LENGTH) */ u SET c = 'a'; COMMIT",
+        "ALTER TABLE u DROP g; ALTER TABLE u ADD g INT AS (LENGTH(c)), ADD KEY (g); BEGIN; %1$s; %2$s; COMMIT",
+        "CREATE TRIGGER audit BEFORE INSERT ON u FOR EACH ROW INSERT INTO t SET id = 1; %2$s"
+      })
+  void refusesAValueThatAnotherSqlModeComputed(String template) throws Exception {
+    assertRefused(
+        CREATE_PADDED_TABLE
+            + template.formatted(
+                "INSERT INTO u SET c = 'a'",
+                "SET sql_mode = PAD_CHAR_TO_FULL_LENGTH; INSERT INTO u SET c = 'a'",
+                INSERT_SEVERAL_CHUNKS),
+        "column `g` of shop.u has another result under the sql_mode");
+  }
+
+  @Test
+  void acceptsOneSqlModePerTransactionAndFollowsDdl() throws Exception {
+    writeScript(
+        CREATE_PADDED_TABLE
+            + """
+            %1$s; SET sql_mode = PAD_CHAR_TO_FULL_LENGTH; UPDATE u SET c = 'b' LIMIT 9;
+            ALTER TABLE u MODIFY g INT AS (LENGTH(c) + 1) STORED; %1$s;
+            RENAME TABLE t TO swap, u TO t, swap TO u; INSERT INTO u SET id = 1;
+            DROP TABLE u; CREATE TABLE u (c CHAR(9), g INT AS (LENGTH(c)) STORED) SELECT 'a' c;
+            XA START 'y'; INSERT INTO u SET c = 'a'; XA END 'y'; XA PREPARE 'y'
+            """
+                .formatted(INSERT_SEVERAL_CHUNKS));
+    failOver();
+    write("XA COMMIT 'y'");
+    assertCopiesEqual();
+  }
+
+  @Test
+  void verifiesRowsWhileAnAccountStatementAndDdlWait() throws Exception {
+    writeScript(CREATE_PADDED_TABLE + "INSERT INTO t SET id = 1");
+    try (Connection gate = primary.mysql.openConnection();
+        Statement statement = gate.createStatement()) {
+      statement.execute("DO GET_LOCK('commit', 0)");
+      Future<?> insert =
+          startWrite(
+              splitScript("BEGIN; INSERT INTO u SET c = 'a'; DO GET_LOCK('commit', 60); COMMIT"));
+      awaitSessionState("User lock");
+      Future<?> alter = startWrite("ALTER TABLE shop.u FORCE");
+      awaitSessionState("Waiting for table metadata lock");
+      log.pauseCommits();
+      Future<?> account = proposeWrite("CREATE USER waiting_user");
+      statement.execute("DO RELEASE_LOCK('commit')");
+      waitUntil(() -> log.countProposedTransactions() == 2);
+      log.resumeCommits();
+      for (Future<?> result : List.of(insert, account, alter)) {
+        result.get();
+      }
+    }
+    assertCopiesEqual();
+  }
+
   @Test
   void refusesAStatementThatIsTooLargeToCheck() throws Exception {
     assertRefused("ALTER TABLE t" + " ".repeat(9 << 20) + "ADD extra INT", "statement exceeds");
@@ -97,6 +189,13 @@ class RefusedTransactionsIT extends ReplicationFixture {
     assertRefused(
         "XA START 'x'; INSERT INTO t VALUES (1, NULL, REPEAT('x', 751 << 20)); XA END 'x'; XA PREPARE 'x'",
         "more than 750 MiB");
+  }
+
+  private void awaitSessionState(String state) {
+    waitUntil(
+        () ->
+            primary.query("SHOW PROCESSLIST").stream()
+                .anyMatch(session -> session.get("State").equals(state)));
   }
 
   private void assertRefused(String script, String expectedCause) throws Exception {

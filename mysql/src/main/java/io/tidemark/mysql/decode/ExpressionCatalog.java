@@ -1,0 +1,81 @@
+package io.tidemark.mysql.decode;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tidemark.protocol.row.TableName;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The generated columns, index expressions and CHECK constraints of a server. Not thread-safe. */
+public final class ExpressionCatalog {
+  private final Map<TableName, List<TableExpression>> expressionsByTable = new TreeMap<>();
+  private final Set<TableName> verifiedTables = new HashSet<>();
+
+  /** Replaces the contents by the expressions of all user tables. */
+  public void readAllTables(Connection connection) throws SQLException {
+    expressionsByTable.clear();
+    verifiedTables.clear();
+    addDefinitions(connection, ExpressionDefinition.readAll(connection));
+  }
+
+  /** Replaces the expressions of {@code tables}, which need not exist. */
+  public void readTables(Connection connection, Collection<TableName> tables) throws SQLException {
+    for (TableName table : tables) {
+      expressionsByTable.remove(table);
+      verifiedTables.remove(table);
+      addDefinitions(connection, ExpressionDefinition.readTable(connection, table));
+    }
+  }
+
+  public boolean hasExpressions(TableName table) {
+    return expressionsByTable.containsKey(table);
+  }
+
+  /** Returns a new list of the expressions that DDL may not add, in the order of their tables. */
+  public List<DependentExpression> listDependentExpressions() {
+    List<DependentExpression> result = new ArrayList<>();
+    for (List<TableExpression> expressions : expressionsByTable.values()) {
+      for (TableExpression expression : expressions) {
+        ExpressionDefinition definition = expression.definition();
+        if (expression.isRecomputed() && expression.dependency() != null) {
+          result.add(
+              new DependentExpression(
+                  definition.describeSubject(), definition.getSql(), expression.dependency()));
+        }
+      }
+    }
+    return result;
+  }
+
+  boolean hasVerifiedTables() {
+    return !verifiedTables.isEmpty();
+  }
+
+  boolean needsVerification(TableName table) {
+    return verifiedTables.contains(table);
+  }
+
+  List<TableExpression> getExpressions(TableName table) {
+    return expressionsByTable.getOrDefault(table, List.of());
+  }
+
+  private void addDefinitions(Connection connection, List<ExpressionDefinition> definitions)
+      throws SQLException {
+    for (Map.Entry<TableName, List<ExpressionDefinition>> entry :
+        definitions.stream().collect(groupingBy(ExpressionDefinition::table)).entrySet()) {
+      List<TableExpression> expressions =
+          TableExpression.analyzeTable(connection, entry.getValue());
+      expressionsByTable.put(entry.getKey(), expressions);
+      if (expressions.stream().anyMatch(TableExpression::needsVerification)) {
+        verifiedTables.add(entry.getKey());
+      }
+    }
+  }
+}
