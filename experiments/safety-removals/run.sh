@@ -5,6 +5,7 @@
 set -euo pipefail
 declare -r selected_removals=" $* "
 declare -r source_directory=server/src/main/java/io/tidemark/server
+declare -r root=../../../../../../.. # Relative to source_directory
 declare -A has_passed=()
 exit_status=0
 
@@ -14,8 +15,11 @@ git -C "$(dirname "$0")/../.." archive HEAD | tar -x -C "$work_directory"
 cd "$work_directory"
 
 run_test() {
-  rm -rf ./*/target/failsafe-reports # Failsafe would report an earlier failure again.
-  if [[ ${1%#*} == *IT ]]; then
+  rm -rf ./*/target/{failsafe-reports,fault-clusters} # Failsafe would report an earlier failure again.
+  if [[ $1 == *:* ]]; then # A campaign's PROFILE:SCENARIO
+    mvn -B -q -Dquick -Plong -pl integration-tests -am verify -Dtest=None -Dit.test=FaultCampaignIT \
+      -Dfault.count=1 "-Dfault.profile=${1%:*}" "-Dfault.names=${1#*:}"
+  elif [[ ${1%#*} == *IT ]]; then
     mvn -B -q -Dquick -pl integration-tests -am verify -Dtest=None "-Dit.test=$1"
   else
     mvn -B -q -Dquick -pl server -am test "-Dtest=$1"
@@ -41,6 +45,7 @@ check_removal() {
     if ! run_test "$test" && grep -q 'Tests run:' test.log; then
       echo "DETECTED: $name by $test"
       grep -m 1 '^seed ' test.log || true
+      grep -hs -m 2 -E '^VIOLATED|Assertion.*Error' ./*/target/fault-clusters/*.log || true
       grep -m 1 -A 5 -E '^\[ERROR\] (Failures|Errors): *$' test.log | cut -c 1-300
     else
       echo "NOT DETECTED: $name by $test"
@@ -73,4 +78,22 @@ check_removal rewind role/Stopped.java \
 check_removal recovery-rule consensus/recovery/RecoveryRule.java \
   's/EntryId requiredId;/EntryId requiredId = EntryId.NONE;/' \
   "$simulation" 'RaftConsensusIT#electsNoLaggingNodeWithVoteOfDamagedNode' FaultIT
+check_removal gateway-read-gate gateway/TransactionAssembler.java \
+  's/long completePosition = end.isEndOfPosition() ? end.position()/& + 1/' clients:gateway-stop
+check_removal gateway-timeout gateway/GatewayShard.java \
+  's/SECONDS.toNanos(3)/SECONDS.toNanos(300)/' clients:gateway-partition-from-shard
+check_removal ping-timeout "$root/client/src/main/java/io/tidemark/client/NodeLink.java" \
+  's/silenceNs >= PING_TIMEOUT_NS/false/' clients:client-partition-both-replicas
+check_removal cascade-events "$root/mysql/src/main/java/io/tidemark/mysql/decode/CascadeResolver.java" \
+  's/child != null && visitedEffects/child != null \&\& !child.isDelete \&\& visitedEffects/' \
+  eviction:client-partition-replica
+check_removal uncached-cascades "$root/mysql/src/main/java/io/tidemark/mysql/query/TableDescriber.java" \
+  's/!CatalogReader.hasCascadingForeignKey(connection, table)/true/' eviction:client-partition-replica
+check_removal keys-only-deletes stream/BatchEncoder.java \
+  's/^  private void copyEvent.*/& if (format == EventFormat.BINARY_KEYS_ONLY \&\& event.after() == null) return;/' \
+  eviction:client-partition-replica
+# An evicted segment is overwritten while the index still refers to it.
+check_removal eviction read/RecordRing.java \
+  's/segments.set(getSlot(number - maxSegmentCount), null);/Segment old = segments.get(getSlot(number - maxSegmentCount));\
+     if (old != null) old.bytes()[200] ^= 1;/' eviction:client-partition-replica
 exit "$exit_status"

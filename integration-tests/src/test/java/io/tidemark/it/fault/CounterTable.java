@@ -8,28 +8,21 @@ import io.tidemark.client.JdbcClient;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.ReadResult;
-import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.testkit.cluster.NodeHttp;
-import io.tidemark.testkit.load.Tasks;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Checks reads of a table that DDL, XA and large transactions change. Each change increments the
@@ -37,25 +30,20 @@ import org.slf4j.LoggerFactory;
  * was returned with the request's token. A successful {@code XA PREPARE} must not be lost.
  */
 final class CounterTable implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CounterTable.class);
   private static final TableName TABLE = TableName.parse("counters.pair");
   private static final String INCREMENT = "UPDATE pair SET counter = counter + 1";
   private static final long WRITE_INTERVAL_MS = 150;
   private static final long READ_INTERVAL_MS = 20;
   private static final long PREPARED_TIME_MS = 400;
 
-  /** A read with {@code token} must return at least {@code counter}. */
-  private record LowerBound(Token token, long counter) {}
-
   private final int shard;
   private final JdbcClient jdbc;
   private final NodeHttp http;
   private final TidemarkClient gatewayClient;
-  private final AtomicReference<LowerBound> newestBound;
+  private final LowerBound.Maximum newestBound;
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
-  private final List<Future<?>> tasks = new ArrayList<>();
+  private final RequestLoops loops = new RequestLoops("counter-table");
   private volatile boolean isXaEnabled;
-  private volatile boolean isStopped;
 
   /** Includes the increment of a prepared transaction. Confined to the writer's thread. */
   private long acknowledgedCounter;
@@ -72,12 +60,11 @@ final class CounterTable implements AutoCloseable {
     jdbc = JdbcClient.connect(cluster.getClientConfig());
     http = new NodeHttp(cluster.getClientConfig());
     gatewayClient = TidemarkClient.connect(faultCluster.getGatewayConfig());
-    newestBound =
-        new AtomicReference<>(new LowerBound(cluster.getCommitToken(gatewayClient, shard), 0));
-    startLoop(new Random(seed), WRITE_INTERVAL_MS, this::incrementCounters);
-    startLoop(gatewayClient, READ_INTERVAL_MS, this::readWithClient);
+    newestBound = new LowerBound.Maximum(cluster.getCommitToken(gatewayClient, shard));
+    loops.startLoop(new Random(seed), WRITE_INTERVAL_MS, this::incrementCounters);
+    loops.startLoop(gatewayClient, READ_INTERVAL_MS, this::readWithClient);
     for (ClientConfig.Node node : cluster.getClientConfig().getNodes(shard)) {
-      startLoop(node, READ_INTERVAL_MS, this::readWithHttp);
+      loops.startLoop(node, READ_INTERVAL_MS, this::readWithHttp);
     }
   }
 
@@ -87,10 +74,7 @@ final class CounterTable implements AutoCloseable {
 
   /** Stops the load, throws if a check has failed, and returns the counts for the report. */
   Map<String, Long> verifyReads() throws Exception {
-    isStopped = true;
-    for (Future<?> task : tasks) {
-      task.get();
-    }
+    loops.awaitEnd();
     try (Connection connection = jdbc.getPrimaryDataSource(shard).getConnection();
         Statement statement = connection.createStatement()) {
       recoverCounter(statement);
@@ -102,28 +86,9 @@ final class CounterTable implements AutoCloseable {
 
   @Override
   public void close() {
-    isStopped = true;
+    loops.close();
     jdbc.close();
     gatewayClient.close();
-  }
-
-  private <T> void startLoop(T input, long intervalMs, Tasks.Action<T> action) {
-    tasks.add(
-        Tasks.startTask(
-            "counter-table",
-            () -> {
-              for (; !isStopped; Thread.sleep(intervalMs)) {
-                try {
-                  action.accept(input);
-                } catch (SQLException | IOException | RetryableException e) {
-                  LOGGER.debug("A request on {} failed", TABLE, e);
-                } catch (RuntimeException | AssertionError e) {
-                  LOGGER.error("A check of {} failed", TABLE, e);
-                  throw e;
-                }
-              }
-              return input;
-            }));
   }
 
   private void incrementCounters(Random random) throws SQLException, InterruptedException {
@@ -142,7 +107,7 @@ final class CounterTable implements AutoCloseable {
         executeAll(statement, drawStatements(random, counter));
         acknowledgedCounter = counter;
       }
-      publishBound(new LowerBound(jdbc.getCommitToken(shard, connection), counter));
+      newestBound.raiseBound(jdbc.getCommitToken(shard, connection), counter);
     }
   }
 
@@ -203,7 +168,7 @@ final class CounterTable implements AutoCloseable {
   }
 
   private void readWithClient(TidemarkClient client) throws InterruptedException {
-    LowerBound bound = newestBound.get();
+    LowerBound bound = newestBound.getBound();
     ReadResult result =
         client.read(bound.token(), TABLE, drawIds().stream().map(id -> Key.of(id)).toList());
     checkAnswer(
@@ -215,7 +180,7 @@ final class CounterTable implements AutoCloseable {
   }
 
   private void readWithHttp(ClientConfig.Node node) throws IOException, InterruptedException {
-    LowerBound bound = newestBound.get();
+    LowerBound bound = newestBound.getBound();
     JsonNode response =
         http.postJson(
             node,
@@ -257,11 +222,7 @@ final class CounterTable implements AutoCloseable {
         .as("%s for %s", answer, bound)
         .isGreaterThanOrEqualTo(bound.counter())
         .isEqualTo(secondCounter);
-    publishBound(new LowerBound(resultToken, firstCounter));
+    newestBound.raiseBound(resultToken, firstCounter);
     counts.merge("counter_reads", 1L, Long::sum);
-  }
-
-  private void publishBound(LowerBound bound) {
-    newestBound.updateAndGet(newest -> bound.counter() > newest.counter() ? bound : newest);
   }
 }

@@ -1,9 +1,7 @@
 package io.tidemark.it.fault;
 
 import io.tidemark.client.ClientConfig;
-import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
-import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.ClusterConfig;
@@ -13,6 +11,7 @@ import io.tidemark.testkit.fault.LoopDisk;
 import io.tidemark.testkit.fault.ProxyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,17 +19,22 @@ import java.util.Map;
 
 /** A test cluster whose Raft traffic passes through proxies, optionally on loop disks. */
 final class FaultCluster implements AutoCloseable {
+  /** The name of all writers and Java consumers in the proxy network. */
+  static final String CLIENTS_ID = "clients";
+
   private static final int DISK_SIZE_MIB = 3072;
 
   private final ProxyNetwork network = new ProxyNetwork();
   private final Map<String, LoopDisk> disks = new HashMap<>();
-  private final List<Process> gateways = new ArrayList<>();
+  private final List<FaultGateway> gateways = new ArrayList<>();
   private final List<ClientConfig.Gateway> gatewayAddresses = new ArrayList<>();
   private final TestCluster cluster;
+  private ClientConfig clientConfig;
 
   FaultCluster(TestCluster.Builder builder) throws IOException {
     cluster =
         builder.configure(config -> config.mapNodes(node -> addProxies(config, node))).create();
+    clientConfig = cluster.getClientConfig();
   }
 
   /** Moves each node's data directory to a disk of its own. Call it before the nodes start. */
@@ -45,22 +49,48 @@ final class FaultCluster implements AutoCloseable {
 
   /** Starts a gateway, which {@link FaultRun} uses for every second consumer. */
   void startGateway() throws IOException, InterruptedException {
-    String address = "127.0.0.1:" + TestPorts.reservePort();
-    gateways.add(
-        ChildProcesses.start(
-            Launcher.createProcessBuilder(
-                    "gateway",
-                    "--client-config",
-                    cluster.getClientConfigFile(),
-                    "--listen",
-                    address)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)));
-    gatewayAddresses.add(new ClientConfig.Gateway(address, false));
+    FaultGateway gateway = new FaultGateway("gateway", cluster.getClientConfigFile(), List.of());
+    gateways.add(gateway);
+    gatewayAddresses.add(new ClientConfig.Gateway(gateway.getAddress(), false));
+  }
+
+  /**
+   * Starts two gateways, and routes the binary and MySQL connections between clients, gateways and
+   * nodes through proxies. HTTP stays direct, so that the observers still reach every node.
+   */
+  void startClientNetwork(List<String> gatewayJavaOptions)
+      throws IOException, InterruptedException {
+    clientConfig = addClientProxies(CLIENTS_ID);
+    for (String id : List.of("gateway-a", "gateway-b")) {
+      Path configFile = Files.createTempFile(cluster.getDirectory(), id, ".json");
+      Files.writeString(configFile, addClientProxies(id).toJson());
+      FaultGateway gateway = new FaultGateway(id, configFile, gatewayJavaOptions);
+      gateways.add(gateway);
+      gatewayAddresses.add(
+          new ClientConfig.Gateway(addProxy(CLIENTS_ID, id, gateway.getAddress()), false));
+    }
+  }
+
+  List<FaultGateway> getGateways() {
+    return gateways;
+  }
+
+  /** Returns a configuration without gateways, which uses the client proxies if there are any. */
+  ClientConfig getClientConfig() {
+    return clientConfig;
+  }
+
+  /** Returns the number of nodes for which the launcher has selected ZGC. */
+  long countZgcNodes() throws IOException, InterruptedException {
+    return cluster.getStatuses().stream()
+        .flatMap(status -> ProcessHandle.of(status.pid()).stream())
+        .filter(process -> process.info().commandLine().orElse("").contains("-XX:+UseZGC"))
+        .count();
   }
 
   /** Returns a configuration that uses the gateways, or the nodes if there is no gateway. */
   ClientConfig getGatewayConfig() {
-    return cluster.getClientConfig().withGateways(gatewayAddresses);
+    return clientConfig.withGateways(gatewayAddresses);
   }
 
   TestCluster getCluster() {
@@ -81,7 +111,7 @@ final class FaultCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    gateways.forEach(Process::destroyForcibly);
+    gateways.forEach(FaultGateway::close);
     try (network) {
       cluster.close();
     } finally {
@@ -93,11 +123,42 @@ final class FaultCluster implements AutoCloseable {
     Map<String, HostPort> addresses = new HashMap<>();
     for (NodeSpec peer : config.getNodes()) {
       if (peer.shard() == node.shard() && !peer.equals(node)) {
-        int port = TestPorts.reservePort();
-        network.addLink(node.id(), peer.id(), port, node.getRaftAddressOf(peer).resolve());
-        addresses.put(peer.id(), new HostPort("127.0.0.1", port));
+        addresses.put(
+            peer.id(),
+            HostPort.parse(addProxy(node.id(), peer.id(), node.getRaftAddressOf(peer).toString())));
       }
     }
     return node.withRaftAddresses(addresses);
+  }
+
+  private ClientConfig addClientProxies(String sourceId) {
+    ClientConfig config = cluster.getClientConfig();
+    List<ClientConfig.Shard> shards = new ArrayList<>();
+    for (ClientConfig.Shard shard : config.shards()) {
+      List<ClientConfig.Node> nodes = new ArrayList<>();
+      for (ClientConfig.Node node : shard.nodes()) {
+        nodes.add(
+            new ClientConfig.Node(
+                node.id(),
+                addProxy(sourceId, node.id(), node.address()),
+                node.httpUrl(),
+                addProxy(sourceId, node.id(), node.mysqlAddress())));
+      }
+      shards.add(new ClientConfig.Shard(shard.shard(), nodes));
+    }
+    return new ClientConfig(
+        config.apiKey(),
+        config.adminKey(),
+        config.mysql(),
+        config.caCertificate(),
+        shards,
+        List.of());
+  }
+
+  /** Returns the address at which {@code sourceId} reaches {@code targetAddress}. */
+  private String addProxy(String sourceId, String targetId, String targetAddress) {
+    int port = TestPorts.reservePort();
+    network.addLink(sourceId, targetId, port, HostPort.parse(targetAddress).resolve());
+    return "127.0.0.1:" + port;
   }
 }

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -37,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +54,11 @@ final class FaultRun {
 
   /** Far below the long faults' 12 s, and above the stalls of a machine that runs many nodes. */
   private static final Duration MAX_OTHER_SHARD_DELAY = Duration.ofSeconds(5);
+
+  /**
+   * Twice the 3 s after which a gateway gives up on a silent shard, the slowest cause of a move.
+   */
+  private static final long MAX_MOVE_TIME_MS = 6000;
 
   private static final Duration MAX_INITIAL_LAG = Duration.ofMillis(250);
   private static final long QUIET_TIME_MS = 1000;
@@ -71,6 +78,8 @@ final class FaultRun {
 
   record Result(List<Outcome> outcomes, Verdict verdict, Map<String, Long> counts) {}
 
+  private record Injection(Scenario scenario, String oldPrimaryId, String newPrimaryId) {}
+
   private final FaultCluster faultCluster;
   private final TestCluster cluster;
   private final LoadSettings settings;
@@ -78,8 +87,8 @@ final class FaultRun {
   private final Random random;
   private final RunClock clock = new RunClock();
   private final Map<String, Long> counts = new TreeMap<>();
-  private final List<String> oldPrimaryIds = new ArrayList<>();
-  private final List<String> newPrimaryIds = new ArrayList<>();
+  private final Map<HistoryRecord.Fault, Injection> injections = new HashMap<>();
+  private boolean hasExtendedChecks;
 
   /**
    * With {@code hasSchemaChanges}, a {@link SchemaChurn} and a {@link CounterTable} run on shard 0,
@@ -93,21 +102,31 @@ final class FaultRun {
     random = new Random(settings.seed());
   }
 
+  /** Adds {@link Observers#startExtendedObservers}, and {@link DerivedTables} on the last shard. */
+  void enableExtendedChecks() {
+    hasExtendedChecks = true;
+  }
+
   /** Starts the cluster, runs {@code scenarios} and fails the test if a promise was broken. */
   Result runScenarios(List<Scenario> scenarios) throws Exception {
     Path historyFile =
         Files.createDirectories(Path.of("target", "histories")).resolve(getName() + ".ndjson");
     cluster.start();
+    counts.put("zgc_nodes", faultCluster.countZgcNodes());
     BenchReport report = recordHistory(scenarios, historyFile);
     History history = History.ofFile(historyFile);
     Verdict verdict = HistoryChecker.checkHistory(history, MAX_OTHER_SHARD_DELAY);
     counts.putAll(verdict.recordCounts());
     List<Outcome> outcomes = new ArrayList<>();
     for (FaultImpact impact : FaultImpact.measureFaults(history)) {
-      outcomes.add(
-          new Outcome(
-              impact, oldPrimaryIds.get(outcomes.size()), newPrimaryIds.get(outcomes.size())));
+      Injection injection = injections.get(impact.fault());
+      if (injection != null) {
+        outcomes.add(new Outcome(impact, injection.oldPrimaryId(), injection.newPrimaryId()));
+      }
     }
+    // A fault of all shards has one record for each.
+    counts.put("faults", (long) outcomes.size());
+    counts.values().removeIf(count -> count == 0);
     String summary =
         "%s with seed %d:%n%s%s"
             .formatted(getName(), settings.seed(), report.formatText(), verdict.formatText());
@@ -115,6 +134,7 @@ final class FaultRun {
     assertThat(verdict.wrongCount()).as(summary).isZero();
     assertThat(report.hasPassed()).as(summary).isTrue();
     assertThat(report.counts().comparedCopies()).as(summary).isEqualTo(3 * settings.countShards());
+    outcomes.forEach(outcome -> checkMoveTime(outcome.impact()));
     Files.delete(historyFile);
     return new Result(outcomes, verdict, counts);
   }
@@ -157,8 +177,16 @@ final class FaultRun {
     return timesMs[timesMs.length / 2] + "/" + timesMs[timesMs.length - 1];
   }
 
+  private void checkMoveTime(FaultImpact impact) {
+    if (injections.get(impact.fault()).scenario().allowedDelay() == Scenario.AllowedDelay.NONE) {
+      assertThat(List.of(impact.commitPauseMs(), impact.eventPauseMs(), impact.maxReadMs()))
+          .as("%s: the pauses in ms while another server was available: %s", getName(), impact)
+          .allMatch(pauseMs -> pauseMs <= MAX_MOVE_TIME_MS);
+    }
+  }
+
   private BenchReport recordHistory(List<Scenario> scenarios, Path historyFile) throws Exception {
-    ClientConfig config = cluster.getClientConfig();
+    ClientConfig config = faultCluster.getClientConfig();
     try (HistoryWriter history = new HistoryWriter(historyFile);
         LocalWorker worker = new LocalWorker(config, WorkerRole.BOTH, 2, clock, history);
         LocalWorker gatewayWorker =
@@ -174,6 +202,9 @@ final class FaultRun {
                 run.prepareRun(),
                 clock,
                 history)) {
+      if (hasExtendedChecks) {
+        observers.startExtendedObservers(faultCluster.getGatewayConfig());
+      }
       Future<BenchReport> load = Tasks.startTask("fault-load", run::executeRun);
       // A cold JVM starts with a backlog, which must not be attributed to the first fault.
       Thread.sleep(QUIET_TIME_MS);
@@ -183,7 +214,7 @@ final class FaultRun {
         injectFaultsDuringSchemaChanges(scenarios, history);
       } else {
         for (Scenario scenario : scenarios) {
-          history.append(injectFault(scenario));
+          injectFault(scenario, history);
         }
       }
       worker.stopLoad();
@@ -199,11 +230,18 @@ final class FaultRun {
       throws Exception {
     ScheduledEventCheck scheduledEvents = new ScheduledEventCheck(cluster, settings.countShards());
     try (SchemaChurn churn = new SchemaChurn(cluster, 0, settings.seed());
-        CounterTable counters = new CounterTable(faultCluster, 0, settings.seed())) {
+        CounterTable counters = new CounterTable(faultCluster, 0, settings.seed());
+        DerivedTables derivedTables =
+            hasExtendedChecks
+                ? new DerivedTables(faultCluster, settings.countShards() - 1)
+                : null) {
       for (Scenario scenario : scenarios) {
         // That scenario expects an event at every position, and XA PREPARE has none.
         counters.setXaEnabled(!scenario.name().equals("stalled-consumer"));
-        history.append(injectFault(scenario));
+        injectFault(scenario, history);
+      }
+      if (derivedTables != null) {
+        counts.putAll(derivedTables.verifyAnswers());
       }
       counts.putAll(counters.verifyReads());
       counts.putAll(scheduledEvents.verifyExecutions());
@@ -211,7 +249,7 @@ final class FaultRun {
     }
   }
 
-  private HistoryRecord.Fault injectFault(Scenario scenario) throws Exception {
+  private void injectFault(Scenario scenario, HistoryWriter history) throws Exception {
     int shard = random.nextInt(settings.countShards());
     Thread.sleep(QUIET_TIME_MS);
     Scenario.Roles roles = awaitRecovery(shard);
@@ -222,6 +260,7 @@ final class FaultRun {
         roles.primary().getId(),
         roles.replica().getId());
     long startUs = clock.getTimeUs();
+    String newPrimaryId;
     try {
       scenario.action().accept(roles);
       faultCluster.getNetwork().healAll();
@@ -229,13 +268,21 @@ final class FaultRun {
         node.sendSignal(FaultNode.SignalTarget.BOTH, "CONT");
         node.startProcesses();
       }
-      oldPrimaryIds.add(roles.primary().getId());
-      newPrimaryIds.add(awaitRecovery(shard).primary().getId());
+      newPrimaryId = awaitRecovery(shard).primary().getId();
     } catch (Exception | AssertionError e) {
       throw new AssertionError(
           getName() + ": " + scenario.name() + " failed: " + e.getMessage(), e);
     }
-    return new HistoryRecord.Fault(shard, scenario.name(), startUs, clock.getTimeUs());
+    long endUs = clock.getTimeUs();
+    injections.put(
+        new HistoryRecord.Fault(shard, scenario.name(), startUs, endUs),
+        new Injection(scenario, roles.primary().getId(), newPrimaryId));
+    IntStream.range(0, settings.countShards())
+        .filter(
+            index -> index == shard || scenario.allowedDelay() == Scenario.AllowedDelay.ALL_SHARDS)
+        .forEach(
+            index ->
+                history.append(new HistoryRecord.Fault(index, scenario.name(), startUs, endUs)));
   }
 
   /** Waits until all copies serve, and show a commit that was made after they all served. */
@@ -266,7 +313,8 @@ final class FaultRun {
             .sorted(Comparator.comparing(status -> status.role() != NodeRole.PRIMARY))
             .map(status -> faultCluster.getNode(status.id()))
             .toList();
-    return new Scenario.Roles(nodes.get(0), nodes.get(1), nodes.get(2), random);
+    return new Scenario.Roles(
+        nodes.get(0), nodes.get(1), nodes.get(2), faultCluster.getGateways(), random);
   }
 
   private String getName() {

@@ -1,5 +1,6 @@
 package io.tidemark.it.fault;
 
+import io.tidemark.testkit.fault.ProxyNetwork;
 import io.tidemark.testkit.load.Tasks;
 import java.util.List;
 import java.util.Random;
@@ -8,9 +9,29 @@ import java.util.Random;
  * A named fault in one shard. Afterwards {@link FaultRun} heals the network, resumes paused
  * processes and starts missing ones.
  */
-record Scenario(String name, Tasks.Action<Roles> action) {
+record Scenario(String name, AllowedDelay allowedDelay, Tasks.Action<Roles> action) {
+  /** The shards whose clients may have to wait for the end of the fault. */
+  enum AllowedDelay {
+    NONE,
+    ONE_SHARD,
+    ALL_SHARDS
+  }
+
+  Scenario(String name, Tasks.Action<Roles> action) {
+    this(name, AllowedDelay.ONE_SHARD, action);
+  }
+
   /** The shard's nodes, by their roles when the fault starts. */
-  record Roles(FaultNode primary, FaultNode replica, FaultNode otherReplica, Random random) {
+  record Roles(
+      FaultNode primary,
+      FaultNode replica,
+      FaultNode otherReplica,
+      List<FaultGateway> gateways,
+      Random random) {
+    ProxyNetwork getNetwork() {
+      return primary.network();
+    }
+
     List<FaultNode> listReplicas() {
       return List.of(replica, otherReplica);
     }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** The catalog of faults. docs/testing.md describes them. */
 final class Scenarios {
-  private static final List<String> SIGNALS = List.of("KILL", "TERM", "STOP");
+  static final List<String> SIGNALS = List.of("KILL", "TERM", "STOP");
   private static final long LONG_FAULT_MS = 12_000;
 
   private interface NodeFault {

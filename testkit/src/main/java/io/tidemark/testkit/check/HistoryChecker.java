@@ -7,6 +7,7 @@ import io.tidemark.testkit.history.HistoryRecord.Event;
 import io.tidemark.testkit.history.HistoryRecord.Fault;
 import io.tidemark.testkit.history.HistoryRecord.GroupEvent;
 import io.tidemark.testkit.history.HistoryRecord.Header;
+import io.tidemark.testkit.history.HistoryRecord.KeyEvent;
 import io.tidemark.testkit.history.HistoryRecord.Read;
 import io.tidemark.testkit.history.HistoryRecord.Refusal;
 import io.tidemark.testkit.history.HistoryRecord.Snapshot;
@@ -102,6 +103,12 @@ public final class HistoryChecker {
   private void checkRecord(HistoryRecord record) {
     if (record instanceof Event event) {
       checkEvent(event);
+    } else if (record instanceof KeyEvent keyEvent) {
+      countRecord("key_events");
+      Event event = getLog(keyEvent.shard()).resolveKeyEvent(keyEvent);
+      if (event != null) {
+        checkEvent(event);
+      }
     } else if (record instanceof Read read) {
       checkRead(read);
     } else if (record instanceof GroupEvent event) {

@@ -3,6 +3,7 @@ package io.tidemark.testkit.check;
 import io.tidemark.testkit.history.HistoryRecord.Copy;
 import io.tidemark.testkit.history.HistoryRecord.Event;
 import io.tidemark.testkit.history.HistoryRecord.GroupEvent;
+import io.tidemark.testkit.history.HistoryRecord.KeyEvent;
 import io.tidemark.testkit.history.HistoryRecord.Read;
 import io.tidemark.testkit.history.HistoryRecord.Snapshot;
 import io.tidemark.testkit.history.HistoryRecord.Write;
@@ -96,6 +97,31 @@ final class ShardLog {
       violations.add(
           Promise.SAVED_EVENTS, shard, "one token has two events: " + first + " and " + event);
     }
+  }
+
+  /**
+   * Returns {@code event} with the log's rows, or reports that the log lacks it and returns null.
+   */
+  @Nullable Event resolveKeyEvent(KeyEvent event) {
+    Event logged =
+        events.get(
+            new Event("", shard, event.position(), event.index(), 0, event.row(), null, null, 0));
+    if (logged == null
+        || !logged.row().equals(event.row())
+        || logged.inferOperation() != event.operation()) {
+      violations.add(Promise.SAVED_EVENTS, shard, event + " differs from the log's " + logged);
+      return null;
+    }
+    return new Event(
+        event.consumer(),
+        shard,
+        event.position(),
+        event.index(),
+        logged.eventCount(),
+        event.row(),
+        logged.before(),
+        logged.after(),
+        event.timeUs());
   }
 
   /** Checks that {@code read} returned one committed state between its two tokens. */

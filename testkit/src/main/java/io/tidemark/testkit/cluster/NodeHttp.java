@@ -4,26 +4,33 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientTls;
 import io.tidemark.protocol.json.Json;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 
 /** Sends authenticated HTTP requests to one chosen node of a cluster. Thread-safe. */
 public final class NodeHttp {
+  private final SSLContext sslContext;
   private final HttpClient http;
   private final String apiKey;
 
   /** Creates a client with the API key and the certificate authority of {@code config}. */
   public NodeHttp(ClientConfig config) {
+    sslContext = ClientTls.createSslContext(config);
     http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(ClientTls.createSslContext(config))
-            .build();
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(sslContext).build();
     apiKey = config.apiKey();
   }
 
@@ -32,6 +39,27 @@ public final class NodeHttp {
       ClientConfig.Node node, String path, Duration timeout, HttpResponse.BodyHandler<T> handler)
       throws IOException, InterruptedException {
     return http.send(createRequest(node, path, timeout).build(), handler);
+  }
+
+  /**
+   * Sends a GET request and returns the lines of its response or error, without a timeout. The
+   * caller's thread reads the socket. {@link HttpClient} passes every 16 KiB through several
+   * threads in lock-step, which is too slow to drain a backlog on saturated cores; see
+   * journal/answer-checking.md.
+   */
+  public Stream<String> openLines(ClientConfig.Node node, String path) throws IOException {
+    var connection = (HttpURLConnection) URI.create(node.httpUrl() + path).toURL().openConnection();
+    if (connection instanceof HttpsURLConnection tlsConnection) {
+      tlsConnection.setSSLSocketFactory(sslContext.getSocketFactory());
+    }
+    connection.setRequestProperty("Authorization", "Bearer " + apiKey);
+    InputStream body =
+        connection.getResponseCode() == HttpURLConnection.HTTP_OK
+            ? connection.getInputStream()
+            : connection.getErrorStream();
+    return new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8))
+        .lines()
+        .onClose(connection::disconnect);
   }
 
   /** Posts {@code body} as JSON and returns the response's body, which may be an error object. */

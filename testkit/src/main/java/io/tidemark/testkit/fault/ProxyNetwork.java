@@ -9,18 +9,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Partitions nodes on one machine, with one proxy for each ordered pair. Thread-safe. */
+/**
+ * Partitions processes on one machine, with a proxy for each source and target port. Thread-safe.
+ */
 public final class ProxyNetwork implements AutoCloseable {
   private record Link(String sourceId, String targetId) {}
 
-  private final Map<Link, TcpProxy> proxies = new HashMap<>();
+  private final Map<TcpProxy, Link> linksByProxy = new HashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
 
-  /** Lets node {@code sourceId} reach {@code targetAddress} through the loopback {@code port}. */
+  /** Lets {@code sourceId} reach {@code targetAddress} through the loopback {@code port}. */
   public synchronized void addLink(
       String sourceId, String targetId, int port, InetSocketAddress targetAddress) {
     try {
-      proxies.put(new Link(sourceId, targetId), new TcpProxy(port, targetAddress));
+      linksByProxy.put(new TcpProxy(port, targetAddress), new Link(sourceId, targetId));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -42,9 +44,9 @@ public final class ProxyNetwork implements AutoCloseable {
 
   /** Closes the connections of blocked links, so that their pending bytes are never delivered. */
   public synchronized void discardBlockedBytes() throws IOException {
-    for (Map.Entry<Link, TcpProxy> entry : proxies.entrySet()) {
-      if (blockedLinks.contains(entry.getKey())) {
-        entry.getValue().closeConnections();
+    for (Map.Entry<TcpProxy, Link> entry : linksByProxy.entrySet()) {
+      if (blockedLinks.contains(entry.getValue())) {
+        entry.getKey().closeConnections();
       }
     }
   }
@@ -63,14 +65,14 @@ public final class ProxyNetwork implements AutoCloseable {
 
   @Override
   public synchronized void close() throws IOException {
-    for (TcpProxy proxy : proxies.values()) {
+    for (TcpProxy proxy : linksByProxy.keySet()) {
       proxy.close();
     }
   }
 
   private void updateProxies() {
-    proxies.forEach(
-        (link, proxy) ->
+    linksByProxy.forEach(
+        (proxy, link) ->
             proxy.setBlocked(
                 blockedLinks.contains(link),
                 blockedLinks.contains(

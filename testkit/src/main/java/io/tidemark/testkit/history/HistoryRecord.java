@@ -2,6 +2,7 @@ package io.tidemark.testkit.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.protocol.Operation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = HistoryRecord.Header.class, name = "header"),
   @JsonSubTypes.Type(value = HistoryRecord.Write.class, name = "write"),
   @JsonSubTypes.Type(value = HistoryRecord.Event.class, name = "event"),
+  @JsonSubTypes.Type(value = HistoryRecord.KeyEvent.class, name = "key_event"),
   @JsonSubTypes.Type(value = HistoryRecord.Subscribe.class, name = "subscribe"),
   @JsonSubTypes.Type(value = HistoryRecord.StreamEnd.class, name = "stream_end"),
   @JsonSubTypes.Type(value = HistoryRecord.Read.class, name = "read"),
@@ -85,12 +87,37 @@ public sealed interface HistoryRecord {
       Objects.requireNonNull(row, "row is missing");
     }
 
+    /** Returns the operation that the presence of the two rows implies. */
+    public Operation inferOperation() {
+      if (before == null) {
+        return Operation.CREATE;
+      }
+      return after == null ? Operation.DELETE : Operation.UPDATE;
+    }
+
     /** Returns whether {@code other} describes the same change, whoever received it. */
     public boolean hasSameChange(Event other) {
       return eventCount == other.eventCount
           && row.equals(other.row)
           && Objects.equals(before, other.before)
           && Objects.equals(after, other.after);
+    }
+  }
+
+  /** An event of a keys-only subscription. */
+  record KeyEvent(
+      String consumer,
+      int shard,
+      long position,
+      int index,
+      RowId row,
+      Operation operation,
+      long timeUs)
+      implements HistoryRecord {
+    /** Rejects missing fields. */
+    public KeyEvent {
+      Objects.requireNonNull(consumer, "consumer is missing");
+      Objects.requireNonNull(row, "row is missing");
     }
   }
 

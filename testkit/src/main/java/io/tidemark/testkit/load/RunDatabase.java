@@ -10,6 +10,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.Token;
+import io.tidemark.testkit.cluster.SingleServerClients;
 import io.tidemark.testkit.history.HistoryRecord;
 import io.tidemark.testkit.workload.BenchSchema;
 import java.io.IOException;
@@ -71,7 +72,8 @@ final class RunDatabase implements AutoCloseable {
     Token token = writeMarker(shard, BenchSchema.START_MARKER_ID);
     for (ClientConfig.Node node : config.getNodes(shard)) {
       try (TidemarkClient nodeClient =
-          TidemarkClient.connect(restrictToNode(shard, node), COPY_OPTIONS)) {
+          TidemarkClient.connect(
+              SingleServerClients.restrictToNode(config, shard, node), COPY_OPTIONS)) {
         nodeClient.waitForToken(token);
       } catch (RetryableException e) {
         LOGGER.warn("The run starts without {}: {}", node.id(), e.toString());
@@ -115,7 +117,8 @@ final class RunDatabase implements AutoCloseable {
     List<HistoryRecord.Copy> copies = new ArrayList<>();
     for (ClientConfig.Node node : config.getNodes(token.shard())) {
       try (JdbcClient nodeClient =
-              JdbcClient.connect(restrictToNode(token.shard(), node), JDBC_OPTIONS);
+              JdbcClient.connect(
+                  SingleServerClients.restrictToNode(config, token.shard(), node), JDBC_OPTIONS);
           Connection connection = nodeClient.openReplicaConnection(token)) {
         copies.add(
             new HistoryRecord.Copy(
@@ -142,13 +145,5 @@ final class RunDatabase implements AutoCloseable {
     }
     client.close();
     jdbc.close();
-  }
-
-  /** Returns a configuration in which {@code node} is the only copy of {@code shard}. */
-  private ClientConfig restrictToNode(int shard, ClientConfig.Node node) {
-    List<ClientConfig.Shard> shards = new ArrayList<>(config.shards());
-    shards.set(shard, new ClientConfig.Shard(shard, List.of(node)));
-    return new ClientConfig(
-        config.apiKey(), null, config.mysql(), config.caCertificate(), shards, List.of());
   }
 }

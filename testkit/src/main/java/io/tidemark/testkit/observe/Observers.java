@@ -5,6 +5,7 @@ import io.tidemark.client.JdbcClient;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Token;
 import io.tidemark.testkit.cluster.NodeHttp;
+import io.tidemark.testkit.cluster.SingleServerClients;
 import io.tidemark.testkit.history.HistoryWriter;
 import io.tidemark.testkit.history.RowId;
 import io.tidemark.testkit.load.RunClock;
@@ -36,6 +37,8 @@ public final class Observers implements AutoCloseable {
   private final ConcurrentMap<String, Long> caseCounts = new ConcurrentHashMap<>();
   private final List<Future<?>> tasks = new ArrayList<>();
   private final List<StreamObserver> streams = new ArrayList<>();
+  private final List<ObservedShard> shards = new ArrayList<>();
+  private final List<TidemarkClient> singleServerClients = new ArrayList<>();
   private volatile boolean isStopped;
 
   /** Starts observing the shard of each of {@code startTokens}. */
@@ -64,6 +67,7 @@ public final class Observers implements AutoCloseable {
               history,
               caseCounts,
               new AtomicReference<>(firstChange));
+      shards.add(shard);
       startObserver(shard, this::recordSnapshots);
       startObserver(client, new ClientObserver(shard, "multi_key", () -> isStopped)::recordReads);
       startObserver(jdbc, new ClientObserver(shard, "jdbc", () -> isStopped)::recordSqlReads);
@@ -79,6 +83,23 @@ public final class Observers implements AutoCloseable {
         startObserver(
             new ReadObserver(shard, node, jdbc.getNodeDataSource(node)),
             reads -> reads.recordReads(() -> isStopped));
+      }
+    }
+  }
+
+  /**
+   * Adds keys-only subscriptions, and binary reads from each node and each gateway of {@code
+   * gatewayConfig}, whatever its health.
+   */
+  public void startExtendedObservers(ClientConfig gatewayConfig) {
+    for (ObservedShard shard : shards) {
+      startObserver(client, new KeysOnlyObserver(shard, "keys_only")::recordEvents);
+      startObserver(gatewayClient, new KeysOnlyObserver(shard, "gateway_keys_only")::recordEvents);
+      for (TidemarkClient reader :
+          SingleServerClients.connectAll(gatewayConfig, shard.getShard())) {
+        singleServerClients.add(reader);
+        startObserver(
+            reader, new ClientObserver(shard, "single_server", () -> isStopped)::recordReads);
       }
     }
   }
@@ -111,6 +132,7 @@ public final class Observers implements AutoCloseable {
     jdbc.close();
     client.close();
     gatewayClient.close();
+    singleServerClients.forEach(TidemarkClient::close);
   }
 
   private <T> void startObserver(T observer, Tasks.Action<T> action) {

@@ -10,7 +10,6 @@ import io.tidemark.testkit.load.RunClock;
 import io.tidemark.testkit.workload.BenchSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.http.HttpResponse;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -64,11 +63,7 @@ final class StreamObserver {
     long endUs = shard.clock().getTimeUs() + durationUs;
     String path = "/v1/events?shard=" + shard.getShard() + "&from=" + resumeToken;
     shard.history().append(new HistoryRecord.Subscribe(name, shard.getShard()));
-    try (Stream<String> body =
-        shard
-            .http()
-            .sendGet(node, path, ObservedShard.REQUEST_TIMEOUT, HttpResponse.BodyHandlers.ofLines())
-            .body()) {
+    try (Stream<String> body = shard.http().openLines(node, path)) {
       for (Iterator<String> lines = body.iterator(); lines.hasNext(); ) {
         JsonNode line = Json.MAPPER.readTree(lines.next());
         if (shard.recordError(name, line)) {

@@ -3,12 +3,14 @@ package io.tidemark.testkit.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.protocol.Operation;
 import io.tidemark.testkit.history.History;
 import io.tidemark.testkit.history.HistoryRecord;
 import io.tidemark.testkit.history.HistoryRecord.Copy;
 import io.tidemark.testkit.history.HistoryRecord.Event;
 import io.tidemark.testkit.history.HistoryRecord.Fault;
 import io.tidemark.testkit.history.HistoryRecord.Header;
+import io.tidemark.testkit.history.HistoryRecord.KeyEvent;
 import io.tidemark.testkit.history.HistoryRecord.Read;
 import io.tidemark.testkit.history.HistoryRecord.Refusal;
 import io.tidemark.testkit.history.HistoryRecord.StreamEnd;
@@ -219,6 +221,29 @@ class HistoryCheckerTest {
     otherRecords.add(new HistoryRecord.GroupEvent(0, 13, PAYMENT));
     assertViolations();
     otherRecords.remove(firstPayment);
+    assertViolations(Promise.EVENT_ORDER);
+  }
+
+  @Test
+  void rejectsKeysOnlyStreamWithGapOrDifferentEvent() throws IOException {
+    Collections.addAll(
+        otherRecords,
+        new KeyEvent("keys", 0, 11, 0, ORDER, Operation.UPDATE, 15),
+        new KeyEvent("keys", 0, 12, 0, ORDER, Operation.UPDATE, 25),
+        new KeyEvent("keys", 0, 12, 1, PAYMENT, Operation.CREATE, 25),
+        new KeyEvent("keys", 0, 13, 0, ORDER, Operation.UPDATE, 35),
+        new KeyEvent("keys", 0, 13, 1, PAYMENT, Operation.DELETE, 35),
+        new StreamEnd("keys", 0));
+    assertViolations();
+    for (KeyEvent wrongEvent :
+        List.of(
+            new KeyEvent("keys", 0, 11, 0, PAYMENT, Operation.UPDATE, 15),
+            new KeyEvent("keys", 0, 11, 0, ORDER, Operation.DELETE, 15),
+            new KeyEvent("keys", 0, 10, 0, ORDER, Operation.UPDATE, 15))) {
+      otherRecords.set(1, wrongEvent);
+      assertViolations(Promise.SAVED_EVENTS, Promise.EVENT_ORDER);
+    }
+    otherRecords.remove(1);
     assertViolations(Promise.EVENT_ORDER);
   }
 

@@ -1,0 +1,75 @@
+package io.tidemark.it.fault;
+
+import io.tidemark.cli.cluster.ProcessIdentity;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.ChildProcesses;
+import io.tidemark.mysql.testing.TestPorts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** A gateway process that can be signalled, and restarted on the same port. Not thread-safe. */
+final class FaultGateway implements AutoCloseable {
+  private final String id;
+  private final Path upstreamConfigFile;
+  private final List<String> javaOptions;
+  private final String address = "127.0.0.1:" + TestPorts.reservePort();
+  private Process process;
+
+  /** Starts the process, without waiting for it to serve. */
+  FaultGateway(String id, Path upstreamConfigFile, List<String> javaOptions)
+      throws IOException, InterruptedException {
+    this.id = id;
+    this.upstreamConfigFile = upstreamConfigFile;
+    this.javaOptions = javaOptions;
+    process = startProcess();
+  }
+
+  /** Returns the gateway's name in the proxy network. */
+  String getId() {
+    return id;
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  void sendSignal(String signalName) throws IOException, InterruptedException {
+    ProcessIdentity.sendSignal(ProcessIdentity.find(process.pid()).stream().toList(), signalName);
+  }
+
+  /** Resumes or restarts the process if necessary, and waits until it serves every shard. */
+  void restoreService() throws Exception {
+    if (process.isAlive()) {
+      sendSignal("CONT");
+    } else {
+      process = startProcess();
+    }
+    ClientConfig config =
+        ClientConfig.load(upstreamConfigFile)
+            .withGateways(List.of(new ClientConfig.Gateway(address, false)));
+    try (TidemarkClient client = TidemarkClient.connect(config);
+        Subscription subscription = client.subscribe(SubscriptionRequest.builder().build())) {
+      subscription.whenStarted().get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly();
+  }
+
+  private Process startProcess() throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        Launcher.createProcessBuilder(
+            "gateway", "--client-config", upstreamConfigFile, "--listen", address);
+    builder.environment().put("TIDEMARK_NODE_JAVA_OPTS", String.join(" ", javaOptions));
+    return ChildProcesses.start(builder.redirectError(ProcessBuilder.Redirect.INHERIT));
+  }
+}

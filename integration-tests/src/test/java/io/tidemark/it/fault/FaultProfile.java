@@ -1,0 +1,122 @@
+package io.tidemark.it.fault;
+
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.testkit.load.LoadSettings;
+import io.tidemark.testkit.workload.WorkloadKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/** The faults, cluster settings and load of a campaign. docs/testing.md describes them. */
+enum FaultProfile {
+  NODES,
+  CLIENTS,
+  EVICTION,
+  PRODUCTION;
+
+  private static final int SHARD_COUNT = 2;
+  private static final int RATE_PER_SECOND = 200;
+  private static final double PRODUCTION_RATE_PER_SECOND = 1458;
+  private static final int CONSUMER_COUNT = 3;
+
+  /** Returns a mutable list. Its order and size determine the plan of each seed. */
+  List<Scenario> listScenarios() {
+    List<Scenario> scenarios = new ArrayList<>();
+    if (this != CLIENTS) {
+      scenarios.addAll(Scenarios.listAll());
+    }
+    if (this != NODES) {
+      scenarios.addAll(ClientScenarios.listAll());
+    }
+    return scenarios;
+  }
+
+  /** At the production rate, each fault adds about 200 MB to the history. */
+  int getFaultsPerCluster() {
+    return this == PRODUCTION ? 10 : 20;
+  }
+
+  /** Returns the counts that a campaign must report, or else its load has missed a case. */
+  List<String> listRequiredCounts() {
+    List<String> names =
+        new ArrayList<>(
+            List.of(
+                "queries_behind_cache",
+                "sql_reads_after_wait",
+                "jdbc_reads",
+                "multi_key_reads",
+                "gateway_multi_key_reads",
+                "counter_reads"));
+    if (this != NODES) {
+      Collections.addAll(names, "key_events", "single_server_reads");
+      if (Runtime.version().feature() >= 21) {
+        names.add("zgc_nodes");
+      }
+    }
+    return names;
+  }
+
+  /** Runs {@code scenarios} on a new cluster, and fails the test if a promise was broken. */
+  FaultRun.Result runCluster(List<Scenario> scenarios, long seed) throws Exception {
+    try (FaultCluster cluster = new FaultCluster(createBuilder())) {
+      if (scenarios.stream().anyMatch(Scenario::needsLoopDisks)) {
+        cluster.mountDisks();
+      }
+      FaultRun run = new FaultRun(cluster, createLoad(seed), /* hasSchemaChanges= */ true);
+      if (this == NODES) {
+        cluster.startGateway();
+      } else {
+        cluster.startClientNetwork(listJavaOptions());
+        run.enableExtendedChecks();
+      }
+      return run.runScenarios(scenarios);
+    }
+  }
+
+  private TestCluster.Builder createBuilder() {
+    int scale = this == PRODUCTION ? 8 : 1;
+    // The log retains a few minutes, so later faults also meet snapshots and clones.
+    TestCluster.Builder builder =
+        TestCluster.builder()
+            .shardCount(SHARD_COUNT)
+            .setting("consensus.segment_bytes", 2 * scale + "MiB")
+            .setting("consensus.retention_bytes", 48 * scale + "MiB")
+            .mysqlOption("innodb_redo_log_capacity", 32 * scale + "M")
+            .mysqlOption("innodb_buffer_pool_size", "128M");
+    if (this != NODES) {
+      builder.nodeJavaOptions(listJavaOptions().toArray(String[]::new));
+    }
+    return this == EVICTION ? builder.setting("read.cache_bytes", "16KiB") : builder;
+  }
+
+  /** From Java 21, the launcher selects ZGC for this heap size. */
+  private List<String> listJavaOptions() {
+    return List.of(
+        "-Xmx1g",
+        "-XX:ActiveProcessorCount=4",
+        "-XX:TieredStopAtLevel=" + (this == PRODUCTION ? 4 : 1));
+  }
+
+  private LoadSettings createLoad(long seed) {
+    LoadSettings small =
+        LoadSettings.createSmall(
+            SHARD_COUNT, RATE_PER_SECOND, CONSUMER_COUNT, FaultRun.MAX_DURATION, seed);
+    if (this != PRODUCTION) {
+      return small;
+    }
+    return new LoadSettings(
+        WorkloadKind.SINGLE_ROW,
+        Collections.nCopies(SHARD_COUNT, PRODUCTION_RATE_PER_SECOND),
+        small.consumerCount(),
+        small.warmupMs(),
+        small.durationMs(),
+        small.orderCount(),
+        small.keySkew(),
+        LoadSettings.getDefaultWriterCount(PRODUCTION_RATE_PER_SECOND),
+        small.coldReads(),
+        small.keysOnly(),
+        Set.of(),
+        seed);
+  }
+}
