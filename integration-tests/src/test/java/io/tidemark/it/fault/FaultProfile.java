@@ -42,12 +42,15 @@ enum FaultProfile {
     List<String> names =
         new ArrayList<>(
             List.of(
-                "queries_behind_cache",
                 "sql_reads_after_wait",
                 "jdbc_reads",
                 "multi_key_reads",
                 "gateway_multi_key_reads",
                 "counter_reads"));
+    // Frequent cache misses suspend the batching that lets MySQL fall behind the cache.
+    if (this != EVICTION) {
+      names.add("queries_behind_cache");
+    }
     if (this != NODES) {
       Collections.addAll(names, "key_events", "single_server_reads");
       if (Runtime.version().feature() >= 21) {

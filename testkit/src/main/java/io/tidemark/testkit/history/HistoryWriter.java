@@ -7,15 +7,27 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/** Appends records to a file as newline-delimited JSON. Thread-safe. */
+/**
+ * Appends records to a file as newline-delimited JSON, in the order of the calls. A caller does not
+ * wait for another one that is writing, because that thread may be preempted. Thread-safe.
+ */
 public final class HistoryWriter implements AutoCloseable {
   private static final ObjectWriter JSON_WRITER = Json.MAPPER.writerFor(HistoryRecord.class);
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final int MAX_QUEUED_LINES = 1 << 16;
 
+  private final Queue<byte[]> queuedLines = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedCount = new AtomicInteger();
+  private final Lock outputLock = new ReentrantLock();
   private final OutputStream output;
-  private @Nullable IOException failure;
+  private volatile @Nullable IOException failure;
 
   /** Creates or replaces {@code file}. */
   public HistoryWriter(Path file) throws IOException {
@@ -27,23 +39,37 @@ public final class HistoryWriter implements AutoCloseable {
    */
   public void append(HistoryRecord record) {
     try {
-      byte[] line = JSON_WRITER.writeValueAsBytes(record);
-      synchronized (this) {
-        output.write(line);
-        output.write('\n');
-      }
+      queuedLines.add(JSON_WRITER.writeValueAsBytes(record));
+      writeQueuedLines(/* isBlocking= */ queuedCount.incrementAndGet() > MAX_QUEUED_LINES);
     } catch (IOException e) {
-      synchronized (this) {
-        failure = e;
-      }
+      failure = e;
     }
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    output.close();
+  public void close() throws IOException {
+    try (output) {
+      writeQueuedLines(/* isBlocking= */ true);
+    }
     if (failure != null) {
       throw new IOException("the history is incomplete: " + failure.getMessage(), failure);
+    }
+  }
+
+  private void writeQueuedLines(boolean isBlocking) throws IOException {
+    if (isBlocking) {
+      outputLock.lock();
+    } else if (!outputLock.tryLock()) {
+      return;
+    }
+    try {
+      for (byte[] line = queuedLines.poll(); line != null; line = queuedLines.poll()) {
+        queuedCount.decrementAndGet();
+        output.write(line);
+        output.write('\n');
+      }
+    } finally {
+      outputLock.unlock();
     }
   }
 }
