@@ -56,8 +56,9 @@ CREATE EVENT live.writer ON SCHEDULE AT NOW() DO
         class_path = subprocess.check_output([launcher, "classpath"], text=True).strip()
         for name, phases in PHASES.items():
             print(launcher, name, flush=True)
-            command = [java, "-cp", class_path, SOURCE_DIRECTORY / "ConsumerFairness.java"]
-            command += [directory / name, config["shards"][0]["nodes"][1]["http_url"]]
+            command = [java, "--enable-native-access=ALL-UNNAMED", "-cp", class_path]
+            command += [SOURCE_DIRECTORY / "ConsumerFairness.java", directory / name]
+            command += [config["shards"][0]["nodes"][1]["http_url"]]
             subprocess.check_call([*map(str, command), *phases.split()])
 
 

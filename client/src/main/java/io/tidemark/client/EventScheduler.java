@@ -68,7 +68,7 @@ final class EventScheduler {
 
   void addBatch(EventBatch batch) {
     // Resuming from an event's token would skip the rest of a snapshot.
-    boolean isSnapshot = Subscription.isSnapshotBatch(batch);
+    boolean isSnapshot = BatchSplitter.isSnapshotBatch(batch);
     for (ChangeEvent event : batch.events()) {
       Task task = new Task(event, isSnapshot ? null : StartPosition.after(event.token()));
       window.add(task);

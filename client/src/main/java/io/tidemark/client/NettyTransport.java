@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -36,5 +37,15 @@ public final class NettyTransport {
   /** Returns the type of listening channels. */
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * Limits the bytes that wait unsent in the socket of {@code channel}, which are otherwise several
+   * MiB ahead of each new message to a slow reader. It has no effect without epoll.
+   */
+  public static void limitUnsentBytes(Channel channel, long maxBytes) {
+    if (channel instanceof EpollSocketChannel socket) {
+      socket.config().setTcpNotSentLowAt(maxBytes);
+    }
   }
 }

@@ -67,7 +67,15 @@ final class Router {
       PendingRequests pending) {
     var stream =
         new ShardStream(
-            shard, start, request, subscription, pending, nodes, clock, this::tryExecute);
+            shard,
+            start,
+            request,
+            subscription,
+            new BatchSplitter(subscription, task -> eventLoop.schedule(task, 0, TimeUnit.SECONDS)),
+            pending,
+            nodes,
+            clock,
+            this::tryExecute);
     if (!tryExecute(() -> addStream(stream))) {
       stream.fail(TidemarkClient.createClosedError());
     }

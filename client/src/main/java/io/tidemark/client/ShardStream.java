@@ -32,6 +32,7 @@ final class ShardStream implements Connection.Exchange {
   private final int shard;
   private final SubscriptionRequest request;
   private final Subscription subscription;
+  private final BatchSplitter splitter;
   private final NodeSet nodes;
   private final TickClock clock;
   private final Executor eventLoop;
@@ -58,6 +59,7 @@ final class ShardStream implements Connection.Exchange {
       StartPosition start,
       SubscriptionRequest request,
       Subscription subscription,
+      BatchSplitter splitter,
       PendingRequests pendingRequests,
       NodeSet nodes,
       TickClock clock,
@@ -68,6 +70,7 @@ final class ShardStream implements Connection.Exchange {
     this.nodes = nodes;
     this.clock = clock;
     this.eventLoop = eventLoop;
+    this.splitter = splitter;
     resumePosition = start;
     window = new CreditWindow(request, pendingRequests, System.nanoTime());
     creditStepBytes = Math.max(1, window.getSizeBytes() / GRANTS_PER_WINDOW);
@@ -113,6 +116,7 @@ final class ShardStream implements Connection.Exchange {
   }
 
   void fail(TidemarkException error) {
+    splitter.flush();
     subscription.fail(error);
   }
 
@@ -131,7 +135,7 @@ final class ShardStream implements Connection.Exchange {
       nodes.markLagging(retryState.getFailedMask() & ~expiredMask, source.getNode());
     }
     isDelivering = true;
-    subscription.addBatch(batch, () -> recordConsumed(frameBytes));
+    splitter.addBatch(batch, () -> recordConsumed(frameBytes));
     isDelivering = false;
     grantCredit(); // Shares a socket write with the reads that a listener has just started.
   }

@@ -3,7 +3,6 @@ package io.tidemark.client;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
-import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import java.time.Duration;
@@ -31,7 +30,7 @@ public final class Subscription implements AutoCloseable {
   /** The number of one shard's events after which the next shard is served. */
   static final int QUANTUM_EVENT_COUNT = 128;
 
-  private record QueuedBatch(EventBatch batch, Runnable onConsumed) {}
+  record QueuedBatch(EventBatch batch, Runnable onConsumed) {}
 
   // Bounded by flow control: a shard's credit returns only when its batches are consumed.
   private final RoundRobinQueue<QueuedBatch> queue =
@@ -156,7 +155,7 @@ public final class Subscription implements AutoCloseable {
       if (closed || failure != null) {
         return;
       }
-      enqueueBatch(batch, onConsumed);
+      queue.add(batch.getShard(), new QueuedBatch(batch, onConsumed));
       isLastStart = unstartedShards.remove(batch.getShard()) && unstartedShards.isEmpty();
       notifyAll();
     }
@@ -177,32 +176,6 @@ public final class Subscription implements AutoCloseable {
     started.completeExceptionally(error);
     terminated.complete(null);
     notifyListener();
-  }
-
-  /**
-   * Returns whether resuming from the token of an event in {@code batch} could skip snapshot rows.
-   */
-  static boolean isSnapshotBatch(EventBatch batch) {
-    return batch.snapshot() != null
-        || batch.events().stream().anyMatch(event -> event.operation() == Operation.READ);
-  }
-
-  /** Splits {@code batch} into quanta if other shards could wait for it. */
-  private void enqueueBatch(EventBatch batch, Runnable onConsumed) {
-    List<ChangeEvent> events = batch.events();
-    EventBatch remainder = batch;
-    if (events.size() > QUANTUM_EVENT_COUNT
-        && resumePositions.size() > 1
-        && !isSnapshotBatch(batch)) {
-      int index = 0;
-      for (; events.size() - index > QUANTUM_EVENT_COUNT; index += QUANTUM_EVENT_COUNT) {
-        List<ChangeEvent> slice = events.subList(index, index + QUANTUM_EVENT_COUNT);
-        var part = new EventBatch(slice, slice.get(slice.size() - 1).token(), null);
-        queue.add(batch.getShard(), new QueuedBatch(part, () -> {}));
-      }
-      remainder = new EventBatch(events.subList(index, events.size()), batch.resumeToken(), null);
-    }
-    queue.add(batch.getShard(), new QueuedBatch(remainder, onConsumed));
   }
 
   private void notifyListener() {

@@ -8,11 +8,14 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Row;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -20,9 +23,15 @@ import net.jqwik.api.Property;
 class SubscriptionTest {
   private static final int SHARD_COUNT = 3;
 
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+
   @Property(seed = "1", tries = 100)
   void interleavesShardsInOrderWithExactResumePositions(@ForAll Random random) {
     Subscription subscription = createSubscription();
+    List<BatchSplitter> splitters =
+        Stream.generate(() -> new BatchSplitter(subscription, tasks::add))
+            .limit(SHARD_COUNT)
+            .toList();
     long[] addedCounts = new long[SHARD_COUNT];
     long[] polledCounts = new long[SHARD_COUNT];
     long[] overtakenCounts = new long[SHARD_COUNT];
@@ -34,16 +43,24 @@ class SubscriptionTest {
         EventBatch batch = createBatch(shard, addedCounts[shard], eventCount);
         addedCounts[shard] += eventCount;
         uncreditedBatches.add(batch);
-        subscription.addBatch(
-            batch,
-            () -> {
-              assertThat(subscription.getResumePositions()).contains(batch.getResumePosition());
-              assertThat(uncreditedBatches.remove(batch)).isTrue();
-            });
+        splitters
+            .get(shard)
+            .addBatch(
+                batch,
+                () -> {
+                  assertThat(subscription.getResumePositions()).contains(batch.getResumePosition());
+                  assertThat(uncreditedBatches.remove(batch)).isTrue();
+                });
         continue;
       }
+      while (!tasks.isEmpty() && random.nextInt(4) > 0) {
+        tasks.remove().run();
+      }
       EventBatch batch = subscription.pollBatch();
-      assertThat(batch).isNotNull();
+      if (batch == null) {
+        assertThat(tasks).isNotEmpty();
+        continue;
+      }
       for (ChangeEvent event : batch.events()) {
         assertThat(event.token().position()).isEqualTo(++polledCounts[batch.getShard()]);
       }
@@ -62,11 +79,29 @@ class SubscriptionTest {
   void firstPollContainsAnEventThatArrivedAfterAnotherShardsBacklog() throws Exception {
     Subscription subscription = createSubscription();
     EventBatch expected = createBatch(0, 0, 1);
-    subscription.addBatch(createBatch(1, 0, 10_000), () -> {});
+    new BatchSplitter(subscription, Runnable::run).addBatch(createBatch(1, 0, 10_000), () -> {});
     subscription.addBatch(expected, () -> {});
     assertThat(subscription.poll(Duration.ZERO))
         .containsAll(expected.events())
         .hasSizeLessThan(1200);
+  }
+
+  @Example
+  void listenerRunsOncePerQuantumAndYieldsToTheEventLoop() {
+    Subscription subscription = createSubscription();
+    List<ChangeEvent> handled = new ArrayList<>();
+    subscription.setReadableListener(
+        () ->
+            Stream.ofNullable(subscription.pollBatch())
+                .forEach(part -> handled.addAll(part.events())));
+    var splitter = new BatchSplitter(subscription, tasks::add);
+    EventBatch batch = createBatch(1, 0, 1000);
+    splitter.addBatch(batch, () -> {});
+    assertThat(handled).hasSize(Subscription.QUANTUM_EVENT_COUNT);
+    tasks.remove().run();
+    assertThat(handled).hasSize(2 * Subscription.QUANTUM_EVENT_COUNT);
+    splitter.flush();
+    assertThat(handled).isEqualTo(batch.events());
   }
 
   @Example
@@ -79,7 +114,7 @@ class SubscriptionTest {
             .map(event -> ChangeEvent.forSnapshot(event.token(), row, event.transaction()))
             .toList();
     var expected = new EventBatch(rows, changes.resumeToken(), null);
-    subscription.addBatch(expected, () -> {});
+    new BatchSplitter(subscription, tasks::add).addBatch(expected, () -> {});
     assertThat(subscription.pollBatch()).isEqualTo(expected);
   }
 

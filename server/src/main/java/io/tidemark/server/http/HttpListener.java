@@ -106,6 +106,7 @@ public final class HttpListener implements AutoCloseable {
 
   private void acceptConnection(Channel channel, @Nullable NodeTls tls) {
 
+    NettyTransport.limitUnsentBytes(channel, StreamOutput.TARGET_POLL_BYTES);
     var connection =
         new HttpConnection(
             services, channel, Objects.requireNonNull(schedulers.get(channel.eventLoop())));
