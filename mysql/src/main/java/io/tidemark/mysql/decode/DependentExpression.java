@@ -4,6 +4,7 @@ import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 
 /**
  * An expression that replicas evaluate again for each row, and that depends on the writer's
@@ -21,14 +22,18 @@ public record DependentExpression(String subject, String sql, SessionDependency 
       throws SQLException {
     ExpressionCatalog catalog = new ExpressionCatalog();
     catalog.readAllTables(connection);
-    return catalog.listDependentExpressions();
+    return catalog.listDependentExpressions(Set.of());
   }
 
-  /** Returns the session-dependent expressions of {@code tables}, which need not exist. */
+  /**
+   * Returns the session-dependent expressions of {@code tables}, which need not exist. See {@link
+   * ExpressionCatalog#listDependentExpressions}.
+   */
   public static List<DependentExpression> findInTables(
-      Connection connection, List<TableName> tables) throws SQLException {
+      Connection connection, List<TableName> tables, Set<String> copiedColumns)
+      throws SQLException {
     ExpressionCatalog catalog = new ExpressionCatalog();
     catalog.readTables(connection, tables);
-    return catalog.listDependentExpressions();
+    return catalog.listDependentExpressions(copiedColumns);
   }
 }

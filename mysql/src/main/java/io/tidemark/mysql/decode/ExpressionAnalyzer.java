@@ -147,7 +147,7 @@ final class ExpressionAnalyzer {
     if (hasVariablePrecision(group, isRounded)) {
       return SessionDependency.DIVISION;
     }
-    if (group.keyword().equals("EXTRACT") && group.findChild(Set.of("WEEK")) == 0) {
+    if (group.isWeekWithoutMode()) {
       return SessionDependency.WEEK_FORMAT;
     }
     if (group.keyword().equals("DATE_FORMAT") && canFormatNames(group)) {

@@ -38,13 +38,18 @@ public final class ExpressionCatalog {
     return expressionsByTable.containsKey(table);
   }
 
-  /** Returns a new list of the expressions that DDL may not add, in the order of their tables. */
-  public List<DependentExpression> listDependentExpressions() {
+  /**
+   * Returns a new list of the expressions that DDL may not add, in the order of their tables.
+   *
+   * @param copiedColumns names of columns that count even if they are virtual and have no index
+   */
+  public List<DependentExpression> listDependentExpressions(Set<String> copiedColumns) {
     List<DependentExpression> result = new ArrayList<>();
     for (List<TableExpression> expressions : expressionsByTable.values()) {
       for (TableExpression expression : expressions) {
         ExpressionDefinition definition = expression.definition();
-        if (expression.isRecomputed() && expression.dependency() != null) {
+        if ((expression.isRecomputed() || copiedColumns.contains(definition.name()))
+            && expression.dependency() != null) {
           result.add(
               new DependentExpression(
                   definition.describeSubject(), definition.getSql(), expression.dependency()));

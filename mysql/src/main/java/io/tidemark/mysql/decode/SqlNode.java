@@ -40,6 +40,11 @@ record SqlNode(Kind kind, String keyword, String text, List<SqlNode> children) {
     return groups;
   }
 
+  boolean isWeekWithoutMode() {
+    return (keyword.equals("WEEK") && kind == Kind.GROUP && findChild(Set.of(",")) < 0)
+        || (keyword.equals("EXTRACT") && findChild(Set.of("WEEK")) == 0);
+  }
+
   /** Returns the index of the first child with one of {@code keywords}, or -1. */
   int findChild(Set<String> keywords) {
     for (int index = 0; index < children.size(); index++) {

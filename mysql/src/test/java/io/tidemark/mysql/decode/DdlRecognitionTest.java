@@ -2,10 +2,31 @@ package io.tidemark.mysql.decode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.gtid.Gtid;
+import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DdlRecognitionTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          ALTER TABLE t ADD x DECIMAL(9, 2) DEFAULT (ABS(n / 7)) | DIVISION
+          ALTER TABLE t DROP y, ADD (y INT, x INT DEFAULT (week(IFNULL(d, d)))) | WEEK_FORMAT
+          ALTER TABLE t ADD COLUMN x INT DEFAULT (EXTRACT(WEEK FROM d)) | WEEK_FORMAT
+          ALTER TABLE t ADD x TEXT DEFAULT (CONCAT(WEEK(d + INTERVAL 1 WEEK, 0), '/')) |
+          ALTER TABLE t ADD v INT AS (n / 7), ALTER x SET DEFAULT (n / 7) |
+          CREATE TABLE t (n INT, x INT DEFAULT (n / 7)) |
+          """)
+  void findsTheDependencyOfAnAddedDefault(String sql, SessionDependency expected) {
+    DdlStatement statement = new DdlStatement(Gtid.parse(new UUID(1, 1) + ":1"), sql, 0, List.of());
+    assertThat(new AddedDefaults(statement).getDependency()).isEqualTo(expected);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

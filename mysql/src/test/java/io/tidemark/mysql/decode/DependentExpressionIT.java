@@ -6,6 +6,7 @@ import io.tidemark.protocol.row.TableName;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,7 +116,7 @@ class DependentExpressionIT extends RecordingTest {
     // A rebuild parses and prints the expressions again.
     for (String statement : List.of("ANALYZE TABLE t", "ALTER TABLE t FORCE")) {
       session.recordChanges(statement);
-      assertThat(DependentExpression.findInTables(session.getReaderConnection(), tables))
+      assertThat(DependentExpression.findInTables(session.getReaderConnection(), tables, Set.of()))
           .extracting(DependentExpression::dependency)
           .isEqualTo(Stream.ofNullable(expected).toList());
     }

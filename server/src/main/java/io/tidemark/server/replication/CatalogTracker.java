@@ -87,13 +87,16 @@ final class CatalogTracker {
   }
 
   /** Returns the session-dependent expressions that unacknowledged DDL adds to {@code tables}. */
-  List<DependentExpression> findUncommittedExpressions(List<TableName> tables) throws SQLException {
+  List<DependentExpression> findUncommittedExpressions(
+      List<TableName> tables, Set<String> copiedColumns) throws SQLException {
     setReadTimeout(UNLOCKED_READ_TIMEOUT);
     // The dictionary is stored in InnoDB, so this level shows the statement's new definitions.
     readConnection.setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
-    List<DependentExpression> added = DependentExpression.findInTables(readConnection, tables);
+    List<DependentExpression> added =
+        DependentExpression.findInTables(readConnection, tables, copiedColumns);
     readConnection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-    for (DependentExpression committed : DependentExpression.findInTables(readConnection, tables)) {
+    for (DependentExpression committed :
+        DependentExpression.findInTables(readConnection, tables, Set.of())) {
       added.stream()
           .filter(expression -> expression.sql().equals(committed.sql()))
           .findFirst()

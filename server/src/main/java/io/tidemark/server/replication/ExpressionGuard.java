@@ -1,6 +1,7 @@
 package io.tidemark.server.replication;
 
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.mysql.decode.AddedDefaults;
 import io.tidemark.mysql.decode.DdlStatement;
 import io.tidemark.mysql.decode.DependentExpression;
 import io.tidemark.mysql.decode.ExpressionCatalog;
@@ -29,7 +30,7 @@ final class ExpressionGuard {
 
   /** Logs the expressions that were created before DDL was checked for them. */
   static void logExistingExpressions(ExpressionCatalog expressions) {
-    for (DependentExpression expression : expressions.listDependentExpressions()) {
+    for (DependentExpression expression : expressions.listDependentExpressions(Set.of())) {
       LOGGER.warn(
           "Unsupported expression: {}; {}",
           expression.describeProblem(),
@@ -50,6 +51,13 @@ final class ExpressionGuard {
           new DependentExpression(
               "WEEK(date) in " + statement.tables().get(0), "", SessionDependency.WEEK_FORMAT));
     }
+    AddedDefaults defaults = new AddedDefaults(statement);
+    if (defaults.getDependency() != null) {
+      throw new UnsupportedTransactionException(
+          statement.gtid(),
+          "the DEFAULT of a new column of %s %s; add the column without it, fill it with UPDATE, and then use ALTER COLUMN ... SET DEFAULT"
+              .formatted(statement.tables().get(0), defaults.getDependency().getCause()));
+    }
     if (!catalogTracker.hasPendingDdl()) {
       unreadTables.clear();
     }
@@ -61,7 +69,7 @@ final class ExpressionGuard {
     unreadTables.addAll(statement.tables());
     if (ddl.canAddDependency()) {
       List<DependentExpression> added =
-          catalogTracker.findUncommittedExpressions(statement.tables());
+          catalogTracker.findUncommittedExpressions(statement.tables(), defaults.getIdentifiers());
       if (!added.isEmpty()) {
         throw createRefusal(statement, added.get(0));
       }

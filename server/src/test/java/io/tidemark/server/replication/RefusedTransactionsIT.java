@@ -43,6 +43,8 @@ class RefusedTransactionsIT extends ReplicationFixture {
           ALTER TABLE t ADD v DATE AS (ts); RENAME TABLE t TO u; ALTER TABLE u ADD KEY (v) | column `v`
           CREATE TABLE u (d DATETIME, g DATE AS (d) STORED); ALTER TABLE u MODIFY d TIMESTAMP | column `g`
           CREATE TABLE u (s TEXT, g INT AS (s LIKE 'a\\\\_') STORED) | NO_BACKSLASH_ESCAPES
+          ALTER TABLE t ADD x INT DEFAULT (id / 7) | the DEFAULT of a new column of shop.t divides
+          ALTER TABLE t ADD v INT AS (id / 7); ALTER TABLE t ADD x INT DEFAULT (V) | column `v` of shop.t divides
           SET default_week_format = 3; CREATE TABLE u (d DATE, v INT AS (WEEK(IFNULL(d, d)))) | WEEK(date, mode)
           """)
   void refusesASessionDependentExpression(String script, String expectedCause) throws Exception {
