@@ -37,3 +37,39 @@ its old certificate. It now says `cp -rT`.
 collection now waits only 200 ms for a node whose previous request failed, and the page polls at a fixed rate: 1.0 s. A shorter timeout
 for all nodes would have shown slow ones as down. A replica 1.2 million transactions behind also looked healthy. The page now
 marks a copy that lacks what was durable one poll earlier, which needs no threshold per workload.
+
+## A new certificate authority without restarts
+
+Step 1 of the rotation needed a restart of every gateway and of 300 teams' consumers. One that was missed kept working on its open
+connections, and failed at the next failover.
+
+| Option | Result |
+| --- | --- |
+| A gateway trusts the `ca.pem` of `--certificates`, as a node does | Rejected: a loopback gateway has none, and it does nothing for consumers. |
+| Replace the client when the file changes, as a node's HTTP forwarding does | Rejected: it ends every subscription. |
+| Poll the file on a thread of each client | Rejected: one more thread, for a value that only a handshake uses. |
+| Read the file before each TLS connection, on the thread that resolves the name | Chosen. `ConfigReloadIT` keeps a gateway, a subscription and a JDBC client across a rotation and a rolling restart. |
+
+Addresses are not followed: a client works with two of three nodes, and a DNS name avoids the change.
+
+## A health check that waited for the disk
+
+On two cores, with a disk that other tests shared, both replicas left service for 2 s with `MySQL does not respond` while they
+applied two updates of a 48 MB row. Each health query then ran in a loop on a connection of its own during six such transactions (one run):
+
+| Query | Three slowest, ms |
+| --- | --- |
+| `SHOW REPLICA STATUS` | 577, 415, 415 |
+| Global variables | 191, 59, 33 |
+| The process list | 47, 45, 44 |
+| `SHOW GLOBAL STATUS` | 35, 34, 32 |
+
+MySQL's applier holds its `data_lock` while it flushes its position and deletes an applied relay log. That run did not reach the
+timeout of 1.5 s, so this is the likely cause, not a proven one. A longer timeout would delay the detection of a frozen server.
+The check now lists the replication threads, and reads the status only when one is new or missing.
+
+## Upgrades
+
+`check-upgrade.sh` first ran from the baseline commit, and the upgraded node ended with a stack trace: the checkpoint layout changed before
+0.1.0 without a new format version. Such a file is now refused by name. It is not treated as corrupt, because three upgraded nodes
+could then all discard their logs.

@@ -21,6 +21,7 @@ public final class ApplierMonitor {
   private final AdminSession session;
   private final Duration timeout;
   private Set<String> writerXids = Set.of();
+  private List<String> verifiedThreadIds = List.of();
 
   /**
    * Why replication has stopped.
@@ -45,7 +46,25 @@ public final class ApplierMonitor {
     return Long.parseLong(session.execute(timeout, sql).get(0).get("Value"));
   }
 
+  /**
+   * Returns why replication has stopped, if it has. {@code SHOW REPLICA STATUS} blocks while the
+   * applier deletes a relay log, so it runs only if a replication thread is new or missing.
+   */
   public Optional<StopReason> findStopReason() throws SQLException {
+    String sql =
+        "SELECT p.id AS id FROM information_schema.processlist p WHERE p.user = 'system user' ORDER BY 1";
+    List<String> threadIds =
+        session.execute(timeout, sql).stream().map(row -> row.get("id")).toList();
+    int expectedThreadCount = readWorkerCount() + 2; // With the receiver and the applier.
+    if (threadIds.size() == expectedThreadCount && threadIds.equals(verifiedThreadIds)) {
+      return Optional.empty();
+    }
+    Optional<StopReason> reason = readStopReason();
+    verifiedThreadIds = reason.isEmpty() ? threadIds : List.of();
+    return reason;
+  }
+
+  private Optional<StopReason> readStopReason() throws SQLException {
     List<ResultRow> channels = session.execute(timeout, "SHOW REPLICA STATUS");
     if (channels.size() != 1) {
       return Optional.of(new StopReason(false, channels.size() + " replication channels exist"));

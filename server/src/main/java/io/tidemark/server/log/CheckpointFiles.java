@@ -2,6 +2,7 @@ package io.tidemark.server.log;
 
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.server.log.store.LogFiles;
+import io.tidemark.server.log.store.UnsupportedFormatException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -37,7 +38,11 @@ final class CheckpointFiles {
       if (content == null) {
         LOGGER.warn("Ignoring the corrupt checkpoint {}", getCheckpointFile(index));
       } else {
-        checkpoints.add(codec.decodeCheckpoint(content).withoutSnapshots());
+        try {
+          checkpoints.add(codec.decodeCheckpoint(content).withoutSnapshots());
+        } catch (RuntimeException e) {
+          throw new UnsupportedFormatException(getCheckpointFile(index), e);
+        }
       }
     }
     return checkpoints;

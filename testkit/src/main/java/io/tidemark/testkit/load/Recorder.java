@@ -28,7 +28,10 @@ final class Recorder {
     window = newWindow;
   }
 
-  synchronized void recordLatency(Measurements.Timer timer, int shard, long startUs, long endUs) {
+  /** An unknown {@code scheduledUs} is 0, and counts as the start of the run. */
+  synchronized void recordLatency(
+      Measurements.Timer timer, int shard, long scheduledUs, long endUs) {
+    long startUs = Math.max(scheduledUs, window.startUs());
     getMeasurements(endUs).addCompleted(timer, 1);
     // The difference can be negative, within the clock error, if two machines took the times.
     long latencyUs = Math.max(0, endUs - startUs);

@@ -38,6 +38,19 @@ class MeasurementsTest {
   }
 
   @Test
+  void timesAnAnswerWithoutAScheduledTimeFromTheStartOfTheRun() {
+    Recorder recorder = new Recorder(SETTINGS);
+    recorder.setWindow(new RunWindow(5_000_000, 5_000_000, 6_000_000));
+    recorder.recordLatency(Measurements.Timer.READ_BACK, 0, 0, 5_000_100);
+
+    Measurements measurements = Measurements.createEmpty();
+    recorder.copyInto(measurements);
+
+    Latencies latencies = measurements.getLatencies(Measurements.Timer.READ_BACK);
+    assertThat(latencies.byShard().summarizeTotal().p50()).isEqualTo(0.1);
+  }
+
+  @Test
   void schedulesRequestedRate() {
     WriteSchedule schedule = new WriteSchedule(SETTINGS, 0, WINDOW);
     List<Long> timesUs =

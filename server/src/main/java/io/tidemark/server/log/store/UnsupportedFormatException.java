@@ -13,4 +13,9 @@ public final class UnsupportedFormatException extends IOException {
   UnsupportedFormatException(Path file, int version, int supportedVersion) {
     super(file + " has format version " + version + "; this release reads " + supportedVersion);
   }
+
+  /** Reports a file whose checksum is valid, but whose content cannot be decoded. */
+  public UnsupportedFormatException(Path file, RuntimeException cause) {
+    super(file + " has a valid checksum, but a layout that this release cannot read", cause);
+  }
 }
