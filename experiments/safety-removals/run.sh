@@ -86,12 +86,12 @@ check_removal ping-timeout "$root/client/src/main/java/io/tidemark/client/NodeLi
   's/silenceNs >= PING_TIMEOUT_NS/false/' clients:client-partition-both-replicas
 check_removal cascade-events "$root/mysql/src/main/java/io/tidemark/mysql/decode/CascadeResolver.java" \
   's/child != null && visitedEffects/child != null \&\& !child.isDelete \&\& visitedEffects/' \
-  eviction:client-partition-replica
+  clients:gateway-stop
 check_removal uncached-cascades "$root/mysql/src/main/java/io/tidemark/mysql/query/TableDescriber.java" \
-  's/!CatalogReader.hasCascadingForeignKey(connection, table)/true/' eviction:client-partition-replica
+  's/!CatalogReader.hasCascadingForeignKey(connection, table)/true/' clients:gateway-stop
 check_removal keys-only-deletes stream/BatchEncoder.java \
   's/^  private void copyEvent.*/& if (format == EventFormat.BINARY_KEYS_ONLY \&\& event.after() == null) return;/' \
-  eviction:client-partition-replica
+  clients:gateway-stop
 # An evicted segment is overwritten while the index still refers to it.
 check_removal eviction read/RecordRing.java \
   's/segments.set(getSlot(number - maxSegmentCount), null);/Segment old = segments.get(getSlot(number - maxSegmentCount));\

@@ -20,6 +20,9 @@ enum FaultProfile {
   private static final double PRODUCTION_RATE_PER_SECOND = 1458;
   private static final int CONSUMER_COUNT = 3;
 
+  /** As in docs/sizing.md. With the default, one row would take 105 serial commits a second. */
+  private static final double PRODUCTION_KEY_SKEW = 0.6;
+
   /** Returns a mutable list. Its order and size determine the plan of each seed. */
   List<Scenario> listScenarios() {
     List<Scenario> scenarios = new ArrayList<>();
@@ -115,7 +118,7 @@ enum FaultProfile {
         small.warmupMs(),
         small.durationMs(),
         small.orderCount(),
-        small.keySkew(),
+        PRODUCTION_KEY_SKEW,
         LoadSettings.getDefaultWriterCount(PRODUCTION_RATE_PER_SECOND),
         small.coldReads(),
         small.keysOnly(),

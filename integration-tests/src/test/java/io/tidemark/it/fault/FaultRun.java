@@ -187,7 +187,8 @@ final class FaultRun {
 
   private BenchReport recordHistory(List<Scenario> scenarios, Path historyFile) throws Exception {
     ClientConfig config = faultCluster.getClientConfig();
-    try (HistoryWriter history = new HistoryWriter(historyFile);
+    ConsumerProgress consumers = new ConsumerProgress();
+    try (HistoryWriter history = new HistoryWriter(historyFile, consumers::addRecord);
         LocalWorker worker = new LocalWorker(config, WorkerRole.BOTH, 2, clock, history);
         LocalWorker gatewayWorker =
             new LocalWorker(
@@ -209,7 +210,11 @@ final class FaultRun {
       // A cold JVM starts with a backlog, which must not be attributed to the first fault.
       Thread.sleep(QUIET_TIME_MS);
       cluster.waitUntil(
-          "the observers have caught up", () -> observers.areCaughtUp(MAX_INITIAL_LAG));
+          "the observers have caught up",
+          () ->
+              observers.areCaughtUp(MAX_INITIAL_LAG)
+                  && consumers.isCaughtUp(settings, MAX_INITIAL_LAG));
+      consumers.stopTracking();
       if (hasSchemaChanges) {
         injectFaultsDuringSchemaChanges(scenarios, history);
       } else {

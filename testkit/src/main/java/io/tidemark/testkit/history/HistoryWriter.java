@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +27,18 @@ public final class HistoryWriter implements AutoCloseable {
   private final Queue<byte[]> queuedLines = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final Lock outputLock = new ReentrantLock();
+  private final Consumer<HistoryRecord> listener;
   private final OutputStream output;
   private volatile @Nullable IOException failure;
 
   /** Creates or replaces {@code file}. */
   public HistoryWriter(Path file) throws IOException {
+    this(file, record -> {});
+  }
+
+  /** Also passes each record to {@code listener}, on the thread that appends it. */
+  public HistoryWriter(Path file, Consumer<HistoryRecord> listener) throws IOException {
+    this.listener = listener;
     output = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES);
   }
 
@@ -38,6 +46,7 @@ public final class HistoryWriter implements AutoCloseable {
    * Appends {@code record}. A write error is thrown by {@link #close}, not on the caller's thread.
    */
   public void append(HistoryRecord record) {
+    listener.accept(record);
     try {
       queuedLines.add(JSON_WRITER.writeValueAsBytes(record));
       writeQueuedLines(/* isBlocking= */ queuedCount.incrementAndGet() > MAX_QUEUED_LINES);
