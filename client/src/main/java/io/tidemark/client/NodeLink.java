@@ -73,12 +73,16 @@ final class NodeLink implements Connection.Listener {
   boolean confirmDelay(long startNs, long delayNs) {
     if (connection == null
         || answeredPingSendNs - startNs >= delayNs / 2
-        || clock.hasElapsed(lastReceiveNs, delayNs)) {
+        || isSilentFor(delayNs)) {
       return true;
     }
     hasUnconfirmedDelay = true;
     sendPing(connection);
     return false;
+  }
+
+  boolean isSilentFor(long durationNs) {
+    return clock.hasElapsed(lastReceiveNs, durationNs);
   }
 
   /** Connects, pings and applies timeouts; {@code isActive} shortens the ping interval. */

@@ -22,11 +22,12 @@ final class NodeSelector {
 
   static final long MAX_REBALANCE_DELAY_NS = TimeUnit.SECONDS.toNanos(30);
 
-  // After a short outage a replica is still warm, and its peer may be saturated, so its clients
-  // return sooner. A replica whose outages repeat gets the full delay.
+  private static final int EARLY_REBALANCE_DIVISOR = 10;
+
+  // After a short outage a replica is still warm, so its clients return early, unless its outages
+  // repeat.
   private static final long SHORT_OUTAGE_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long REPEATED_OUTAGE_NS = TimeUnit.SECONDS.toNanos(10);
-  private static final int SHORT_OUTAGE_DELAY_DIVISOR = 10;
 
   /** How long a node's first connection may take after another node is ready to serve. */
   static final long FIRST_CONNECT_GRACE_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -122,6 +123,13 @@ final class NodeSelector {
     updateActiveNode(nowNs);
   }
 
+  /** Returns early to a replica that has recovered, because the active one may be saturated. */
+  void expediteRebalance() {
+    for (int node = 0; node < states.length; node++) {
+      rebalanceTimesNs[node] = outageEndTimesNs[node] + rebalanceDelayNs / EARLY_REBALANCE_DIVISOR;
+    }
+  }
+
   /** Applies the rules that depend on time. */
   void updateActiveNode(long nowNs) {
     expireFirstConnects(nowNs);
@@ -180,7 +188,7 @@ final class NodeSelector {
               && nowNs - outageEndTimesNs[node] >= REPEATED_OUTAGE_NS;
       outageEndTimesNs[node] = nowNs;
       rebalanceTimesNs[node] =
-          nowNs + rebalanceDelayNs / (isShort ? SHORT_OUTAGE_DELAY_DIVISOR : 1);
+          nowNs + rebalanceDelayNs / (isShort ? EARLY_REBALANCE_DIVISOR : 1);
     }
     previousReplicaMask = replicaMask;
   }

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.Connector.Endpoint;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A client's connections to the interchangeable nodes of one shard, or to its gateways. All of them
  * stay open, so that a move needs no handshake. Confined to the client's event loop.
  */
-final class NodeSet {
+final class NodeSet implements LagDetector.Transport {
   private final List<NodeLink> links = new ArrayList<>();
   private final NodeSelector selector;
   private final TickClock clock;
@@ -21,7 +22,7 @@ final class NodeSet {
   NodeSet(List<Endpoint> endpoints, Connector connector, TickClock clock, Runnable onStateChange) {
     this.clock = clock;
     selector = new NodeSelector(endpoints.size(), new Random());
-    lagDetector = new LagDetector(selector, this::getConnection, clock);
+    lagDetector = new LagDetector(selector, this, clock);
     for (Endpoint endpoint : endpoints) {
       int node = links.size();
       links.add(
@@ -42,6 +43,18 @@ final class NodeSet {
   /** Returns the connection to a node that the selector has just returned. */
   Connection getConnection(int node) {
     return links.get(node).getConnection();
+  }
+
+  @Override
+  public void sendWait(int node, Token token, int timeoutMs, Connection.Exchange exchange) {
+    Connection connection = getConnection(node);
+    connection.sendMessage(
+        new Message.WaitForToken(connection.registerExchange(exchange), token, timeoutMs));
+  }
+
+  @Override
+  public boolean isSilentFor(int node, long durationNs) {
+    return links.get(node).isSilentFor(durationNs);
   }
 
   /** Returns whether {@link NodeLink#confirmDelay} holds for every node of {@code nodeMask}. */

@@ -29,6 +29,9 @@ final class ShardStream implements Connection.Exchange {
   /** How long the stream avoids the nodes that refused it once another one serves it. */
   private static final long FAILURE_RETENTION_NS = SECONDS.toNanos(5);
 
+  /** Older events indicate a backlog. Clock skew changes only how soon a client rebalances. */
+  private static final long BACKLOG_AGE_MS = 250;
+
   private final int shard;
   private final SubscriptionRequest request;
   private final Subscription subscription;
@@ -129,6 +132,9 @@ final class ShardStream implements Connection.Exchange {
     serverCreditBytes -= frameBytes;
     lastActivityNs = clock.getTimeNs();
     nodes.recordToken(batch.resumeToken());
+    if (isBacklog(batch, System.currentTimeMillis())) {
+      nodes.getSelector().expediteRebalance();
+    }
     if (!isConfirmed) {
       isConfirmed = true;
       nextActionNs = lastActivityNs + FAILURE_RETENTION_NS;
@@ -175,6 +181,14 @@ final class ShardStream implements Connection.Exchange {
     }
     Token resumeToken = delivered.isAfter(batch.resumeToken()) ? delivered : batch.resumeToken();
     return new EventBatch(events, resumeToken, batch.snapshot());
+  }
+
+  /** Returns whether the newest event of {@code batch} was committed long before {@code nowMs}. */
+  static boolean isBacklog(EventBatch batch, long nowMs) {
+    List<ChangeEvent> events = batch.events();
+    return !events.isEmpty()
+        && nowMs - events.get(events.size() - 1).transaction().commitTimeMs()
+            > BACKLOG_AGE_MS;
   }
 
   private static boolean isDuplicate(ChangeEvent event, Token delivered) {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.NodeSelector.NodeState;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.EventBatch;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -37,6 +39,38 @@ class NodeSelectorTest {
     assertThat(countEarlyReturns(1, 1)).isBetween(450L, 550L);
     assertThat(countEarlyReturns(1, 3)).isZero();
     assertThat(countEarlyReturns(2, 1)).isZero();
+  }
+
+  @Example
+  void clientsWithABacklogReturnEarlyAfterALongOutage() {
+    Random random = new Random(1);
+    List<NodeSelector> clients = Stream.generate(() -> createSelector(random)).limit(1000).toList();
+    for (NodeSelector client : clients) {
+      client.setState(1, NodeState.UNUSABLE, SECONDS.toNanos(40));
+      client.expediteRebalance();
+      client.setState(1, NodeState.REPLICA, SECONDS.toNanos(50));
+      client.updateActiveNode(SECONDS.toNanos(53));
+    }
+    assertThat(countClients(clients, 1)).as("backlog only during the outage").isZero();
+
+    for (NodeSelector client : clients) {
+      client.expediteRebalance();
+      client.updateActiveNode(SECONDS.toNanos(53));
+    }
+    assertThat(countClients(clients, 1)).isBetween(450L, 550L);
+    assertThat(countClients(clients, 0)).isZero();
+  }
+
+  @Example
+  void onlyOldEventsAreABacklog() {
+    ChangeEvent event = Orders.createEvent(0, 1, 1);
+    long commitTimeMs = event.transaction().commitTimeMs();
+    var batch = new EventBatch(List.of(event), event.token(), null);
+    var heartbeat = new EventBatch(List.of(), event.token(), null);
+
+    assertThat(ShardStream.isBacklog(batch, commitTimeMs + 100)).isFalse();
+    assertThat(ShardStream.isBacklog(batch, commitTimeMs + 500)).isTrue();
+    assertThat(ShardStream.isBacklog(heartbeat, commitTimeMs + 500)).isFalse();
   }
 
   @Example
