@@ -6,8 +6,8 @@ import java.time.Duration;
 /**
  * The settings of Raft and of its log. Immutable.
  *
- * @param electionTimeout how long a leader and its followers may be out of contact before the
- *     leader steps down and an election can start
+ * @param electionTimeout how long followers may be out of contact with their leader before they
+ *     start an election
  * @see LogSettings
  */
 public record ConsensusSettings(
@@ -16,10 +16,10 @@ public record ConsensusSettings(
     long retentionBytes,
     Duration retentionAge,
     long tailBytes) {
-  /** Tolerates stalls of 200 ms with a wide margin, and replaces a dead leader in about 1 s. */
+  /** The election timeout is as long as the target of writes within 2 s of a failure permits. */
   public static final ConsensusSettings DEFAULTS =
       new ConsensusSettings(
-          Duration.ofMillis(600), 16L << 20, 32L << 30, Duration.ofDays(7), 8L << 20);
+          Duration.ofSeconds(1), 16L << 20, 32L << 30, Duration.ofDays(7), 8L << 20);
 
   /** Validates the ranges. */
   public ConsensusSettings {

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.LogManager.StableClosure;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.alipay.sofa.jraft.util.Utils;
 import com.lmax.disruptor.EventHandler;
 import com.lmax.disruptor.EventProcessor;
@@ -46,6 +47,7 @@ final class JraftInternals {
   private final Method truncatePrefix;
   private final Method updateLastLeaderTimestamp;
   private final Method handleElectionTimeout;
+  private final Method handleVoteTimeout;
 
   /** Accesses an initialized node. */
   JraftInternals(NodeImpl node) {
@@ -63,6 +65,7 @@ final class JraftInternals {
       stepDown = findMethod(node, "stepDown", long.class, boolean.class, Status.class);
       updateLastLeaderTimestamp = findMethod(node, "updateLastLeaderTimestamp", long.class);
       handleElectionTimeout = findMethod(node, "handleElectionTimeout");
+      handleVoteTimeout = findMethod(node, "handleVoteTimeout");
       truncatePrefix = findMethod(logManager, "truncatePrefix", long.class, Lock.class);
     } catch (ReflectiveOperationException e) {
       throw createLinkageError(e);
@@ -180,6 +183,21 @@ final class JraftInternals {
     invokeMethod(updateLastLeaderTimestamp, node, expiredTimeMs);
     if (startsPreVote) {
       invokeMethod(handleElectionTimeout, node);
+    }
+  }
+
+  /** Makes a candidate abandon its election and start a pre-vote. */
+  void expireVoteTimeout() {
+    invokeMethod(handleVoteTimeout, node);
+  }
+
+  /** Sets how often timeouts are checked. JRaft's own intervals can double a timeout. */
+  void setTimerInterval(int intervalMs) {
+    try {
+      readField(node, "electionTimer", RepeatedTimer.class).reset(intervalMs);
+      readField(node, "stepDownTimer", RepeatedTimer.class).reset(intervalMs);
+    } catch (ReflectiveOperationException e) {
+      throw createLinkageError(e);
     }
   }
 

@@ -15,20 +15,21 @@ import io.tidemark.server.log.store.SegmentStore;
 /** Configures a JRaft node, and carries its transport to the RPC client. Read-only after start. */
 final class JraftOptions extends NodeOptions {
   private static final int QUEUE_CAPACITY = 4 * TermWriter.MAX_OUTSTANDING_ENTRIES;
+  private static final int INTERVALS_PER_ELECTION_TIMEOUT = 20;
   private static final int MAX_APPENDS_IN_FLIGHT = 16;
   private static final int MAX_BYTES_PER_FSYNC = 4 << 20;
 
   private final PeerTransport transport;
+  private final PauseDetector pauses;
   private final VoteStore votes;
 
   JraftOptions(RaftContext context, SegmentStore store, VoteStore votes) {
     this.transport = context.transport();
+    this.pauses = context.pauses();
     this.votes = votes;
     int electionTimeoutMs = (int) context.config().settings().electionTimeout().toMillis();
     setInitialConf(new Configuration(context.getMembers()));
     setElectionTimeoutMs(electionTimeoutMs);
-    // No read relies on the lease, so it needs no margin for clock drift.
-    setLeaderLeaseTimeRatio(100);
     // The log writes its own checkpoints. A non-empty URI lets JRaft load and send them.
     setSnapshotIntervalSecs(0);
     setSnapshotUri(context.config().logDirectory().toString());
@@ -37,12 +38,27 @@ final class JraftOptions extends NodeOptions {
     setServiceFactory(new StorageFactory(context, store, votes));
 
     RaftOptions raft = getRaftOptions();
-    raft.setMaxElectionDelayMs(electionTimeoutMs / 3);
+    raft.setMaxElectionDelayMs(2 * getTimerIntervalMs());
+    raft.setElectionHeartbeatFactor(INTERVALS_PER_ELECTION_TIMEOUT);
     raft.setDisruptorBufferSize(QUEUE_CAPACITY);
     raft.setMaxLogsInMemoryBytes(3 * TermWriter.MAX_OUTSTANDING_BYTES);
     raft.setMaxReplicatorInflightMsgs(MAX_APPENDS_IN_FLIGHT);
     raft.setMaxBodySize(LogWriter.TARGET_ENTRY_BYTES / 2);
     raft.setMaxAppendBufferSize(MAX_BYTES_PER_FSYNC);
+  }
+
+  /**
+   * Returns how long a leader keeps its term without a quorum. Stepping down restarts a busy MySQL,
+   * which gains nothing if the followers only stalled. No read or commit relies on this lease.
+   */
+  @Override
+  public int getLeaderLeaseTimeoutMs() {
+    return pauses.hasPausedRecently() ? Integer.MAX_VALUE : getElectionTimeoutMs() * 3 / 2;
+  }
+
+  /** Returns the interval of heartbeats, and the least between two checks of a timeout. */
+  int getTimerIntervalMs() {
+    return getElectionTimeoutMs() / INTERVALS_PER_ELECTION_TIMEOUT;
   }
 
   PeerTransport getTransport() {

@@ -7,10 +7,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
-import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.recovery.VoteStore;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.SegmentStore;
@@ -25,6 +23,7 @@ final class JraftRequestHandler {
   private final JraftInternals internals;
   private final SegmentStore store;
   private final VoteStore votes;
+  private final VoteHandler voteHandler;
 
   JraftRequestHandler(
       RaftContext context,
@@ -37,6 +36,7 @@ final class JraftRequestHandler {
     this.internals = internals;
     this.store = store;
     this.votes = votes;
+    voteHandler = new VoteHandler(node, internals, votes, context.pauses());
   }
 
   /** Handles appends on the calling thread, in order. The other requests wait for the disk. */
@@ -70,7 +70,7 @@ final class JraftRequestHandler {
         checkLeaderEntry(request.getTerm(), findLastAppliedId(request));
         yield node.handleAppendEntriesRequest(request, responder);
       }
-      case MessageType.REQUEST_VOTE -> handleVoteRequest(RequestVoteRequest.parseFrom(body));
+      case MessageType.REQUEST_VOTE -> voteHandler.handleRequest(RequestVoteRequest.parseFrom(body));
       case MessageType.TIMEOUT_NOW -> {
         if (votes.getRecovery() != null) {
           throw new IOException("a recovering node cannot take over leadership");
@@ -112,20 +112,6 @@ final class JraftRequestHandler {
       context.tracker().setDiverged(message);
       throw new IOException(message);
     }
-  }
-
-  private Message handleVoteRequest(RequestVoteRequest request) {
-    RecoveryRule recovery = votes.getRecovery();
-    EntryId candidateLastId = new EntryId(request.getLastLogTerm(), request.getLastLogIndex());
-    if (recovery != null && !recovery.isCompleteLog(candidateLastId)) {
-      return RequestVoteResponse.newBuilder()
-          .setTerm(votes.getVote().term())
-          .setGranted(false)
-          .build();
-    }
-    return request.getPreVote()
-        ? node.handlePreVoteRequest(request)
-        : node.handleRequestVoteRequest(request);
   }
 
   private @Nullable Message handleSnapshotRequest(

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderWatchdog {
   static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
-  private static final int DISK_STALL_ELECTION_TIMEOUTS = 10;
+  private static final int DISK_STALL_ELECTION_TIMEOUTS = 6;
 
   private final List<String> precedingPeerIds;
   private final long electionTimeoutNs;
@@ -44,10 +44,9 @@ final class LeaderWatchdog {
         && isRefusedBy.test(leaderId);
   }
 
-  /** After the leader has exited, the follower with the lower id goes first, to avoid a tie. */
-  boolean isCandidacyDue(long nowNs) {
-    return precedingPeerIds.stream().allMatch(peerId -> peerId.equals(leaderId))
-        || nowNs - leaderListeningTimeNs >= electionTimeoutNs / 2;
+  /** After the leader has exited, the follower with the lower id does not wait for its timer. */
+  boolean isFirstCandidate() {
+    return precedingPeerIds.stream().allMatch(peerId -> peerId.equals(leaderId));
   }
 
   /**

@@ -75,14 +75,16 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
             InstantSource.system());
     PeerTransport transport = new PeerTransport(config, tls);
     StateTracker tracker = new StateTracker(config.nodeId());
+    var pauses = new PauseDetector(config.settings().electionTimeout(), System::nanoTime);
     RaftConsensus consensus =
-        new RaftConsensus(new RaftContext(config, log, transport, tracker, watermarks, registry));
+        new RaftConsensus(new RaftContext(config, log, transport, tracker, pauses, watermarks, registry));
     try {
       // Binding first keeps a second process of this node away from the log.
       transport.start((peerId, type, body) -> consensus.handleMessage(type, body));
       consensus.statusExchange.start();
       consensus.commitNotifier.start();
       transport.scheduleTask(consensus::checkLeader, LeaderWatchdog.CHECK_INTERVAL);
+      transport.scheduleTask(pauses::recordTick, pauses.getTickInterval());
       consensus.supervisor.start();
       consensus.registerMetrics();
       return consensus;
@@ -223,7 +225,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     ConsensusState state = getState();
     long nowNs = System.nanoTime();
     if (watchdog.hasLeaderExited(state, context.transport()::isRefusedBy, nowNs)) {
-      boolean isCandidate = watchdog.isCandidacyDue(nowNs);
+      boolean isCandidate = watchdog.isFirstCandidate();
       JraftThreads.getWorkers().execute(() -> node.suspectLeaderOf(state.term(), isCandidate));
     }
     long storedIndex = node.getStoredIndex();

@@ -15,6 +15,7 @@ record RaftContext(
     PersistentLog log,
     PeerTransport transport,
     StateTracker tracker,
+    PauseDetector pauses,
     Watermarks watermarks,
     MeterRegistry registry) {
   /** JRaft identifies a node by host and port. A node id as the host survives address changes. */

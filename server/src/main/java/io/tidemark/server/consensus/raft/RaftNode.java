@@ -53,6 +53,7 @@ final class RaftNode {
       throw new IOException("JRaft did not start; its log messages name the cause");
     }
     internals = new JraftInternals(node);
+    internals.setTimerInterval(options.getTimerIntervalMs());
     internals.addAppliedListener(stateMachine::handleApplied);
     requestHandler = new JraftRequestHandler(context, node, internals, store, votes);
     queues = createQueues(context.transport());

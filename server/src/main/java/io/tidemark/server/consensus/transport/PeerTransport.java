@@ -40,7 +40,7 @@ public final class PeerTransport implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 1000;
 
   /** After a partition, a new connection works sooner than TCP's retransmission backoff ends. */
-  private static final int IDLE_ELECTION_TIMEOUTS = 5;
+  private static final int IDLE_ELECTION_TIMEOUTS = 3;
 
   /** Two peers have two connections each, and may reopen them before the old ones time out. */
   private static final int INBOUND_LOOP_COUNT = 8;

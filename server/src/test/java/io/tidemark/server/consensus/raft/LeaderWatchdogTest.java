@@ -10,16 +10,15 @@ import org.junit.jupiter.api.Test;
 
 class LeaderWatchdogTest {
   private final LeaderWatchdog watchdog =
-      new LeaderWatchdog("d", List.of("b", "c"), Duration.ofNanos(600));
+      new LeaderWatchdog("d", List.of("b", "c"), Duration.ofNanos(1000));
 
   @Test
   void suspectsRefusingLeaderOnlyUntilElectionTimeoutTakesOver() {
     assertThat(watchdog.hasLeaderExited(createState(1, "b"), "c"::equals, 0)).isFalse();
     assertThat(watchdog.hasLeaderExited(createState(1, "b"), "b"::equals, 50)).isTrue();
     assertThat(watchdog.hasLeaderExited(createState(1, null), "b"::equals, 100)).isTrue();
-    assertThat(watchdog.isCandidacyDue(100)).isFalse();
-    assertThat(watchdog.isCandidacyDue(300)).isTrue();
-    assertThat(watchdog.hasLeaderExited(createState(1, "b"), "b"::equals, 600)).isFalse();
+    assertThat(watchdog.isFirstCandidate()).isFalse();
+    assertThat(watchdog.hasLeaderExited(createState(1, "b"), "b"::equals, 1000)).isFalse();
   }
 
   @Test
