@@ -72,13 +72,13 @@ class Scenario:
     def start_process(self, *arguments: str) -> subprocess.Popen[str]:
         config = ["--client-config", f"{self.data_directory}/client.json"]
         command = [self.options.launcher, *arguments, *config]
-        output = subprocess.PIPE if arguments[0] == "bench" else None
+        output = subprocess.PIPE if arguments[0] == "bench" else subprocess.DEVNULL
         self.processes.append(subprocess.Popen(command, stdout=output, stderr=output, text=True))
         return self.processes[-1]
 
     def inject_fault(self, outage_s: float, consumer_pid: int) -> None:
         nodes = json.loads(self.run_cluster_command("status", "--json"))["shards"][0]["nodes"]
-        primary, *replicas = sorted(nodes, key=lambda node: node["role"])
+        primary, *replicas = sorted(nodes, key=lambda node: str(node["role"]))
         targets = dict(primary=[primary], replica=replicas[:1], replicas=replicas, all=nodes)
         selected = targets.get(self.options.target, [])
         pids = [node.get(key) for node in selected for key in ("pid", "mysql_pid")]
@@ -109,7 +109,7 @@ class Scenario:
         if not any("Starting the load" in line for line in bench.stderr or []):
             sys.exit("bench ended before it started the load")
         time.sleep(self.options.warmup + 0.5)
-        samples = []
+        samples: list[list[int]] = []
         threading.Thread(target=sample_sent_bytes, args=[samples], daemon=True).start()
         self.start_time = time.monotonic()
         for outage_s in self.options.outages:
@@ -151,7 +151,7 @@ def main() -> None:
     parser.add_argument("--mtu", default="60000")
     parser.add_argument("--shared-link", action="store_true", help="limit the consumers instead")
     parser.add_argument("--target", choices=["primary", "replica", "replicas", "all", "consumers"])
-    parser.add_argument("--kill", action="store_true", help="end the pause with a kill and a restart")
+    parser.add_argument("--kill", action="store_true", help="kill and restart after the pause")
     parser.add_argument("--outages", type=float, nargs="*", default=[], help="seconds each")
     parser.add_argument("--warmup", type=int, default=10, help="seconds")
     parser.add_argument("--threads", default="6", help="the consumers' I/O threads")

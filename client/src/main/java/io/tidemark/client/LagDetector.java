@@ -83,7 +83,8 @@ final class LagDetector {
     int laggingMask = selector.getUsableMask() & ~selector.getHealthyMask();
     for (; laggingMask != 0; laggingMask &= laggingMask - 1) {
       int node = Integer.numberOfTrailingZeros(laggingMask);
-      Probe probe = new Probe(node, visible -> selector.clearLagging(node, clock.getTimeNs()), () -> {});
+      Probe probe =
+          new Probe(node, visible -> selector.clearLagging(node, clock.getTimeNs()), () -> {});
       sendProbe(token, RECOVERY_TIMEOUT_MS, probe);
     }
   }

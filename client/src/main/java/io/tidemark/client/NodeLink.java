@@ -71,9 +71,7 @@ final class NodeLink implements Connection.Listener {
    * delay later. Without such evidence, this method sends that ping.
    */
   boolean confirmDelay(long startNs, long delayNs) {
-    if (connection == null
-        || answeredPingSendNs - startNs >= delayNs / 2
-        || isSilentFor(delayNs)) {
+    if (connection == null || answeredPingSendNs - startNs >= delayNs / 2 || isSilentFor(delayNs)) {
       return true;
     }
     hasUnconfirmedDelay = true;

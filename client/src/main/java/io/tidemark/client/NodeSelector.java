@@ -187,8 +187,7 @@ final class NodeSelector {
           nowNs - outageStartTimesNs[node] < SHORT_OUTAGE_NS
               && nowNs - outageEndTimesNs[node] >= REPEATED_OUTAGE_NS;
       outageEndTimesNs[node] = nowNs;
-      rebalanceTimesNs[node] =
-          nowNs + rebalanceDelayNs / (isShort ? EARLY_REBALANCE_DIVISOR : 1);
+      rebalanceTimesNs[node] = nowNs + rebalanceDelayNs / (isShort ? EARLY_REBALANCE_DIVISOR : 1);
     }
     previousReplicaMask = replicaMask;
   }

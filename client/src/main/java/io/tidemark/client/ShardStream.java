@@ -187,8 +187,7 @@ final class ShardStream implements Connection.Exchange {
   static boolean isBacklog(EventBatch batch, long nowMs) {
     List<ChangeEvent> events = batch.events();
     return !events.isEmpty()
-        && nowMs - events.get(events.size() - 1).transaction().commitTimeMs()
-            > BACKLOG_AGE_MS;
+        && nowMs - events.get(events.size() - 1).transaction().commitTimeMs() > BACKLOG_AGE_MS;
   }
 
   private static boolean isDuplicate(ChangeEvent event, Token delivered) {

@@ -70,7 +70,8 @@ final class JraftRequestHandler {
         checkLeaderEntry(request.getTerm(), findLastAppliedId(request));
         yield node.handleAppendEntriesRequest(request, responder);
       }
-      case MessageType.REQUEST_VOTE -> voteHandler.handleRequest(RequestVoteRequest.parseFrom(body));
+      case MessageType.REQUEST_VOTE ->
+          voteHandler.handleRequest(RequestVoteRequest.parseFrom(body));
       case MessageType.TIMEOUT_NOW -> {
         if (votes.getRecovery() != null) {
           throw new IOException("a recovering node cannot take over leadership");

@@ -77,7 +77,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     StateTracker tracker = new StateTracker(config.nodeId());
     var pauses = new PauseDetector(config.settings().electionTimeout(), System::nanoTime);
     RaftConsensus consensus =
-        new RaftConsensus(new RaftContext(config, log, transport, tracker, pauses, watermarks, registry));
+        new RaftConsensus(
+            new RaftContext(config, log, transport, tracker, pauses, watermarks, registry));
     try {
       // Binding first keeps a second process of this node away from the log.
       transport.start((peerId, type, body) -> consensus.handleMessage(type, body));
