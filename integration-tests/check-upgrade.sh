@@ -5,7 +5,7 @@
 set -euo pipefail
 
 declare -r old_launcher=$1 new_launcher=$2 output_directory=$3
-declare -r base_port=${4:-7100} load_duration=${5:-4m}
+declare -r base_port=${4:-7100} load_duration=${5:-5m}
 declare -r cluster_directory=$output_directory/cluster
 declare -a bench_pids=()
 export TIDEMARK_CLIENT_CONFIG=$cluster_directory/client.json
@@ -51,7 +51,7 @@ print_stored_state() {
   "$1" groups list --json | jq -c '[.. | .offset? // empty]'
 }
 
-mkdir "$output_directory"
+mkdir -p "$output_directory"
 trap stop_processes EXIT
 "$old_launcher" cluster start --data-dir "$cluster_directory" --base-port "$base_port" >/dev/null
 wait_until_healthy
@@ -90,7 +90,10 @@ for node_id in s0-c s0-b s0-a; do
   print_stored_state "$old_launcher" "$node_id" | cmp - "$output_directory/expected.txt"
 done
 
-kill -0 "${bench_pids[0]}" || { echo "The load ended early; see its log, or raise LOAD_DURATION" && exit 1; }
+if grep -q Draining "$output_directory/bench-old.log"; then
+  echo "The load ended before the upgrade; raise LOAD_DURATION above $load_duration" >&2
+  exit 1
+fi
 echo "Upgraded all nodes after $SECONDS s"
 for pid in "${bench_pids[@]}"; do wait "$pid"; done
 echo "The upgrade changed no stored data and caused no wrong answer"
