@@ -33,6 +33,7 @@ public final class GroupConsumer implements AutoCloseable {
   private final GroupOptions options;
   private final ScheduledThreadPoolExecutor coordinator;
   private final ScheduledThreadPoolExecutor workers;
+  private final HandlerPool handlerPool;
   private final List<ShardMembership> memberships = new ArrayList<>();
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
   private @Nullable Throwable failure;
@@ -62,6 +63,7 @@ public final class GroupConsumer implements AutoCloseable {
     this.options = options;
     coordinator = createExecutor("tidemark-group", 1);
     workers = createExecutor("tidemark-handler", options.parallelism());
+    handlerPool = new HandlerPool(workers, starts.size());
     var context =
         new GroupContext(
             client,
@@ -70,7 +72,7 @@ public final class GroupConsumer implements AutoCloseable {
             request,
             handler,
             this::runOnCoordinator,
-            new HandlerPool(workers),
+            handlerPool,
             this::requestStop);
     starts.forEach((shard, start) -> memberships.add(new ShardMembership(context, shard, start)));
     coordinator.scheduleWithFixedDelay(() -> runGuarded(this::onTick), 0, TICK_MS, MILLISECONDS);
@@ -125,6 +127,7 @@ public final class GroupConsumer implements AutoCloseable {
 
   private void onTick() {
     memberships.forEach(ShardMembership::onTick);
+    handlerPool.setOwnedShardCount(getOwnedShards().size());
     if (memberships.stream().allMatch(ShardMembership::hasLeft)) {
       stopThreads();
     }

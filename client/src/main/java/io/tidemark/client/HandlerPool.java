@@ -1,36 +1,75 @@
 package io.tidemark.client;
 
-import java.util.Objects;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
-/** Runs a group member's handler calls, round-robin among its shards. Thread-safe. */
+/**
+ * Runs a group member's handler calls. It limits each shard's tasks in the executor, so that other
+ * shards wait neither for its backlog nor for its blocked handlers. Thread-safe.
+ */
 final class HandlerPool {
-  private final ScheduledExecutorService workers;
+  /** While a member has several shards, one shard cannot use this fraction of the threads. */
+  private static final int RESERVED_THREAD_DIVISOR = 4;
 
-  /** Bounded by each shard's {@link EventScheduler}. Guarded by itself. */
-  private final RoundRobinQueue<Runnable> tasks = new RoundRobinQueue<>(1, task -> 1);
+  private static final class ShardTasks {
+    /** Bounded by the shard's {@link EventScheduler}. */
+    final Queue<Runnable> waitingTasks = new ArrayDeque<>();
 
-  HandlerPool(ScheduledExecutorService workers) {
-    this.workers = workers;
+    int admittedCount;
   }
 
-  void submitTask(int shard, Runnable task) {
-    synchronized (tasks) {
-      tasks.add(shard, task);
+  private final ScheduledThreadPoolExecutor workers;
+  private final List<ShardTasks> shards;
+  private int maxAdmittedCount;
+
+  HandlerPool(ScheduledThreadPoolExecutor workers, int shardCount) {
+    this.workers = workers;
+    shards = Stream.generate(ShardTasks::new).limit(shardCount).toList();
+    setOwnedShardCount(shardCount);
+  }
+
+  /** Sets the limit for {@code shardCount} shards; 0 leaves it unchanged. */
+  synchronized void setOwnedShardCount(int shardCount) {
+    int threadCount = workers.getCorePoolSize();
+    if (shardCount == 1) {
+      maxAdmittedCount = threadCount;
+    } else if (shardCount > 1) {
+      int reservedCount = Math.max(1, threadCount / RESERVED_THREAD_DIVISOR);
+      maxAdmittedCount = Math.max(1, threadCount - reservedCount);
     }
-    workers.execute(this::runNextTask);
+  }
+
+  synchronized void submitTask(int shard, Runnable task) {
+    shards.get(shard).waitingTasks.add(task);
+    admitTasks(shards.get(shard));
   }
 
   void scheduleTask(int shard, Runnable task, long delayNs) {
     workers.schedule(() -> submitTask(shard, task), delayNs, TimeUnit.NANOSECONDS);
   }
 
-  private void runNextTask() {
-    Runnable task;
-    synchronized (tasks) {
-      task = Objects.requireNonNull(tasks.poll());
+  private synchronized void admitTasks(ShardTasks shard) {
+    while (shard.admittedCount < maxAdmittedCount && !shard.waitingTasks.isEmpty()) {
+      Runnable task = shard.waitingTasks.remove();
+      shard.admittedCount++;
+      workers.execute(() -> runTask(shard, task));
     }
-    task.run();
+  }
+
+  private void runTask(ShardTasks shard, Runnable task) {
+    try {
+      task.run();
+    } finally {
+      finishTask(shard);
+    }
+  }
+
+  private synchronized void finishTask(ShardTasks shard) {
+    shard.admittedCount--;
+    admitTasks(shard);
   }
 }

@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -110,6 +112,28 @@ class GroupConsumerTest {
       }
       permits.release(1000);
       assertThat(handled.indexOf(expected)).isLessThan(900);
+    }
+  }
+
+  @Test
+  void blockedShardTakesAllThreadsOnlyIfTheMemberHasNoOther() {
+    var workers = new ScheduledThreadPoolExecutor(8, new ThreadPoolExecutor.DiscardPolicy());
+    var pool = new HandlerPool(workers, 2);
+    Semaphore permits = new Semaphore(0);
+    AtomicBoolean hasOtherShardRun = new AtomicBoolean();
+    try {
+      for (int index = 0; index < 20; index++) {
+        pool.submitTask(1, permits::acquireUninterruptibly);
+      }
+      pool.submitTask(0, () -> hasOtherShardRun.set(true));
+      waitUntil("the other shard's task runs", hasOtherShardRun::get);
+      waitUntil("6 handlers block", () -> permits.getQueueLength() == 6);
+      pool.setOwnedShardCount(1);
+      permits.release();
+      waitUntil("8 handlers block", () -> permits.getQueueLength() == 8);
+    } finally {
+      permits.release(20);
+      workers.shutdownNow();
     }
   }
 
