@@ -45,12 +45,49 @@ The guard does not parse `ALTER TABLE`. `information_schema` shows a waiting sta
 expressions, so adoption uses the same analysis. Only what the committed definition lacks is refused, which keeps older tables alterable.
 `DependentExpressionIT` compares each verdict on a stored column with the values that MySQL computes in three sessions.
 
-Two costs remain. An account statement that starts to wait just before that read blocks it, and its timeout of 5 s causes a failover; the guard
-therefore reads only tables that can have expressions. And two of the 16 came from a `sql_mode` change inside the transaction, which is not
-refused: that would exclude almost every expression on a `CHAR` column.
+One cost remains. An account statement that starts to wait just before that read blocks it, and its timeout of 5 s causes a failover; the guard
+therefore reads only tables that can have expressions.
 
 A second set of statements found that MySQL escapes backslashes in the `CREATE TABLE` that it generates for `CREATE TABLE ... SELECT`, but logs
 the session's `NO_BACKSLASH_ESCAPES`. Replicas got other `ENUM` labels and defaults. The feed clears that mode for generated statements.
+
+## The writer's `sql_mode`
+
+Two of those 16 differences came from a `sql_mode` change inside the transaction, of which the binlog has no trace. A trigger's stored mode is enough.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the definitions | It would exclude almost every expression on a `CHAR` or temporal column |
+| Feed the base columns and the logged value as two row events | Not built. The applier still recomputes indexed columns and before images (read in 8.0.40's `log_event.cc`) |
+| Search for a mode that reproduces the row, and log it | Not built. It needs the evaluation below plus a new log format |
+| Replay the events into a copy of the table with `BINLOG` | Exact, but not built. A write to a real table waits for the global read lock of a switchover, which waits for the unacknowledged commit |
+| Evaluate in a temporary table on the primary, and refuse a difference | Chosen. Tests run it under the global read lock, beside a waiting account statement and beside a waiting `ALTER` |
+
+The temporary table has the expressions as virtual columns. Rows are inserted under a permissive mode and selected under the transaction's,
+because a strict insert would change an old `2027-00-01` and refuse a harmless update. Values come from the row image's bytes. JSON is
+rebuilt with constructors, since its text turns the decimal `1.50` into a double. Above 256 KiB it is sent as text, so a verified expression
+that reads a decimal from such a document can be refused wrongly.
+
+`ExpressionVerifierIT` replays 560 seeded transactions through MySQL's applier, and each verdict must equal the outcome. Verification adds
+0.7, 0.9 and 1.5 ms to a lone commit, and lowers a large transaction from about 200,000 to 55,000 rows/s (three rounds, busy machine).
+An allowlist exempts common expressions. A test of the values, to skip the query for `DATE(dt)`, was not built: it would repeat MySQL's rules in Java.
+A promotion now waits for the dictionary query of all expressions, which took 121 ms for 2,000 tables beside the catalog's 53 ms (one run, busy machine).
+
+Wrong guesses, all found by the tests:
+
+- `STR_TO_DATE` takes its mode from the session that opened the table, not from the statement. On a replica that can be any reader, so such
+  rows are evaluated in two tables, opened under the most and the least permissive mode.
+- A session with `NO_BACKSLASH_ESCAPES` that opens a table misreads the literals of its expressions. The feed clears that mode in `BEGIN`,
+  and DDL may not add such a generated column.
+- A `TIME` of 24 hours or more can change each time that MySQL converts it to JSON, so it is sent as a string.
+- One flag for all tables with unread DDL made the guard read the dictionary too often, and hit the timeout above. It is a set of tables again.
+
+## Variables of `ALTER TABLE`
+
+A script compared all copies after 79 further groups of statements. `ADD COLUMN ... DEFAULT (n / 7)` and `DEFAULT (WEEK(d))` filled replicas
+differently, and are now refused from the statement's text. So did `insert_id` and `old_alter_table`, which are only documented. The binlog
+is the same with and without them, and the table is locked until the acknowledgment. Refusing every statement that they could affect would
+refuse each `MODIFY id INT AUTO_INCREMENT`. A full fix would log a checksum of the table after such a statement, and clone a copy that differs.
 
 ## Tablespace files
 

@@ -210,7 +210,8 @@ public final class ExpressionVerifier implements RowEventListener {
         dependency != null
             ? subject + " " + dependency.getCause() + "; " + dependency.getFix()
             : subject
-                + " has another result under the sql_mode of the transaction's first change, which"
-                + " replicas use; write the row with one sql_mode, also in triggers and routines");
+                + " has another result under the sql_mode of the transaction's first change or of another"
+                + " session that opens the table; use one sql_mode, also in triggers and routines, and"
+                + " pass no zero or invalid date to STR_TO_DATE");
   }
 }

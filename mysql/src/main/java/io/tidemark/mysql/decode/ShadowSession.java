@@ -4,6 +4,7 @@ import com.mysql.cj.jdbc.JdbcConnection;
 import io.tidemark.mysql.binlog.QueryEvent;
 import java.io.ByteArrayInputStream;
 import java.sql.Connection;
+import java.sql.DataTruncation;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -86,9 +87,19 @@ final class ShadowSession {
         evaluateRows(table, subtractionMode | ALLOW_INVALID_DATES_MODE, variables, rows);
     if (mismatch == null && (table.parsesDates() || subtractionMode != 0)) {
       long openMode = table.parsesDates() ? NO_ZERO_DATE_MODES : ALLOW_INVALID_DATES_MODE;
-      return evaluateRows(table, openMode, variables, rows);
+      return canOpenTable(table, openMode) ? evaluateRows(table, openMode, variables, rows) : null;
     }
     return mismatch;
+  }
+
+  /** A zero date literal keeps sessions with NO_ZERO_DATE from opening the table on any copy. */
+  private boolean canOpenTable(ShadowTable table, long openMode) throws SQLException {
+    try {
+      createTableIfAbsent(new TableKey(table.getColumnDefinitions(), openMode));
+      return true;
+    } catch (DataTruncation e) {
+      return false;
+    }
   }
 
   private @Nullable Mismatch evaluateRows(

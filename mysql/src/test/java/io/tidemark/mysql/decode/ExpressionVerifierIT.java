@@ -190,6 +190,14 @@ class ExpressionVerifierIT extends RecordingTest {
     assertThat(Set.copyOf(session.selectRows("t"))).hasSize(isRefused ? 2 : 1);
   }
 
+  @Test
+  void acceptsParsedDatesBesideAZeroDateLiteral() throws Exception {
+    session.recordEvents("SET sql_mode = ''");
+    createTable(
+        "CREATE TABLE t (s TEXT, g DATE AS (STR_TO_DATE(s, '%Y%m%d')) STORED, CHECK (g > '0000-00-00'))");
+    assertThat(findRefusal(session.recordEvents("INSERT INTO t SET s = '20270102'"))).isNull();
+  }
+
   /** A switchover or a backup holds that lock while it waits for the unacknowledged commits. */
   @Test
   void verifiesUnderTheGlobalReadLock() throws Exception {
