@@ -1,21 +1,13 @@
 package io.tidemark.client;
 
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,36 +51,7 @@ public record ClientConfig(
    * @throws IOException if the file is unreadable or invalid
    */
   public static ClientConfig load(Path file) throws IOException {
-    try {
-      ClientConfig config =
-          Json.MAPPER
-              .readerFor(ClientConfig.class)
-              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .readValue(Files.readAllBytes(file));
-      if (config == null) {
-        throw new IOException(file + ": expected a JSON object");
-      }
-      return config;
-    } catch (JsonProcessingException e) {
-
-      JsonLocation location = e.getLocation();
-      throw new IOException(
-          file + (location == null ? "" : ":" + location.getLineNr()) + ": " + describeError(e));
-    }
-  }
-
-  /** Jackson's messages quote the input, which contains secrets, so they are not passed on. */
-  private static String describeError(JsonProcessingException error) {
-    if (error.getCause() instanceof IllegalArgumentException invalidValue) {
-      return String.valueOf(invalidValue.getMessage());
-    }
-    if (error instanceof MismatchedInputException mismatch && !mismatch.getPath().isEmpty()) {
-      return mismatch.getPath().stream()
-          .map(JsonMappingException.Reference::getFieldName)
-          .filter(Objects::nonNull)
-          .collect(Collectors.joining(".", "field '", "' has a value of the wrong type"));
-    }
-    return "invalid JSON; check for a missing quote, an extra comma, a comment or a repeated field";
+    return ClientConfigParser.parseFile(file);
   }
 
   /** Returns the text of a {@code client.json} file, secrets included. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,8 +30,24 @@ class ClientConfigTest {
     assertThat(config + " " + config.mysql()).doesNotContain("secret");
   }
 
+  @Test
+  void readsEveryFieldAndIgnoresUnknownOnes() throws IOException {
+    ClientConfig base = loadConfig(VALID_JSON);
+    var gateways =
+        List.of(new ClientConfig.Gateway("a:1", true), new ClientConfig.Gateway("b:2", false));
+    var config = new ClientConfig("key", "admin", base.mysql(), "pem", base.shards(), gateways);
+
+    assertThat(loadConfig(config.toJson().replace("{", "{\"new\": [{\"id\": 1}], ")))
+        .isEqualTo(config);
+  }
+
   @ParameterizedTest
   @CsvSource({
+    "}]}]}, }]}]} {}, invalid JSON",
+    "}]}]}, }], invalid JSON",
+    "}]}]}, '}]}, null]}', field 'shards[]' is missing",
+    "}]}]}, '}, 7]}]}', field 'shards.nodes' has a value of the wrong type",
+    "\"app\", {}, field 'mysql.user' has a value of the wrong type",
     "api_key, apikey, field 'api_key' is missing",
     "\"secretkey\", secretkey, client.json:1: invalid JSON",
     "\"shard\": 0, \"shard\": 1, expected 0",

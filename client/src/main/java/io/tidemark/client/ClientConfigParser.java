@@ -1,0 +1,194 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses {@code client.json} with Jackson's streaming API, because initializing its data binding
+ * would double the time to a new process's first event. It ignores unknown fields. Not thread-safe.
+ */
+@SuppressWarnings("NullAway") // The records' constructors report the missing fields.
+final class ClientConfigParser {
+  /** Reads the value that starts at the current token. */
+  private interface ValueParser<T> {
+    T readValue() throws IOException;
+  }
+
+  private final JsonParser parser;
+
+  private ClientConfigParser(JsonParser parser) {
+    this.parser = parser;
+  }
+
+  static ClientConfig parseFile(Path file) throws IOException {
+    try (JsonParser parser = new JsonFactory().createParser(Files.readAllBytes(file))) {
+      parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+      String problem;
+      try {
+        return new ClientConfigParser(parser).readDocument();
+      } catch (IllegalArgumentException e) {
+        problem = e.getMessage();
+      } catch (JsonProcessingException e) {
+        // Jackson's messages quote the input, which contains secrets.
+        problem =
+            "invalid JSON; check for a missing quote, an extra comma, a comment or a repeated field";
+      }
+      throw new IOException(file + ":" + parser.currentLocation().getLineNr() + ": " + problem);
+    }
+  }
+
+  private ClientConfig readDocument() throws IOException {
+    if (parser.nextToken() != JsonToken.START_OBJECT) {
+      throw new IllegalArgumentException("expected a JSON object");
+    }
+    ClientConfig config = readConfig();
+    if (parser.nextToken() != null) {
+      throw new JsonParseException(parser, "content follows the JSON object");
+    }
+    return config;
+  }
+
+  private ClientConfig readConfig() throws IOException {
+    String apiKey = null;
+    String adminKey = null;
+    ClientConfig.MysqlAccount mysql = null;
+    String caCertificate = null;
+    List<ClientConfig.Shard> shards = null;
+    List<ClientConfig.Gateway> gateways = null;
+    while (moveToNextField()) {
+      switch (parser.currentName()) {
+        case "api_key" -> apiKey = readText();
+        case "admin_key" -> adminKey = readText();
+        case "mysql" -> mysql = readObject(this::readMysqlAccount);
+        case "ca_certificate" -> caCertificate = readText();
+        case "shards" -> shards = readObjects(this::readShard);
+        case "gateways" -> gateways = readObjects(this::readGateway);
+        default -> parser.skipChildren();
+      }
+    }
+    return new ClientConfig(apiKey, adminKey, mysql, caCertificate, shards, gateways);
+  }
+
+  private ClientConfig.MysqlAccount readMysqlAccount() throws IOException {
+    String user = null;
+    String password = null;
+    while (moveToNextField()) {
+      switch (parser.currentName()) {
+        case "user" -> user = readText();
+        case "password" -> password = readText();
+        default -> parser.skipChildren();
+      }
+    }
+    return new ClientConfig.MysqlAccount(user, password);
+  }
+
+  private ClientConfig.Shard readShard() throws IOException {
+    int shard = 0;
+    List<ClientConfig.Node> nodes = null;
+    while (moveToNextField()) {
+      switch (parser.currentName()) {
+        case "shard" -> shard = readInt();
+        case "nodes" -> nodes = readObjects(this::readNode);
+        default -> parser.skipChildren();
+      }
+    }
+    return new ClientConfig.Shard(shard, nodes);
+  }
+
+  private ClientConfig.Node readNode() throws IOException {
+    String id = null;
+    String address = null;
+    String httpUrl = null;
+    String mysqlAddress = null;
+    while (moveToNextField()) {
+      switch (parser.currentName()) {
+        case "id" -> id = readText();
+        case "address" -> address = readText();
+        case "http_url" -> httpUrl = readText();
+        case "mysql_address" -> mysqlAddress = readText();
+        default -> parser.skipChildren();
+      }
+    }
+    return new ClientConfig.Node(id, address, httpUrl, mysqlAddress);
+  }
+
+  private ClientConfig.Gateway readGateway() throws IOException {
+    String address = null;
+    boolean usesTls = false;
+    while (moveToNextField()) {
+      switch (parser.currentName()) {
+        case "address" -> address = readText();
+        case "tls" -> usesTls = readBoolean();
+        default -> parser.skipChildren();
+      }
+    }
+    return new ClientConfig.Gateway(address, usesTls);
+  }
+
+  /** Moves to the object's next value that is not null, or returns false at its end. */
+  private boolean moveToNextField() throws IOException {
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      if (parser.nextToken() != JsonToken.VALUE_NULL) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private <T> @Nullable T readObject(ValueParser<T> fieldParser) throws IOException {
+    if (parser.hasToken(JsonToken.VALUE_NULL)) {
+      return null;
+    }
+    checkType(parser.hasToken(JsonToken.START_OBJECT));
+    return fieldParser.readValue();
+  }
+
+  private <T> List<T> readObjects(ValueParser<T> fieldParser) throws IOException {
+    checkType(parser.hasToken(JsonToken.START_ARRAY));
+    List<T> elements = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      elements.add(readObject(fieldParser));
+    }
+    return elements;
+  }
+
+  private String readText() throws IOException {
+    checkType(parser.currentToken().isScalarValue());
+    return parser.getText();
+  }
+
+  private int readInt() throws IOException {
+    try {
+      return Integer.parseInt(readText());
+    } catch (NumberFormatException e) {
+      throw createTypeError();
+    }
+  }
+
+  private boolean readBoolean() throws IOException {
+    String text = readText();
+    checkType(text.equals("true") || text.equals("false"));
+    return text.equals("true");
+  }
+
+  private void checkType(boolean isExpectedType) {
+    if (!isExpectedType) {
+      throw createTypeError();
+    }
+  }
+
+  private IllegalArgumentException createTypeError() {
+    String pointer = parser.getParsingContext().pathAsPointer().toString();
+    String path = pointer.replaceAll("/\\d+", "").substring(1).replace('/', '.');
+    return new IllegalArgumentException("field '" + path + "' has a value of the wrong type");
+  }
+}
