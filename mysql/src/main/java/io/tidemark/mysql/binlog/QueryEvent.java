@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A statement in the binlog: DDL or transaction control. Immutable. */
@@ -26,6 +27,7 @@ public final class QueryEvent {
 
   private static final int STATUS_LENGTH_OFFSET = 11;
   private static final int CHARSET_BYTES = 6;
+  private static final byte[] BEGIN_BYTES = "BEGIN".getBytes(StandardCharsets.US_ASCII);
 
   private final String database;
   private final int errorCode;
@@ -90,6 +92,26 @@ public final class QueryEvent {
   public static QueryEvent parse(BinlogEvent event) {
     boolean usesTemporaryTable = (event.getFlags() & USES_TEMPORARY_TABLE_FLAG) != 0;
     return event.parseBody(body -> new QueryEvent(body, usesTemporaryTable));
+  }
+
+  /** Returns whether the statement of {@code event} is {@code BEGIN}, without parsing the rest. */
+  public static boolean isBegin(BinlogEvent event) {
+    ByteBuffer body = event.getBody();
+    int statusOffset = STATUS_LENGTH_OFFSET + Short.BYTES;
+    if (body.limit() < statusOffset) {
+      return false;
+    }
+    int databaseOffset = statusOffset + Short.toUnsignedInt(body.getShort(STATUS_LENGTH_OFFSET));
+    int offset = databaseOffset + Byte.toUnsignedInt(body.get(THREAD_ID_AND_DURATION_BYTES)) + 1;
+    int endOffset = event.getBodyOffset() + body.limit();
+    return offset + BEGIN_BYTES.length == body.limit()
+        && Arrays.equals(
+            event.getArray(),
+            endOffset - BEGIN_BYTES.length,
+            endOffset,
+            BEGIN_BYTES,
+            0,
+            BEGIN_BYTES.length);
   }
 
   /**

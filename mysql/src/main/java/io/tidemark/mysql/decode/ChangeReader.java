@@ -131,8 +131,11 @@ public final class ChangeReader implements AutoCloseable {
           EventType.DELETE_ROWS ->
           rows =
               new RowsEventReader(event, events.getUnfinishedEvent(), statementTableMaps, catalog);
-      case EventType.QUERY ->
+      case EventType.QUERY -> {
+        if (!QueryEvent.isBegin(event)) {
           StatementDecoder.decodeChanges(QueryEvent.parse(event), catalog, pendingChanges);
+        }
+      }
       case EventType.GTID,
           EventType.GTID_TAGGED,
           EventType.XID,
