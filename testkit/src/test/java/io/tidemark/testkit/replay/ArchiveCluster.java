@@ -94,6 +94,17 @@ final class ArchiveCluster {
     return new ProcessBuilder(command);
   }
 
+  ProcessBuilder createFreshConsumer(StartPosition from, long eventCount) {
+    return new ProcessBuilder(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "--enable-native-access=ALL-UNNAMED",
+        "--class-path=" + System.getProperty("java.class.path"),
+        FreshConsumer.class.getName(),
+        configFile.toString(),
+        from.toString(),
+        Long.toString(eventCount));
+  }
+
   /** Receives row events until {@code maxCount} or {@code deadline}, and returns their count. */
   long consumeRows(ClientConfig.Node node, StartPosition from, long maxCount, Instant deadline)
       throws InterruptedException {

@@ -23,12 +23,21 @@ public final class CatchUpBenchmark {
 
   /**
    * Arguments: those of {@link ArchiveCluster}, the events per pass, and cases such as {@code
-   * java:earliest}, {@code http:snapshot} or {@code tail:earliest}.
+   * java:earliest}, {@code http:snapshot} or {@code tail:earliest}. {@code process:earliest} starts
+   * a {@link FreshConsumer} for each pass, and {@code traffic:30s} only runs live traffic.
    */
   public static void main(String[] arguments) throws Exception {
     var benchmark = new CatchUpBenchmark(new ArchiveCluster(arguments));
     for (String name : List.of(arguments).subList(3, arguments.length)) {
       String[] parts = name.split(":", 2);
+      if (parts[0].equals("traffic")) {
+        runProcess(
+            benchmark
+                .cluster
+                .createCommand("bench", "--consumers=6", "--orders=20000", "--duration=" + parts[1])
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD));
+        continue;
+      }
       StartPosition from = StartPosition.parse(parts[1]);
       long eventCount = Long.parseLong(arguments[2]);
       if (from.equals(StartPosition.snapshot())) {
@@ -48,6 +57,7 @@ public final class CatchUpBenchmark {
       throws IOException, InterruptedException {
     switch (consumer) {
       case "java" -> cluster.consumeRows(replica, from, eventCount, Instant.MAX);
+      case "process" -> runProcess(cluster.createFreshConsumer(from, eventCount).inheritIO());
       case "http" -> consumeWithHttp(from, eventCount);
       case "tail" -> consumeWithTail(from, eventCount);
       default -> throw new IllegalArgumentException("unknown consumer '" + consumer + "'");
@@ -73,16 +83,17 @@ public final class CatchUpBenchmark {
 
   private void consumeWithTail(StartPosition from, long eventCount)
       throws IOException, InterruptedException {
-    int exitStatus =
+    runProcess(
         cluster
             .createCommand(
                 "tail", "--table=" + OrderArchive.TABLE, "--from=" + from, "--limit=" + eventCount)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start()
-            .waitFor();
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD));
+  }
+
+  private static void runProcess(ProcessBuilder process) throws IOException, InterruptedException {
+    int exitStatus = process.redirectError(ProcessBuilder.Redirect.INHERIT).start().waitFor();
     if (exitStatus != 0) {
-      throw new IOException("tail ended with exit status " + exitStatus);
+      throw new IOException(process.command() + " ended with exit status " + exitStatus);
     }
   }
 }
