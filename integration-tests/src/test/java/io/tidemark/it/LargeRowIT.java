@@ -2,7 +2,6 @@ package io.tidemark.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
@@ -11,10 +10,9 @@ import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.json.EventJson;
-import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.json.EventJsonWriter;
 import io.tidemark.protocol.row.Row;
-import java.io.StringWriter;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -112,12 +110,13 @@ class LargeRowIT {
     assertValue(event.after(), after);
     assertValue(client.readRow(event), after);
 
-    StringWriter expectedLine = new StringWriter();
-    try (JsonGenerator generator = Json.MAPPER.createGenerator(expectedLine)) {
-      EventJson.writeEvent(generator, event, null, false);
+    var expectedBytes = new ByteArrayOutputStream();
+    try (var writer = new EventJsonWriter(expectedBytes, false)) {
+      writer.writeEvent(event, null);
     }
+    String expectedLine = expectedBytes.toString(StandardCharsets.UTF_8).stripTrailing();
     for (FutureTask<String> line : lines) {
-      assertThat(line.get().contentEquals(expectedLine.getBuffer())).as("equal JSON").isTrue();
+      assertThat(line.get().equals(expectedLine)).as("equal JSON").isTrue();
     }
   }
 

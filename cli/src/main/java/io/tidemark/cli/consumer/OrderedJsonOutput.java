@@ -1,7 +1,6 @@
 package io.tidemark.cli.consumer;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import io.tidemark.protocol.json.Json;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,17 +19,20 @@ final class OrderedJsonOutput implements AutoCloseable {
 
   private static final int MAX_PENDING_COUNT = 6;
   private static final int EXPECTED_LINE_BYTES = 600;
+  private static final int MAX_REUSED_BUFFER_BYTES = 1 << 20;
 
   /** Writes whole lines. It runs on any thread. */
   interface Block {
-    void writeTo(JsonGenerator generator) throws IOException;
+    void writeTo(OutputStream target) throws IOException;
   }
 
   private final OutputStream output;
   private final Queue<CompletableFuture<ByteArrayOutputStream>> pendingBlocks = new ArrayDeque<>();
+  // Together with pendingBlocks, at most MAX_PENDING_COUNT.
+  private final Queue<ByteArrayOutputStream> freeBuffers = new ArrayDeque<>();
 
   OrderedJsonOutput(OutputStream output) {
-    this.output = output;
+    this.output = new BufferedOutputStream(output);
   }
 
   void addBlock(int lineCount, Block block) throws IOException {
@@ -42,10 +44,13 @@ final class OrderedJsonOutput implements AutoCloseable {
     if (pendingBlocks.size() == MAX_PENDING_COUNT) {
       writeOldestBlock();
     }
+    ByteArrayOutputStream buffer =
+        freeBuffers.isEmpty()
+            ? new ByteArrayOutputStream(lineCount * EXPECTED_LINE_BYTES)
+            : freeBuffers.remove();
     pendingBlocks.add(
         CompletableFuture.supplyAsync(
             () -> {
-              var buffer = new ByteArrayOutputStream(lineCount * EXPECTED_LINE_BYTES);
               formatBlock(block, buffer);
               return buffer;
             }));
@@ -56,8 +61,13 @@ final class OrderedJsonOutput implements AutoCloseable {
     if (pendingBlocks.isEmpty()) {
       return false;
     }
-    pendingBlocks.remove().join().writeTo(output);
+    ByteArrayOutputStream buffer = pendingBlocks.remove().join();
+    buffer.writeTo(output);
     output.flush();
+    if (buffer.size() <= MAX_REUSED_BUFFER_BYTES) {
+      buffer.reset();
+      freeBuffers.add(buffer);
+    }
     return true;
   }
 
@@ -74,9 +84,9 @@ final class OrderedJsonOutput implements AutoCloseable {
   }
 
   private static void formatBlock(Block block, OutputStream target) {
-    try (JsonGenerator generator = Json.MAPPER.createGenerator(target)) {
-      generator.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET).setRootValueSeparator(null);
-      block.writeTo(generator);
+    try {
+      block.writeTo(target);
+      target.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,6 +1,5 @@
 package io.tidemark.cli.consumer;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
@@ -12,7 +11,7 @@ import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.json.EventJson;
+import io.tidemark.protocol.json.EventJsonWriter;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.time.Duration;
@@ -124,29 +123,29 @@ public final class TailCommand extends BaseCommand {
     int eventCount = (int) Math.min(batch.events().size(), remainingEventCount);
     remainingEventCount -= eventCount;
     output.addBlock(
-        eventCount, generator -> writeBatch(generator, batch, eventCount, previousProgress));
+        eventCount,
+        target -> {
+          try (var writer = new EventJsonWriter(target, isInt64AsString)) {
+            writeBatch(writer, batch, eventCount, previousProgress);
+          }
+        });
   }
 
   private void writeBatch(
-      JsonGenerator generator,
+      EventJsonWriter writer,
       EventBatch batch,
       int eventCount,
       @Nullable SnapshotProgress previousProgress)
       throws IOException {
     if (batch.events().isEmpty() && printsHeartbeats) {
-      EventJson.writeHeartbeat(generator, batch.resumeToken(), batch.snapshot());
-      generator.writeRaw('\n');
+      writer.writeHeartbeat(batch.resumeToken(), batch.snapshot());
     }
     for (int index = 0; index < eventCount; index++) {
       // A batch's cursor resumes after its last event, so it would skip rows on an earlier one.
       boolean isLast = index == batch.events().size() - 1;
-      EventJson.writeEvent(
-          generator,
+      writer.writeEvent(
           batch.events().get(index),
-          isLast || batch.snapshot() == null ? batch.snapshot() : previousProgress,
-          isInt64AsString);
-      generator.writeRaw('\n');
+          isLast || batch.snapshot() == null ? batch.snapshot() : previousProgress);
     }
-    generator.flush();
   }
 }

@@ -26,9 +26,9 @@ class OrderedJsonOutputTest {
         long delayNs = random.nextInt(1_000_000);
         output.addBlock(
             random.nextInt(10 * OrderedJsonOutput.MIN_PARALLEL_LINE_COUNT),
-            generator -> {
+            target -> {
               LockSupport.parkNanos(delayNs);
-              generator.writeRaw(line);
+              target.write(line.getBytes(UTF_8));
             });
       }
     }

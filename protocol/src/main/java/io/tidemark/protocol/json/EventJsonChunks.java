@@ -1,6 +1,5 @@
 package io.tidemark.protocol.json;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.row.Column;
@@ -16,10 +15,11 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Produces the output of {@link EventJson#writeEvent} in chunks on demand, so that the memory
+ * Produces the output of {@link EventJsonWriter#writeEvent} in chunks on demand, so that the memory
  * beyond the event's rows is constant. Not thread-safe.
  */
 public final class EventJsonChunks implements Iterator<byte[]> {
@@ -33,22 +33,20 @@ public final class EventJsonChunks implements Iterator<byte[]> {
 
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private final Deque<Step> steps = new ArrayDeque<>();
-  private final JsonGenerator generator;
+  private final EventJsonWriter writer;
+  private final JsonOutput json;
   private final boolean int64AsString;
 
-  /** Takes the parameters of {@link EventJson#writeEvent}. */
+  /** Takes the parameters of {@link EventJsonWriter#writeEvent}. */
   public EventJsonChunks(
       ChangeEvent event, @Nullable SnapshotProgress snapshot, boolean int64AsString) {
     this.int64AsString = int64AsString;
-    try {
-      generator = Json.MAPPER.createGenerator(output);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    steps.add(() -> EventJson.writeFieldsBeforeRows(generator, event, snapshot, int64AsString));
-    addRow("before", event.before());
-    addRow("after", event.after());
-    steps.add(() -> EventJson.writeFieldsAfterRows(generator, event));
+    writer = new EventJsonWriter(output, int64AsString);
+    json = writer.getOutput();
+    steps.add(() -> writer.writeFieldsBeforeRows(event, snapshot));
+    addRow(EventJsonWriter.BEFORE, event.before());
+    addRow(EventJsonWriter.AFTER, event.after());
+    steps.add(() -> writer.writeFieldsAfterRows(event));
   }
 
   @Override
@@ -62,7 +60,7 @@ public final class EventJsonChunks implements Iterator<byte[]> {
     try {
       do {
         steps.remove().write();
-        generator.flush();
+        json.drainBuffer();
       } while (hasNext() && output.size() < CHUNK_LENGTH);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -70,29 +68,30 @@ public final class EventJsonChunks implements Iterator<byte[]> {
     return output.toByteArray();
   }
 
-  private void addRow(String fieldName, @Nullable Row row) {
+  private void addRow(byte[] prefix, @Nullable Row row) {
+    steps.add(() -> json.write(prefix));
     if (row == null) {
-      steps.add(() -> generator.writeNullField(fieldName));
+      steps.add(() -> json.write(EventJsonWriter.NULL));
       return;
     }
-    steps.add(() -> generator.writeObjectFieldStart(fieldName));
+    steps.add(() -> json.write('{'));
     ValueReader values = row.openReader();
-    for (Column column : row.getSchema().getColumns()) {
-      steps.add(() -> writeField(column, values));
-    }
-    steps.add(generator::writeEndObject);
+    IntStream.range(0, row.getSchema().getColumnCount())
+        .forEach(
+            index -> steps.add(() -> writeField(row.getSchema().getColumn(index), index, values)));
+    steps.add(() -> json.write('}'));
   }
 
-  private void writeField(Column column, ValueReader values) throws IOException {
+  private void writeField(Column column, int index, ValueReader values) throws IOException {
+    writer.writeFieldName(column, index);
     ValueKind kind = values.next();
     if ((kind != ValueKind.TEXT && kind != ValueKind.BYTES)
         || values.getPayloadLength() <= CHUNK_LENGTH) {
-      RowJson.writeField(generator, column, values, int64AsString);
+      json.writeValue(column, values, int64AsString);
       return;
     }
-    generator.writeFieldName(column.name());
-    generator.writeRawValue("\"");
-    steps.addFirst(() -> generator.writeRaw('"'));
+    json.write('"');
+    steps.addFirst(() -> json.write('"'));
     steps.addFirst(
         kind == ValueKind.TEXT
             ? () -> writeText(RowJson.openText(values))

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * that does not fit the schema throws {@link IllegalArgumentException}. Thread-safe.
  */
 public final class RowJson {
-  private static final JsonFactory JSON_FACTORY = new JsonFactory();
+  static final JsonFactory JSON_FACTORY = new JsonFactory();
 
   /** The widest integer that a JavaScript number represents exactly. */
   private static final int MAX_SAFE_INTEGER_BITS = 53;
@@ -102,20 +102,20 @@ public final class RowJson {
     generator.writeStartObject();
     for (Column column : columns) {
       reader.next();
-      writeField(generator, column, reader, int64AsString);
+      generator.writeFieldName(column.name());
+      writeValue(generator, column, reader, int64AsString);
     }
     generator.writeEndObject();
   }
 
-  /** Writes the current value of {@code reader} as the field of {@code column}. */
-  static void writeField(
+  /** Writes the current value of {@code reader} as a value of {@code column}. */
+  static void writeValue(
       JsonGenerator generator, Column column, ValueReader reader, boolean int64AsString)
       throws IOException {
-    generator.writeFieldName(column.name());
     if (reader.getKind() != ValueKind.NULL && int64AsString && isWideInteger(column)) {
       generator.writeString(reader.getString());
     } else {
-      writeValue(generator, reader);
+      writeByKind(generator, reader);
     }
   }
 
@@ -127,12 +127,12 @@ public final class RowJson {
     return new InputStreamReader(utf8, StandardCharsets.UTF_8);
   }
 
-  private static boolean isWideInteger(Column column) {
+  static boolean isWideInteger(Column column) {
     return column.type() == ColumnType.BIGINT
         || (column.type() == ColumnType.BIT && column.precision() > MAX_SAFE_INTEGER_BITS);
   }
 
-  private static void writeValue(JsonGenerator generator, ValueReader reader) throws IOException {
+  private static void writeByKind(JsonGenerator generator, ValueReader reader) throws IOException {
     switch (reader.getKind()) {
       case NULL -> generator.writeNull();
       case INTEGER -> generator.writeNumber(reader.getLong());

@@ -2,7 +2,6 @@ package io.tidemark.protocol.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
@@ -50,8 +49,8 @@ class EventJsonChunksTest {
             null,
             new TransactionInfo("uuid:9", 1000, 1));
     var expected = new ByteArrayOutputStream();
-    try (JsonGenerator generator = Json.MAPPER.createGenerator(expected)) {
-      EventJson.writeEvent(generator, event, null, int64AsString);
+    try (var writer = new EventJsonWriter(expected, int64AsString)) {
+      writer.writeEvent(event, null);
     }
 
     var actual = new ByteArrayOutputStream();

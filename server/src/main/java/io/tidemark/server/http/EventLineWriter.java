@@ -1,13 +1,11 @@
 package io.tidemark.server.http;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.json.EventJson;
 import io.tidemark.protocol.json.EventJsonChunks;
-import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.json.EventJsonWriter;
 import io.tidemark.server.stream.BatchEncoder;
 import io.tidemark.server.stream.Delivery;
 import java.io.IOException;
@@ -17,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Frames events as newline-delimited JSON or as server-sent events. Not thread-safe. */
 final class EventLineWriter {
+  private interface Line {
+    void writeTo(EventJsonWriter writer) throws IOException;
+  }
+
   private final boolean isServerSent;
   private final boolean isSingleShard;
   private final boolean isInt64AsString;
@@ -53,24 +55,21 @@ final class EventLineWriter {
   void writeEvent(StreamOutput output, ChangeEvent event, @Nullable SnapshotProgress snapshot) {
     Object resumePosition = snapshot == null ? event.token() : snapshot.cursor();
     if (!BatchEncoder.hasLargeRows(event)) {
-      writeLine(
-          output,
-          resumePosition,
-          generator -> EventJson.writeEvent(generator, event, snapshot, isInt64AsString));
+      writeLine(output, resumePosition, writer -> writer.writeEvent(event, snapshot));
       return;
     }
     if (isServerSent) {
       writePrefix(output, resumePosition);
     }
     output.writeChunks(new EventJsonChunks(event, snapshot, isInt64AsString));
-    writeText(output, isServerSent ? "\n\n" : "\n");
+    writeSuffix(output);
   }
 
   void writeHeartbeat(StreamOutput output, Token token, @Nullable SnapshotProgress snapshot) {
     writeLine(
         output,
         snapshot == null ? token : snapshot.cursor(),
-        generator -> EventJson.writeHeartbeat(generator, token, snapshot));
+        writer -> writer.writeHeartbeat(token, snapshot));
   }
 
   void writeError(StreamOutput output, TidemarkException error) {
@@ -78,16 +77,21 @@ final class EventLineWriter {
     writeText(output, isServerSent ? "data: " + line + "\n" : line);
   }
 
-  private void writeLine(
-      StreamOutput output, Object resumePosition, ApiResponse.JsonWriter writer) {
+  private void writeLine(StreamOutput output, Object resumePosition, Line line) {
     if (isServerSent) {
       writePrefix(output, resumePosition);
     }
-    try (JsonGenerator generator = Json.MAPPER.getFactory().createGenerator(output)) {
-      writer.writeTo(generator);
-      generator.writeRaw(isServerSent ? "\n\n" : "\n");
+    try (var writer = new EventJsonWriter(output, isInt64AsString)) {
+      line.writeTo(writer);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    writeSuffix(output);
+  }
+
+  private void writeSuffix(StreamOutput output) {
+    if (isServerSent) {
+      output.write('\n');
     }
   }
 

@@ -1,19 +1,16 @@
 package io.tidemark.server.stream;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.json.EventJson;
-import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.json.EventJsonWriter;
 import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.server.stream.EncodedBatch.EventHeader;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,7 +40,7 @@ public final class BatchEncoder {
   private final ByteBuf buffer;
   private final boolean usesThreadBuffer;
   private final List<EventHeader> headers = new ArrayList<>();
-  private @Nullable JsonGenerator generator;
+  private @Nullable EventJsonWriter jsonWriter;
   private @Nullable LargeEvent largeEvent;
 
   private BatchEncoder(EventFormat format, ByteBuf buffer, boolean usesThreadBuffer) {
@@ -122,9 +119,9 @@ public final class BatchEncoder {
   }
 
   EncodedBatch build(Token endToken) {
-    if (generator != null) {
+    if (jsonWriter != null) {
       try {
-        generator.close();
+        jsonWriter.close();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -158,24 +155,18 @@ public final class BatchEncoder {
   }
 
   private void addJson(ChangeEvent event) throws IOException {
+    boolean int64AsString = format == EventFormat.JSON_INT64_AS_STRING;
     if (countValueBytes(event) >= LARGE_EVENT_BYTES) {
       var counter = new CountingOutputStream();
-      try (JsonGenerator countingGenerator = Json.MAPPER.createGenerator(counter)) {
-        writeJsonLine(countingGenerator, event);
+      try (var countingWriter = new EventJsonWriter(counter, int64AsString)) {
+        countingWriter.writeEvent(event, null);
       }
       reserveBytes(counter.getByteCount());
     }
-    if (generator == null) {
-      generator = Json.MAPPER.createGenerator((OutputStream) new ByteBufOutputStream(buffer));
-      generator.setRootValueSeparator(null);
+    if (jsonWriter == null) {
+      jsonWriter = new EventJsonWriter(new ByteBufOutputStream(buffer), int64AsString);
     }
-    writeJsonLine(generator, event);
-  }
-
-  private void writeJsonLine(JsonGenerator output, ChangeEvent event) throws IOException {
-    EventJson.writeEvent(output, event, null, format == EventFormat.JSON_INT64_AS_STRING);
-    output.writeRaw('\n');
-    output.flush();
+    jsonWriter.writeEvent(event, null);
   }
 
   private void reserveBytes(long byteCount) {
