@@ -68,3 +68,49 @@ Seed 1000200 reported 63,783 rows that the consumer group never handled, which f
 The start token was position 27 and the first workload event 29 on both shards, instead of 28. In a running cluster with that gap on one shard,
 position 28 was a second start marker: `writeMarker` writes again whenever a poll returns without the marker, probably here with the table's DDL event.
 `GroupObserver` took any marker for the end and closed the group. It now ends only at the end marker.
+
+## Where the late events waited
+
+The failure was reproduced on `fb304de` with one cluster, pauses in a rewind or promotion and kills of a primary. Each node had two observers in
+the same JVM: the original, on the JDK's `HttpClient`, and a copy that read a blocking socket. Five clusters in one JVM were imitated with a
+session at nice 7, which has a fifth of the scheduling weight. The delays exclude each shard's own faults. Each row is one run.
+
+| Cores, the clients' weight | Run-queue wait per wake-up in ms: clients, nodes | `HttpClient`: worst, events above 5 s | Blocking socket | Java consumers |
+| --- | --- | --- | --- | --- |
+| 6, 1 | 2.05, 0.62 | 1.0 s, 0 | 0.4 s, 0 | 0.7 s, 0 |
+| 6, 1/5 | 3.20, 0.32 | 1.7 s, 0 | 0.9 s, 0 | 1.1 s, 0 |
+| 4, 1/5 | 6.64, 0.36 | **9.0 s, 10,096** | 2.7 s, 0 | 2.0 s, 0 |
+| 4, 1 | 6.34, 0.79 | 3.6 s, 0 | 0.8 s, 0 | 0.8 s, 0 |
+| 4, 1, no wait for the history's lock | 7.81, 0.86 | **7.9 s, 2,228** | 1.6 s, 0 | 1.4 s, 0 |
+
+Both bold runs failed promise 6 as the campaign had, with the stream of the node paused in its rewind. The events waited in the test client:
+
+- **`HttpClient` is the cause.** It passes each socket read of 16 KiB, about 18 events, through its selector and executor threads to the reader, in
+  lock-step. Late observers received 130 to 1,000 events/s and used 1% of a core. Whenever one reconnected more than 1.5 s late, a separate process
+  requested the same token from the same node. In the third row it caught up in 106 ms at the median of 110 probes, with 2,651 events. In the last row
+  it read 4,603 events in 121 ms, while the observer needed 10 s to catch up. The slowest probes took 5 s, at the start and during faults,
+  because a probe also waits until the writers are back on schedule.
+- **The scheduler magnifies it.** Linux's autogroups give each session an equal weight. Every node, MySQL server and gateway is a session, so
+  the clients of five clusters had one share in 66, although they use about a quarter of the CPU time.
+- **The history's lock adds to it.** Late observers spent up to 40% of their time in `append`, and up to 16% without the wait for the lock.
+  Removing that wait did not prevent the failure.
+
+The guess that the node's pacing or fairness delayed the stream was wrong, and so was the first reproduction, whose 6 cores left too much slack.
+
+The replacement reads streams from a blocking socket, runs each cluster's clients in their own JVM and session, and appends without waiting.
+The 5 s limit, the seeds, the schedules, the workload and the 1 s between faults are unchanged. Waiting for the observers between faults was
+rejected, because it would hide a node that replays slowly. `IsolationCheckIT` pauses one replica of the other shard for 5.5 s and gets 504 violations.
+
+That test's first run, on cores shared with builds, reported a Java consumer instead, which had been up to 20 s late since the JVM's start. The wait before
+the first fault had covered only the HTTP streams, until then the slowest clients. It now includes the Java consumers' read-backs.
+
+## Profiles
+
+New scenarios in the existing list would have changed every seed's shuffle, so they are in separate profiles. Each has run on JDK 25 without a
+violation: 18 faults of `clients`, 20 of `eviction`, and twice 7 of `production`.
+
+- In the first `clients` run, the cluster passed although every write to the cascading tables failed with `No database selected`. The required count of
+  cascade events exposed that.
+- `production` never reached its first fault on cores shared with builds, where it committed about 350 tx/s a shard. On 14 cores with the default key
+  skew it passed, but with a median commit latency of 5 s. The hottest row then takes 105 serial commits a second, so the profile now has the skew
+  of the sizing benchmark. With that, another seed and no loop disks, the median was 15 ms.

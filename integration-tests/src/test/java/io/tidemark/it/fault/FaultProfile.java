@@ -50,11 +50,11 @@ enum FaultProfile {
                 "multi_key_reads",
                 "gateway_multi_key_reads",
                 "counter_reads"));
-    // Frequent cache misses suspend the batching that lets MySQL fall behind the cache.
-    if (this != EVICTION) {
+    if (this == NODES) {
+      // Elsewhere, reads of uncached tables suspend the batching that leaves MySQL behind the
+      // cache.
       names.add("queries_behind_cache");
-    }
-    if (this != NODES) {
+    } else {
       Collections.addAll(names, "key_events", "single_server_reads");
       if (Runtime.version().feature() >= 21) {
         names.add("zgc_nodes");
