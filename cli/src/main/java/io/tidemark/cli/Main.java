@@ -25,6 +25,7 @@ import io.tidemark.cli.operator.ReplaceNodeCommand;
 import io.tidemark.cli.operator.RollingRestartCommand;
 import io.tidemark.cli.operator.StatusCommand;
 import io.tidemark.cli.operator.SwitchoverCommand;
+import io.tidemark.client.NettyTransport;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
@@ -93,8 +94,16 @@ public final class Main {
 
   private Main() {}
 
-  public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+  public static void main(String[] arguments) throws InterruptedException {
+    // Initializing Netty concurrently with picocli saves 0.1 s. See journal/catch-up.md.
+    Thread transportLoader = new Thread(NettyTransport::getChannelClass, "tidemark-preload");
+    if (arguments.length > 0 && arguments[0].equals("tail")) {
+      transportLoader.start();
+    }
+    CommandLine commandLine = createCommandLine(arguments);
+    // Two threads that initialize Netty's classes could deadlock.
+    transportLoader.join();
+    System.exit(commandLine.execute(arguments));
   }
 
   /**
