@@ -3,6 +3,7 @@
 # creates the cluster and logs EVENT_COUNT events; later calls reuse them.
 #
 #   replay.sh DATA_DIRECTORY EVENT_COUNT CatchUp java:earliest http:snapshot tail:earliest
+#   replay.sh DATA_DIRECTORY EVENT_COUNT CatchUp traffic:30s process:earliest
 #   replay.sh DATA_DIRECTORY EVENT_COUNT Interference ROUND_COUNT 0:latest 4:snapshot 1:earliest
 #   replay.sh DATA_DIRECTORY EVENT_COUNT LongLog DURATION_SECONDS
 #   replay.sh DATA_DIRECTORY EVENT_COUNT Fairness REPLAY_COUNT

@@ -2,8 +2,8 @@ package io.tidemark.protocol.json;
 
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.SnapshotProgress;
-import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.row.ValueKind;
 import io.tidemark.protocol.row.ValueReader;
 import java.io.ByteArrayOutputStream;
@@ -33,7 +33,6 @@ public final class EventJsonChunks implements Iterator<byte[]> {
 
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private final Deque<Step> steps = new ArrayDeque<>();
-  private final EventJsonWriter writer;
   private final JsonOutput json;
   private final boolean int64AsString;
 
@@ -41,7 +40,7 @@ public final class EventJsonChunks implements Iterator<byte[]> {
   public EventJsonChunks(
       ChangeEvent event, @Nullable SnapshotProgress snapshot, boolean int64AsString) {
     this.int64AsString = int64AsString;
-    writer = new EventJsonWriter(output, int64AsString);
+    var writer = new EventJsonWriter(output, int64AsString);
     json = writer.getOutput();
     steps.add(() -> writer.writeFieldsBeforeRows(event, snapshot));
     addRow(EventJsonWriter.BEFORE, event.before());
@@ -71,23 +70,22 @@ public final class EventJsonChunks implements Iterator<byte[]> {
   private void addRow(byte[] prefix, @Nullable Row row) {
     steps.add(() -> json.write(prefix));
     if (row == null) {
-      steps.add(() -> json.write(EventJsonWriter.NULL));
+      steps.add(() -> json.write(JsonOutput.NULL));
       return;
     }
     steps.add(() -> json.write('{'));
     ValueReader values = row.openReader();
     IntStream.range(0, row.getSchema().getColumnCount())
-        .forEach(
-            index -> steps.add(() -> writeField(row.getSchema().getColumn(index), index, values)));
+        .forEach(index -> steps.add(() -> writeField(row.getSchema(), index, values)));
     steps.add(() -> json.write('}'));
   }
 
-  private void writeField(Column column, int index, ValueReader values) throws IOException {
-    writer.writeFieldName(column, index);
+  private void writeField(TableSchema schema, int index, ValueReader values) throws IOException {
+    json.write(SchemaFragments.of(schema).rowPrefixes[index]);
     ValueKind kind = values.next();
     if ((kind != ValueKind.TEXT && kind != ValueKind.BYTES)
         || values.getPayloadLength() <= CHUNK_LENGTH) {
-      json.writeValue(column, values, int64AsString);
+      json.writeValue(schema.getColumn(index), values, int64AsString);
       return;
     }
     json.write('"');

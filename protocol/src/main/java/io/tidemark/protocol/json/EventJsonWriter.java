@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class EventJsonWriter implements Closeable {
   static final byte[] BEFORE = encodeFragment(",'before':");
   static final byte[] AFTER = encodeFragment(",'after':");
-  static final byte[] NULL = encodeFragment("null");
   private static final byte[] TOKEN = encodeFragment("{'token':");
   private static final byte[] OPERATION = encodeFragment(",'op':");
   private static final byte[] CURSOR = encodeFragment(",'cursor':");
@@ -88,9 +87,12 @@ public final class EventJsonWriter implements Closeable {
     writeHeader(event.token(), event.operation().getJsonName(), snapshot);
     output.write(KEY);
     if (event.schema() == null || event.key() == null) {
-      output.write(NULL);
+      output.write(JsonOutput.NULL);
     } else {
-      writeValues(event.schema().getPrimaryKeyColumns(), event.key());
+      writeValues(
+          event.schema().getPrimaryKeyColumns(),
+          SchemaFragments.of(event.schema()).keyPrefixes,
+          event.key());
     }
   }
 
@@ -113,15 +115,6 @@ public final class EventJsonWriter implements Closeable {
     output.write(END);
   }
 
-  /** Writes what precedes the value of {@code column}, the field at {@code index} of its object. */
-  void writeFieldName(Column column, int index) throws IOException {
-    if (index > 0) {
-      output.write(',');
-    }
-    output.writeString(column.name());
-    output.write(':');
-  }
-
   private void writeHeader(Token token, String operation, @Nullable SnapshotProgress snapshot)
       throws IOException {
     writeText(TOKEN, token.toString());
@@ -137,20 +130,21 @@ public final class EventJsonWriter implements Closeable {
   private void writeRow(byte[] prefix, @Nullable Row row) throws IOException {
     output.write(prefix);
     if (row == null) {
-      output.write(NULL);
+      output.write(JsonOutput.NULL);
     } else {
-      writeValues(row.getSchema().getColumns(), row);
+      writeValues(
+          row.getSchema().getColumns(), SchemaFragments.of(row.getSchema()).rowPrefixes, row);
     }
   }
 
-  private void writeValues(List<Column> columns, EncodedValues values) throws IOException {
+  private void writeValues(List<Column> columns, byte[][] prefixes, EncodedValues values)
+      throws IOException {
     ValueReader reader = values.openReader();
     output.write('{');
     for (int index = 0; index < columns.size(); index++) {
-      Column column = columns.get(index);
       reader.next();
-      writeFieldName(column, index);
-      output.writeValue(column, reader, int64AsString);
+      output.write(prefixes[index]);
+      output.writeValue(columns.get(index), reader, int64AsString);
     }
     output.write('}');
   }
@@ -164,7 +158,7 @@ public final class EventJsonWriter implements Closeable {
   private void writeText(byte[] prefix, String value) throws IOException {
     output.write(prefix);
     if (value.isEmpty()) {
-      output.write(NULL);
+      output.write(JsonOutput.NULL);
     } else {
       output.writeString(value);
     }

@@ -7,6 +7,10 @@ import io.tidemark.protocol.row.ValueKind;
 import io.tidemark.protocol.row.ValueReader;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +18,14 @@ import org.jspecify.annotations.Nullable;
  * and leaves every other value to Jackson. It never flushes or closes its target. Not thread-safe.
  */
 final class JsonOutput extends OutputStream {
+  static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
+
   private static final int BUFFER_BYTES = 1024;
   private static final int MAX_LONG_LENGTH = 20;
 
-  /** Whether each byte or character stands for itself in a JSON string. */
-  private static final boolean[] IS_PLAIN = new boolean[256];
-
-  static {
-    for (int character = ' '; character < 128; character++) {
-      IS_PLAIN[character] = character != '"' && character != '\\';
-    }
-  }
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final long ONE_PER_BYTE = 0x0101010101010101L;
 
   private final OutputStream target;
   private final byte[] buffer = new byte[BUFFER_BYTES];
@@ -57,7 +58,8 @@ final class JsonOutput extends OutputStream {
   }
 
   void writeString(String text) throws IOException {
-    if (!tryWritePlainString(text)) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    if (!tryWritePlainText(bytes, 0, bytes.length)) {
       getGenerator().writeString(text);
       getGenerator().flush();
     }
@@ -66,14 +68,13 @@ final class JsonOutput extends OutputStream {
   /** Writes the current value of {@code reader}, as {@link RowJson#writeRow} does. */
   void writeValue(Column column, ValueReader reader, boolean int64AsString) throws IOException {
     ValueKind kind = reader.getKind();
-    if (kind == ValueKind.INTEGER && !(int64AsString && RowJson.isWideInteger(column))) {
+    if (kind == ValueKind.NULL) {
+      write(NULL);
+    } else if (kind == ValueKind.INTEGER && !(int64AsString && RowJson.isWideInteger(column))) {
       writeLong(reader.getLong());
-    } else if ((kind == ValueKind.TEXT || kind == ValueKind.DECIMAL)
-        && isPlain(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength())) {
-      write('"');
-      write(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
-      write('"');
-    } else {
+    } else if ((kind != ValueKind.TEXT && kind != ValueKind.DECIMAL)
+        || !tryWritePlainText(
+            reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength())) {
       RowJson.writeValue(getGenerator(), column, reader, int64AsString);
       getGenerator().flush();
     }
@@ -93,32 +94,35 @@ final class JsonOutput extends OutputStream {
     drainBuffer();
   }
 
-  private boolean tryWritePlainString(String text) throws IOException {
-    int textLength = text.length();
-    if (!reserveBytes(textLength + 2)) {
+  /** Writes the bytes as a string if each of them stands for itself in JSON. */
+  private boolean tryWritePlainText(byte[] bytes, int offset, int byteCount) throws IOException {
+    int limit = offset + byteCount;
+    int index = offset;
+    long flags = 0;
+    for (; index <= limit - Long.BYTES; index += Long.BYTES) {
+      flags |= flagSpecialBytes((long) LONG_VIEW.get(bytes, index));
+    }
+    for (; index < limit; index++) {
+      flags |= flagSpecialBytes(bytes[index]) & 0xFF;
+    }
+    if (flags != 0) {
       return false;
     }
-    int offset = length + 1;
-    for (int index = 0; index < textLength; index++) {
-      char character = text.charAt(index);
-      if (character >= IS_PLAIN.length || !IS_PLAIN[character]) {
-        return false;
-      }
-      buffer[offset + index] = (byte) character;
-    }
-    buffer[length] = '"';
-    buffer[offset + textLength] = '"';
-    length += textLength + 2;
+    write('"');
+    write(bytes, offset, byteCount);
+    write('"');
     return true;
   }
 
-  private static boolean isPlain(byte[] bytes, int offset, int byteCount) {
-    for (int index = offset; index < offset + byteCount; index++) {
-      if (!IS_PLAIN[bytes[index] & 0xFF]) {
-        return false;
-      }
-    }
-    return true;
+  /**
+   * Returns 0 unless one of eight bytes is a control character, a quote, a backslash or not ASCII.
+   * Each of those sets its high bit in one of the terms, and only those cause a borrow.
+   */
+  private static long flagSpecialBytes(long bytes) {
+    long controls = bytes - ' ' * ONE_PER_BYTE;
+    long quotes = (bytes ^ ('"' * ONE_PER_BYTE)) - ONE_PER_BYTE;
+    long backslashes = (bytes ^ ('\\' * ONE_PER_BYTE)) - ONE_PER_BYTE;
+    return (bytes | controls | quotes | backslashes) & (ONE_PER_BYTE << 7);
   }
 
   /** Frees {@code byteCount} bytes, or empties the buffer and returns false if it is smaller. */
