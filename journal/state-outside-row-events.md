@@ -65,8 +65,8 @@ Two of those 16 differences came from a `sql_mode` change inside the transaction
 
 The temporary table has the expressions as virtual columns. Rows are inserted under a permissive mode and selected under the transaction's,
 because a strict insert would change an old `2027-00-01` and refuse a harmless update. Values come from the row image's bytes. JSON is
-rebuilt with constructors, since its text turns the decimal `1.50` into a double. Above 256 KiB it is sent as text, so a verified expression
-that reads a decimal from such a document can be refused wrongly.
+sent as text inside a `JSON_REPLACE` of each scalar that text changes: the decimal `1.50` becomes a double, and MySQL parses some doubles inexactly.
+The first version used constructors, which were up to ten times as long, and so fell back to plain text above 256 KiB and refused valid writes.
 
 `ExpressionVerifierIT` replays 560 seeded transactions through MySQL's applier, and each verdict must equal the outcome. Verification adds
 0.7, 0.9 and 1.5 ms to a lone commit, and lowers a large transaction from about 200,000 to 55,000 rows/s (three rounds, busy machine).
@@ -85,9 +85,40 @@ Wrong guesses, all found by the tests:
 ## Variables of `ALTER TABLE`
 
 A script compared all copies after 79 further groups of statements. `ADD COLUMN ... DEFAULT (n / 7)` and `DEFAULT (WEEK(d))` filled replicas
-differently, and are now refused from the statement's text. So did `insert_id` and `old_alter_table`, which are only documented. The binlog
-is the same with and without them, and the table is locked until the acknowledgment. Refusing every statement that they could affect would
-refuse each `MODIFY id INT AUTO_INCREMENT`. A full fix would log a checksum of the table after such a statement, and clone a copy that differs.
+differently, and are now refused from the statement's text. So did `insert_id` and `old_alter_table`. The binlog is the same with and
+without them, and the table is locked until the acknowledgment.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every statement that they could affect | It would refuse each `MODIFY id INT AUTO_INCREMENT` |
+| Log a checksum of the table, and clone a copy that differs | Not built: a table scan and a new log format |
+| Read the waiting session's `variables_by_thread` | Wrong guess. It showed `insert_id` as 0 for a statement that had numbered from 50, because the copy clears it. With default sizing, the performance schema also raised the resident memory from 235 to 481 MiB (one run) |
+| Read `variables_info` | Chosen. It works with the performance schema off, and records an assignment by any session, also in a routine, a prepared statement or a hint. It names no session and no value, so one assignment counts until MySQL restarts, which the refusal causes |
+
+The variables that an account without global privileges can set were then listed, and the plausible ones tried. That found a worse case, which needs no `SET`:
+
+| Variable | Result |
+| --- | --- |
+| `innodb_parallel_read_threads` | With the default of 4, `ADD id INT AUTO_INCREMENT PRIMARY KEY` gave three different numberings in three runs, for 20,000 and for 600,000 rows. With 1 they were equal. Earlier tests had too few rows for a second scan thread. Nodes now fix it at 1 |
+| `innodb_ddl_buffer_size` | If the primary key stays, the numbers have gaps that move with the buffer size. Nodes fix it. Insert order and a rolled-back update did not change the highest number |
+| `innodb_ddl_threads` | No effect on the numbers |
+| `sql_quote_show_create` | At 0 the dictionary stores expressions without backticks, so the analysis saw no columns. It now quotes them itself; `mysqldump` sets this variable, so an assignment cannot be refused |
+| `max_sort_length`, `sort_buffer_size` | They can change `ALTER TABLE ... ORDER BY` (not tried). The node's readers set both, so numbering sorted rows is refused from the text |
+| The two stopword variables | They change a `FULLTEXT` index, but no row (not tried). Refused for a statement that defines such an index; a rebuild of an existing one is not checked |
+| `last_insert_id`, `rand_seed1`, `block_encryption_mode` | MySQL itself refuses their functions in a new column's `DEFAULT` |
+| `max_points_in_geometry` | It can only make an applier fail, which rebuilds that replica (not tried) |
+
+One scan thread has a cost. On 600,000 rows, `ADD KEY` took 7.5, 8.2 and 8.6 s instead of 5.0, 5.0 and 4.8 s, and `COUNT(*)` took 89, 88 and 89 ms
+instead of 41, 29 and 28 ms (alternated, busy machine).
+
+`OPTIMIZE TABLE` also obeys `old_alter_table`, and commits before it is logged, so its refusal clones the former primary.
+
+## Tables of earlier releases
+
+A session on a replica that opened such a table changed what the applier stored afterwards, for division, `DAYNAME` and an escaped literal.
+The first attempt did not reproduce that, because the two sessions used different instances of the table cache. The zone, the week format and
+the encryption mode are read for each row. Watching `variables_info` on replicas would miss an assignment just before a crash, and every
+driver sets `sql_mode`. Reads and snapshots of those three kinds of stored column are therefore refused.
 
 ## Tablespace files
 

@@ -24,6 +24,7 @@ import java.util.Locale;
  * @param characterSet the character set of a column with a collation, otherwise BINARY
  * @param collation the column's collation, or {@code binary}
  * @param isVirtual whether MySQL computes the value on each read
+ * @param isStoredGenerated whether MySQL computes the value on each write
  * @param isVisible whether {@code SELECT *} includes the column
  * @param isInPrimaryKey whether the column is in the index that MySQL treats as the primary key
  * @param isAutoIncrement whether the column has the AUTO_INCREMENT attribute
@@ -34,6 +35,7 @@ public record ColumnDefinition(
     CharacterSet characterSet,
     String collation,
     boolean isVirtual,
+    boolean isStoredGenerated,
     boolean isVisible,
     boolean isInPrimaryKey,
     boolean isAutoIncrement) {
@@ -64,6 +66,7 @@ public record ColumnDefinition(
                       requireNonNullElse(result.getString("CHARACTER_SET_NAME"), "binary")),
                   requireNonNullElse(result.getString("COLLATION_NAME"), "binary"),
                   result.getString("EXTRA").contains("VIRTUAL GENERATED"),
+                  result.getString("EXTRA").contains("STORED GENERATED"),
                   !result.getString("EXTRA").contains("INVISIBLE"),
                   result.getString("COLUMN_KEY").equals("PRI"),
                   result.getString("EXTRA").contains("auto_increment")));

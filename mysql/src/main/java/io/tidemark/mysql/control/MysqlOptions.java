@@ -25,6 +25,10 @@ public final class MysqlOptions {
           entry("replica_preserve_commit_order", "1"),
           entry("replica_exec_mode", "STRICT"),
           entry("show_gipk_in_create_table_and_information_schema", "1"),
+          // ALTER TABLE numbers rows in the order of its scan threads, and skips a number whenever
+          // its buffer is full. See journal/state-outside-row-events.md.
+          entry("innodb_parallel_read_threads", "1"),
+          entry("innodb_ddl_buffer_size", "1048576"),
           entry("rpl_semi_sync_source_wait_point", "AFTER_SYNC"),
           entry("rpl_semi_sync_source_wait_no_replica", "1"),
           entry("rpl_semi_sync_source_wait_for_replica_count", "1"),

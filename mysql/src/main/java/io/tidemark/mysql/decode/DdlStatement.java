@@ -39,6 +39,10 @@ public record DdlStatement(Gtid gtid, String sql, long sqlMode, List<TableName> 
     }
   }
 
+  public boolean isOptimizeTable() {
+    return createTokenizer().acceptKeyword("OPTIMIZE");
+  }
+
   SqlTokenizer createTokenizer() {
     return new SqlTokenizer(sql, sqlMode);
   }

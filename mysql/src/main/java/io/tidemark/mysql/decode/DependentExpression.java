@@ -1,5 +1,8 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -35,5 +38,34 @@ public record DependentExpression(String subject, String sql, SessionDependency 
     ExpressionCatalog catalog = new ExpressionCatalog();
     catalog.readTables(connection, tables);
     return catalog.listDependentExpressions(copiedColumns);
+  }
+
+  /**
+   * Checks that no reader of a replica can have changed what its applier stored in {@code table}.
+   * Only a column that was created before DDL was checked allows that.
+   *
+   * @throws TidemarkException INVALID_REQUEST if a stored value can differ from its event's
+   */
+  public static void checkStoredColumns(Connection connection, TableName table)
+      throws SQLException {
+    List<ExpressionDefinition> definitions = ExpressionDefinition.readTable(connection, table);
+    if (definitions.isEmpty()) {
+      return;
+    }
+    for (TableExpression expression :
+        TableExpression.analyzeTable(
+            connection, definitions, SessionDependency.BOUND_AT_TABLE_OPEN)) {
+      ColumnDefinition column = expression.column();
+      SessionDependency dependency = expression.dependency();
+      if (column != null && column.isStoredGenerated() && dependency != null) {
+        throw TidemarkException.of(
+            ErrorCode.INVALID_REQUEST,
+            "%s %s; to read the table, redefine the column with ALTER TABLE: %s"
+                .formatted(
+                    expression.definition().describeSubject(),
+                    dependency.getCause(),
+                    dependency.getFix()));
+      }
+    }
   }
 }

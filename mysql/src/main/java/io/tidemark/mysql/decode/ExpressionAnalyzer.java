@@ -2,6 +2,7 @@ package io.tidemark.mysql.decode;
 
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,7 +61,11 @@ final class ExpressionAnalyzer {
   private final Map<String, SessionDependency> dependenciesByColumnName =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-  ExpressionAnalyzer(List<Column> columns) {
+  private final Set<SessionDependency> reportedDependencies;
+
+  /** Creates an analyzer that ignores all but {@code reportedDependencies}. */
+  ExpressionAnalyzer(List<Column> columns, Set<SessionDependency> reportedDependencies) {
+    this.reportedDependencies = reportedDependencies;
     columns.forEach(column -> columnsByName.put(column.name(), column));
   }
 
@@ -76,7 +81,7 @@ final class ExpressionAnalyzer {
   @Nullable SessionDependency analyzeColumn(Column column, String expression) {
     SessionDependency dependency = analyzeGroups(parseGroups(expression), column);
     if (dependency == null && expression.contains("\\")) {
-      dependency = SessionDependency.ESCAPE_SEQUENCE;
+      dependency = findReported(SessionDependency.ESCAPE_SEQUENCE);
     }
     if (dependency != null) {
       dependenciesByColumnName.put(column.name(), dependency);
@@ -118,9 +123,12 @@ final class ExpressionAnalyzer {
     SqlNode root = groups.get(groups.size() - 1);
     SqlNode value = root.children().size() == 1 ? root.children().get(0) : root;
     if (target != null && target.type() == ColumnType.TIMESTAMP) {
-      return isTimestamp(value)
-          ? findInheritedDependency(root)
-          : SessionDependency.TIMESTAMP_CONVERSION;
+      if (isTimestamp(value)) {
+        return findInheritedDependency(root);
+      }
+      if (reportedDependencies.contains(SessionDependency.TIMESTAMP_CONVERSION)) {
+        return SessionDependency.TIMESTAMP_CONVERSION;
+      }
     }
     boolean isRounded =
         target != null
@@ -133,28 +141,31 @@ final class ExpressionAnalyzer {
       }
     }
     return target != null && LOCAL_TIME_TYPES.contains(target.type()) && isText(root)
-        ? SessionDependency.TEXT_CONVERSION
+        ? findReported(SessionDependency.TEXT_CONVERSION)
         : null;
   }
 
   private @Nullable SessionDependency analyzeGroup(SqlNode group, boolean isRounded) {
-    if (convertsTimestamp(group)) {
-      return SessionDependency.TIMESTAMP_CONVERSION;
-    }
-    if (getTemporalOperands(group).stream().anyMatch(this::isText)) {
-      return SessionDependency.TEXT_CONVERSION;
-    }
-    if (hasVariablePrecision(group, isRounded)) {
-      return SessionDependency.DIVISION;
-    }
-    if (group.isWeekWithoutMode()) {
-      return SessionDependency.WEEK_FORMAT;
-    }
-    if (group.keyword().equals("DATE_FORMAT") && canFormatNames(group)) {
-      return SessionDependency.LOCALE;
-    }
-    SessionDependency dependency = DEPENDENT_FUNCTIONS.get(group.keyword());
-    return dependency != null ? dependency : findInheritedDependency(group);
+    return findReported(
+        convertsTimestamp(group) ? SessionDependency.TIMESTAMP_CONVERSION : null,
+        getTemporalOperands(group).stream().anyMatch(this::isText)
+            ? SessionDependency.TEXT_CONVERSION
+            : null,
+        hasVariablePrecision(group, isRounded) ? SessionDependency.DIVISION : null,
+        group.isWeekWithoutMode() ? SessionDependency.WEEK_FORMAT : null,
+        group.keyword().equals("DATE_FORMAT") && canFormatNames(group)
+            ? SessionDependency.LOCALE
+            : null,
+        DEPENDENT_FUNCTIONS.get(group.keyword()),
+        findInheritedDependency(group));
+  }
+
+  private @Nullable SessionDependency findReported(@Nullable SessionDependency... candidates) {
+    return Arrays.stream(candidates)
+        .filter(Objects::nonNull)
+        .filter(reportedDependencies::contains)
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable SessionDependency findInheritedDependency(SqlNode group) {

@@ -59,7 +59,8 @@ public final class ExpressionCatalog {
     return result;
   }
 
-  boolean hasVerifiedTables() {
+  /** Returns whether a column or constraint that appliers evaluate can depend on the session. */
+  public boolean hasVerifiedTables() {
     return !verifiedTables.isEmpty();
   }
 
@@ -76,7 +77,8 @@ public final class ExpressionCatalog {
     for (Map.Entry<TableName, List<ExpressionDefinition>> entry :
         definitions.stream().collect(groupingBy(ExpressionDefinition::table)).entrySet()) {
       List<TableExpression> expressions =
-          TableExpression.analyzeTable(connection, entry.getValue());
+          TableExpression.analyzeTable(
+              connection, entry.getValue(), Set.of(SessionDependency.values()));
       expressionsByTable.put(entry.getKey(), expressions);
       if (expressions.stream().anyMatch(TableExpression::needsVerification)) {
         verifiedTables.add(entry.getKey());

@@ -13,12 +13,17 @@ public final class ExpressionDdl {
   private boolean hasExpression;
   private boolean canAddDependency;
   private boolean hasWeekWithoutMode;
+  private boolean hasFulltextIndex;
+  private final boolean canCopyTable;
 
   public ExpressionDdl(DdlStatement statement) {
     SqlTokenizer tokens = statement.createTokenizer();
     String verb = tokens.readKeyword();
     tokens.acceptKeyword("UNIQUE");
+    tokens.acceptKeyword("SPATIAL");
+    hasFulltextIndex = tokens.acceptKeyword("FULLTEXT");
     String command = verb + " " + tokens.readKeyword();
+    canCopyTable = Set.of("ALTER TABLE", "CREATE INDEX", "DROP INDEX").contains(command);
     if (Set.of("CREATE TABLE", "ALTER TABLE", "CREATE INDEX").contains(command)) {
       scanTokens(tokens);
       canAddDependency = !command.equals("CREATE TABLE") || (canAddDependency && hasExpression);
@@ -38,6 +43,15 @@ public final class ExpressionDdl {
   /** MySQL stores such a call with the session's mode, so the dictionary does not show it. */
   public boolean hasWeekWithoutMode() {
     return hasWeekWithoutMode;
+  }
+
+  public boolean hasFulltextIndex() {
+    return hasFulltextIndex;
+  }
+
+  /** Returns whether MySQL can run the statement with the COPY algorithm. */
+  public boolean canCopyTable() {
+    return canCopyTable;
   }
 
   private void scanTokens(SqlTokenizer tokens) {
@@ -70,6 +84,7 @@ public final class ExpressionDdl {
           hasExpression = true;
           canAddDependency = true;
         }
+        case "FULLTEXT" -> hasFulltextIndex = true;
         default -> {}
       }
     }

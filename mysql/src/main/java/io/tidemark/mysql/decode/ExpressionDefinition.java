@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -53,6 +54,15 @@ record ExpressionDefinition(TableName table, Kind kind, String name, String enco
   private static final String INDEX_SQL =
       "SELECT 1 FROM information_schema.STATISTICS WHERE COLUMN_NAME = ? AND " + TABLE_CONDITION;
   private static final Pattern QUOTED_TOKEN = Pattern.compile("(?s)`[^`]*`|'(?:[^'\\\\]|\\\\.)*+'");
+
+  /** Group 1 is a word that names no function, character set or collation. */
+  private static final Pattern QUOTED_TOKEN_OR_WORD =
+      Pattern.compile(
+          QUOTED_TOKEN
+              + "|(?:charset|character set|using|collate) \\w+|([\\w$\\x80-\\xff]++)(?![('])");
+
+  private static final String KEYWORD_SQL =
+      "SELECT 1 FROM information_schema.KEYWORDS WHERE CAST(WORD AS BINARY) = ?";
   private static final Pattern ESCAPE_SEQUENCE = Pattern.compile("(?s)\\\\(.)");
   private static final Map<String, String> CONTROL_CHARACTERS =
       Map.of("0", "\0", "n", "\n", "r", "\r", "Z", "\032");
@@ -66,6 +76,26 @@ record ExpressionDefinition(TableName table, Kind kind, String name, String enco
   static List<ExpressionDefinition> readTable(Connection connection, TableName table)
       throws SQLException {
     return readDefinitions(connection, TABLE_CONDITION, table.database(), table.table());
+  }
+
+  /**
+   * Returns this definition with every column name quoted. After DDL with {@code
+   * sql_quote_show_create = 0}, the dictionary quotes only keywords and names with special
+   * characters.
+   */
+  ExpressionDefinition quoteColumnNames(Connection connection, List<Column> columns)
+      throws SQLException {
+    StringBuilder quotedSql = new StringBuilder();
+    Matcher token = QUOTED_TOKEN_OR_WORD.matcher(encodedSql);
+    while (token.find()) {
+      String word = decodeUtf8(token.group());
+      if (token.group(1) != null
+          && columns.stream().map(Column::name).anyMatch(word::equalsIgnoreCase)
+          && !hasResultRow(connection, KEYWORD_SQL, word.toUpperCase(Locale.ROOT))) {
+        token.appendReplacement(quotedSql, "`$1`");
+      }
+    }
+    return new ExpressionDefinition(table, kind, name, token.appendTail(quotedSql).toString());
   }
 
   /** Returns the expression for analysis. A string literal that is not UTF-8 is inexact in it. */
@@ -88,10 +118,15 @@ record ExpressionDefinition(TableName table, Kind kind, String name, String enco
 
   /** Returns whether this generated column is part of an index. */
   boolean isIndexed(Connection connection) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(INDEX_SQL)) {
-      statement.setString(1, name);
-      statement.setString(2, table.database());
-      statement.setString(3, table.table());
+    return hasResultRow(connection, INDEX_SQL, name, table.database(), table.table());
+  }
+
+  private static boolean hasResultRow(Connection connection, String sql, String... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setString(index + 1, parameters[index]);
+      }
       try (ResultSet result = statement.executeQuery()) {
         return result.next();
       }

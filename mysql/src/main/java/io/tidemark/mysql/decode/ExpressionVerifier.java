@@ -191,9 +191,8 @@ public final class ExpressionVerifier implements RowEventListener {
         values.append("NULL");
       } else if (image.isJsonDiff(index)) {
         ByteCursor document = Objects.requireNonNull(beforeImage).getValue(index);
-        ByteCursor diffs = image.getValue(index);
-        long sizeBytes = (long) document.getRemaining() + diffs.getRemaining();
-        values.append(literals.formatDocument(JsonDiff.applyDiffs(document, diffs), sizeBytes));
+        values.append(
+            literals.formatDocument(JsonDiff.applyDiffs(document, image.getValue(index))));
       } else {
         ColumnFormat format = table.getTableMap().columns()[index];
         values.append(literals.formatValue(format, image.getValue(index)));
@@ -212,6 +211,6 @@ public final class ExpressionVerifier implements RowEventListener {
             : subject
                 + " has another result under the sql_mode of the transaction's first change or of another"
                 + " session that opens the table; use one sql_mode, also in triggers and routines, and"
-                + " pass no zero or invalid date to STR_TO_DATE");
+                + " pass no blank text, zero date or invalid date to STR_TO_DATE");
   }
 }

@@ -25,7 +25,7 @@ final class JsonFormatter {
   }
 
   private static void formatValue(JsonValue value, int depth, TextBuffer text) {
-    if (value.isObject() || value.isArray()) {
+    if (value.isContainer()) {
       formatContainer(value, depth + 1, text);
     } else if (value.getType() == JsonValue.STRING) {
       appendQuoted(readVariableLength(value.openData()), text);
@@ -149,7 +149,7 @@ final class JsonFormatter {
     text.appendByte(' ');
   }
 
-  private static void appendQuoted(ByteCursor utf8, TextBuffer text) {
+  static void appendQuoted(ByteCursor utf8, TextBuffer text) {
     text.appendByte('"');
     appendEscaped(utf8, text);
     text.appendByte('"');

@@ -66,6 +66,10 @@ final class JsonValue {
     return type == SMALL_ARRAY || type == LARGE_ARRAY;
   }
 
+  boolean isContainer() {
+    return isObject() || isArray();
+  }
+
   int getMemberCount() {
     if (modifiedMembers != null) {
       return modifiedMembers.size();

@@ -1,13 +1,13 @@
 package io.tidemark.mysql.decode;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.protocol.HeapLimit;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.Set;
 
 /**
  * Formats the stored values of row images as SQL that stores the same bytes in a column of the same
@@ -17,8 +17,17 @@ import java.util.StringJoiner;
 final class LiteralFormatter {
   private static final int MAX_INLINE_BYTES = 64 << 10;
 
-  /** The constructor calls for a document can be ten times as long as the document. */
-  private static final int MAX_TYPED_JSON_BYTES = 256 << 10;
+  /** Bounds the heap for one document's replacements, which can be far longer than the document. */
+  private static final int MAX_REPLACEMENT_CHARACTERS = 4 << 20;
+
+  private static final Set<Integer> REPLACED_JSON_TYPES =
+      Set.of(
+          JsonValue.UINT16,
+          JsonValue.UINT32,
+          JsonValue.INT64,
+          JsonValue.UINT64,
+          JsonValue.DOUBLE,
+          JsonValue.OPAQUE);
 
   private static final long PACKED_TIME_OF_ONE_DAY = 24L << 36;
 
@@ -49,7 +58,7 @@ final class LiteralFormatter {
       case FLOAT -> formatDouble(Float.intBitsToFloat((int) value.readLittleEndian(length)));
       case DOUBLE -> formatDouble(Double.longBitsToDouble(value.readLittleEndian(length)));
       case CHAR, VARCHAR, TEXT, BINARY, VARBINARY, BLOB, GEOMETRY -> formatBytes(value);
-      case JSON -> formatDocument(JsonValue.parseDocument(value), length);
+      case JSON -> formatDocument(JsonValue.parseDocument(value));
       case DECIMAL, DATE, TIME, DATETIME -> "'" + formatText(layout, value) + "'";
       case TIMESTAMP -> {
         String time = formatText(layout, value);
@@ -58,31 +67,56 @@ final class LiteralFormatter {
     };
   }
 
-  /** Formats a JSON document whose stored form has at most {@code sizeBytes}. */
-  String formatDocument(JsonValue document, long sizeBytes) {
-    return sizeBytes <= MAX_TYPED_JSON_BYTES
-        ? "CAST(" + formatJson(document, true) + " AS JSON)"
-        : formatJsonText(document);
+  /**
+   * Formats a JSON document as its text, with a replacement for each scalar that MySQL would parse
+   * as another type or value. Those beyond {@link #MAX_REPLACEMENT_CHARACTERS} stay as parsed.
+   */
+  String formatDocument(JsonValue document) {
+    if (!document.isContainer()) {
+      return "CAST(" + formatScalar(document) + " AS JSON)";
+    }
+    String parsedDocument = formatJsonText(document);
+    StringBuilder replacements = new StringBuilder();
+    appendReplacements(document, "$", replacements);
+    return replacements.isEmpty()
+        ? parsedDocument
+        : "JSON_REPLACE(" + parsedDocument + replacements + ")";
   }
 
-  private String formatJson(JsonValue value, boolean isRoot) {
-    if (value.isObject() || value.isArray()) {
-      StringJoiner call =
-          new StringJoiner(",", value.isObject() ? "JSON_OBJECT(" : "JSON_ARRAY(", ")");
-      for (int index = 0; index < value.getMemberCount(); index++) {
-        JsonValue.Member member = value.getMember(index);
-        if (value.isObject()) {
-          call.add(formatUtf8(new ByteCursor(member.key(), 0, member.key().length)));
-        }
-        call.add(formatJson(member.value(), false));
+  /** Scalars come first, so that a large nested array does not displace the members beside it. */
+  private void appendReplacements(JsonValue container, String path, StringBuilder sql) {
+    int memberCount = container.getMemberCount();
+    for (int index = 0; index < memberCount && sql.length() < MAX_REPLACEMENT_CHARACTERS; index++) {
+      JsonValue value = container.getMember(index).value();
+      if (REPLACED_JSON_TYPES.contains(value.getType())) {
+        byte[] utf8 = formatMemberPath(container, path, index).getBytes(UTF_8);
+        sql.append(",_utf8mb4 x'")
+            .append(HexFormat.of().formatHex(utf8))
+            .append("',")
+            .append(formatScalar(value));
       }
-      return call.toString();
     }
+    for (int index = 0; index < memberCount && sql.length() < MAX_REPLACEMENT_CHARACTERS; index++) {
+      JsonValue value = container.getMember(index).value();
+      if (value.isContainer()) {
+        appendReplacements(value, formatMemberPath(container, path, index), sql);
+      }
+    }
+  }
+
+  private String formatMemberPath(JsonValue container, String containerPath, int index) {
+    if (container.isArray()) {
+      return containerPath + "[" + index + "]";
+    }
+    byte[] key = container.getMember(index).key();
+    JsonFormatter.appendQuoted(new ByteCursor(key, 0, key.length), text);
+    return containerPath + "." + takeText();
+  }
+
+  private String formatScalar(JsonValue value) {
     ByteCursor data = value.openData();
     return switch (value.getType()) {
-      case JsonValue.STRING ->
-          isRoot ? formatJsonText(value) : formatUtf8(JsonFormatter.readVariableLength(data));
-      case JsonValue.INT16, JsonValue.INT32, JsonValue.INT64 -> formatCast(value, "SIGNED");
+      case JsonValue.INT64 -> formatCast(value, "SIGNED");
       case JsonValue.UINT16, JsonValue.UINT32, JsonValue.UINT64 -> formatCast(value, "UNSIGNED");
       case JsonValue.DOUBLE ->
           formatDouble(Double.longBitsToDouble(data.readLittleEndian(Long.BYTES)));
@@ -143,7 +177,7 @@ final class LiteralFormatter {
   }
 
   private String takeText() {
-    String result = new String(text.getArray(), 0, text.getLength(), US_ASCII);
+    String result = new String(text.getArray(), 0, text.getLength(), UTF_8);
     text.clear();
     return result;
   }

@@ -14,7 +14,8 @@ public final class PhysicalRowOrder {
   public static boolean isResetBy(String sql, long sqlMode) {
     SqlTokenizer tokens = new SqlTokenizer(sql, sqlMode);
     return switch (tokens.readKeyword() + " " + tokens.readKeyword()) {
-      case "ALTER TABLE" -> dropsPrimaryKey(tokens);
+      case "ALTER TABLE" ->
+          containsKeywords(tokens, "DROP", "PRIMARY") && !isSortedBy(sql, sqlMode);
       case "DROP TABLE", "DROP DATABASE", "DROP SCHEMA" -> true;
       // MySQL also logs CREATE ... IF NOT EXISTS when the object exists.
       case "CREATE TABLE", "CREATE DATABASE", "CREATE SCHEMA" -> !tokens.acceptKeyword("IF");
@@ -22,9 +23,17 @@ public final class PhysicalRowOrder {
     };
   }
 
-  private static boolean dropsPrimaryKey(SqlTokenizer tokens) {
+  /** Returns whether {@code sql} sorts a table, which depends on unlogged session variables. */
+  public static boolean isSortedBy(String sql, long sqlMode) {
+    SqlTokenizer tokens = new SqlTokenizer(sql, sqlMode);
+    return tokens.acceptKeyword("ALTER")
+        && tokens.acceptKeyword("TABLE")
+        && containsKeywords(tokens, "ORDER", "BY");
+  }
+
+  private static boolean containsKeywords(SqlTokenizer tokens, String first, String second) {
     while (!tokens.isAtEnd()) {
-      if (tokens.readKeyword().equals("DROP") && tokens.acceptKeyword("PRIMARY")) {
+      if (tokens.readKeyword().equals(first) && tokens.acceptKeyword(second)) {
         return true;
       }
     }

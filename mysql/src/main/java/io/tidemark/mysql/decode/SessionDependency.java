@@ -1,5 +1,7 @@
 package io.tidemark.mysql.decode;
 
+import java.util.Set;
+
 /** A way in which an expression depends on a session variable that the binlog can omit. */
 public enum SessionDependency {
   TIMESTAMP_CONVERSION(
@@ -16,6 +18,10 @@ public enum SessionDependency {
       "has a string with a quote, a backslash or a control character, which a session with NO_BACKSLASH_ESCAPES misreads when it opens the table",
       "write that string as CONVERT(0x... USING utf8mb4)"),
   ENCRYPTION_MODE("uses the writer's block_encryption_mode", "encrypt in the INSERT statement");
+
+  /** MySQL takes these from the session that opens a table, and reuses it for other sessions. */
+  static final Set<SessionDependency> BOUND_AT_TABLE_OPEN =
+      Set.of(DIVISION, LOCALE, ESCAPE_SEQUENCE);
 
   private final String cause;
   private final String fix;

@@ -1,6 +1,7 @@
 package io.tidemark.mysql.decode;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.row.Column;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,16 +29,24 @@ record TableExpression(
     @Nullable SessionDependency dependency,
     boolean canDependOnMode) {
 
-  /** Analyzes all {@code definitions} of one table, which has at least one. */
+  /**
+   * Analyzes all {@code definitions} of one table, which has at least one. Only {@code
+   * reportedDependencies} count.
+   */
   static List<TableExpression> analyzeTable(
-      Connection connection, List<ExpressionDefinition> definitions) throws SQLException {
+      Connection connection,
+      List<ExpressionDefinition> definitions,
+      Set<SessionDependency> reportedDependencies)
+      throws SQLException {
     List<ColumnDefinition> columns =
         ColumnDefinition.readColumns(connection, definitions.get(0).table());
-    ExpressionAnalyzer analyzer =
-        new ExpressionAnalyzer(columns.stream().map(ColumnDefinition::column).toList());
+    List<Column> schemaColumns = columns.stream().map(ColumnDefinition::column).toList();
+    ExpressionAnalyzer analyzer = new ExpressionAnalyzer(schemaColumns, reportedDependencies);
     Map<ColumnDefinition, TableExpression> generatedColumns = new HashMap<>();
     List<TableExpression> expressions = new ArrayList<>();
-    for (ExpressionDefinition definition : definitions) {
+    for (ExpressionDefinition storedDefinition : definitions) {
+      ExpressionDefinition definition =
+          storedDefinition.quoteColumnNames(connection, schemaColumns);
       String sql = definition.getSql();
       ColumnDefinition column = null;
       SessionDependency dependency;

@@ -56,6 +56,9 @@ public final class TableReader {
   /**
    * Describes a table or view, or returns null if it does not exist or is in a system database. It
    * runs its own transaction, so {@code connection} must have none open.
+   *
+   * @throws TidemarkException INVALID_REQUEST if a stored generated column can differ between
+   *     copies
    */
   public static @Nullable TableDescription describeTable(Connection connection, TableName table)
       throws SQLException {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the verifier's verdicts with what MySQL's applier does with the same events. */
 class ExpressionVerifierIT extends RecordingTest {
@@ -79,13 +80,14 @@ class ExpressionVerifierIT extends RecordingTest {
           g INT AS (YEAR(dt)) STORED | true | false
           g CHAR(2) AS (j->>'$.a') STORED NOT NULL, h TINYINT AS (n * 100) STORED | false | false
           g INT AS (CAST(s AS SIGNED) DIV n) STORED, h DECIMAL(3, 1) AS (s) STORED | false | false
+          g INT AS (JSON_STORAGE_SIZE(j) + JSON_DEPTH(j)) STORED, h JSON AS (JSON_KEYS(j)) STORED | false | false
           g TEXT AS (b) STORED, h ENUM('a') AS (s) STORED, CHECK (n - 1 < 500) | false | false
           g TEXT AS (UPPER(CONCAT(s, MD5(n)))) STORED, h INT AS (j->>'$.a') STORED | false | false
           """)
   void refusesExactlyTheTransactionsThatAnApplierDoesNotReproduce(
       String definitions, boolean isVerified, boolean canDiverge) throws Exception {
     createTable("CREATE TABLE t (" + COLUMNS + ", " + definitions + ")");
-    session.recordEvents("CREATE TABLE first_change (n INT)");
+    session.recordEvents("CREATE TABLE first_change (n INT)", "CREATE VIEW all_rows AS TABLE t");
     assertThat(catalog.needsVerification(TABLE)).isEqualTo(isVerified);
     RandomValues random = new RandomValues(Long.getLong("tidemark.firstSeed", 0));
     int refusedCount = 0;
@@ -168,6 +170,37 @@ class ExpressionVerifierIT extends RecordingTest {
     assertThat(findRefusal(events) != null).isEqualTo(isRefused);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1.50",
+        "1.8474337369372327E0",
+        "CURDATE()",
+        "x'FF'",
+        "CAST(1 AS UNSIGNED)",
+        "5000000000"
+      })
+  void keepsTheTypesAndValuesInALargeDocument(String scalar) throws Exception {
+    createTable(
+        "CREATE TABLE t (c CHAR(2), j JSON, g TEXT AS (CONCAT(c, JSON_TYPE(j->'$.last'), MD5(j))) STORED)");
+    String insert =
+        """
+        INSERT INTO t (c, j) WITH RECURSIVE s (n) AS (SELECT 1 UNION SELECT n + 1 FROM s WHERE n < 100)
+        SELECT 'a', JSON_OBJECT('last', %1$s, 'p', REPEAT('x', 300000),
+          'é"\\0', JSON_ARRAYAGG(JSON_OBJECT('', %1$s))) FROM s, s other
+        """
+            .formatted(scalar);
+    assertThat(findRefusal(session.recordEvents(insert))).isNull();
+  }
+
+  @Test
+  void keepsADecimalBesideMoreNumbersThanCanBeReplaced() throws Exception {
+    createTable("CREATE TABLE t (j JSON, g TEXT AS (JSON_VALUE(j, '$.price')) STORED)");
+    String insert =
+        "INSERT INTO t SET j = JSON_OBJECT('price', 1.50, 'a', CAST(CONCAT('[', REPEAT('0.5,', 300000), '1]') AS JSON))";
+    assertThat(findRefusal(session.recordEvents(insert))).isNull();
+  }
+
   @Test
   void acceptsAStrictUpdateOfARowWithAnInvalidDate() throws Exception {
     createTable("CREATE TABLE t (n INT, d DATE, g INT AS (YEAR(d)) STORED)");
@@ -229,7 +262,8 @@ class ExpressionVerifierIT extends RecordingTest {
 
   /** Replaces the rows of the table by those that MySQL's applier stores for {@code bytes}. */
   private boolean isReproducedByApplier(byte[] bytes) throws Exception {
-    List<Row> expectedRows = session.selectRows("t");
+    // TableReader refuses the table itself if it has a literal with an escape sequence.
+    List<Row> expectedRows = session.selectRows("all_rows");
     session.recordEvents("DELETE FROM t");
     try (Connection connection = server.openConnection();
         Statement statement = connection.createStatement();
@@ -240,7 +274,7 @@ class ExpressionVerifierIT extends RecordingTest {
       assertThat(e.getMessage()).startsWith("BINLOG statement failed");
       return false;
     }
-    return session.selectRows("t").equals(expectedRows);
+    return session.selectRows("all_rows").equals(expectedRows);
   }
 
   private static String nextModeChange(RandomValues random) {

@@ -218,7 +218,9 @@ public final class BinlogCapture extends ReplicationTask {
       catalogTracker.addDdl(transaction.info().gtid(), null);
       return;
     }
-    if (!statement.tables().isEmpty()) {
+    if (statement.tables().isEmpty()) {
+      expressionGuard.checkMaintenance(statement, catalogTracker);
+    } else {
       checkDdl(statement);
     }
     catalogTracker.addDdl(statement.gtid(), statement.tables());

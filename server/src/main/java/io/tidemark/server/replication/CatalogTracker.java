@@ -2,7 +2,6 @@ package io.tidemark.server.replication;
 
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
-import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.decode.DependentExpression;
 import io.tidemark.mysql.decode.ExpressionCatalog;
 import io.tidemark.mysql.gtid.Gtid;
@@ -80,10 +79,10 @@ final class CatalogTracker {
     return expressions;
   }
 
-  /** Returns the columns in the committed definition of {@code table}. */
-  List<ColumnDefinition> readColumns(TableName table) throws SQLException {
+  /** Returns the connection for a guard's query, which a waiting account statement can block. */
+  Connection getUnlockedConnection() throws SQLException {
     setReadTimeout(UNLOCKED_READ_TIMEOUT);
-    return ColumnDefinition.readColumns(readConnection, table);
+    return readConnection;
   }
 
   /** Returns the session-dependent expressions that unacknowledged DDL adds to {@code tables}. */

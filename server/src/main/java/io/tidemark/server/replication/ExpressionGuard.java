@@ -8,6 +8,7 @@ import io.tidemark.mysql.decode.ExpressionCatalog;
 import io.tidemark.mysql.decode.ExpressionDdl;
 import io.tidemark.mysql.decode.SessionDependency;
 import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refuses DDL that adds a {@link DependentExpression}.
+ * Refuses DDL that adds a {@link DependentExpression}, or evaluates one with unlogged variables.
  *
  * <p>An unacknowledged account statement blocks the dictionary, and the read's timeout then causes
  * a failover. The guard therefore reads it only for tables that can have expressions. One thread
@@ -58,6 +59,9 @@ final class ExpressionGuard {
           "the DEFAULT of a new column of %s %s; add the column without it, fill it with UPDATE, and then use ALTER COLUMN ... SET DEFAULT"
               .formatted(statement.tables().get(0), defaults.getDependency().getCause()));
     }
+    if (ddl.hasFulltextIndex()) {
+      SessionVariableGuard.FULLTEXT_INDEXES.checkDdl(statement, catalogTracker);
+    }
     if (!catalogTracker.hasPendingDdl()) {
       unreadTables.clear();
     }
@@ -73,6 +77,43 @@ final class ExpressionGuard {
       if (!added.isEmpty()) {
         throw createRefusal(statement, added.get(0));
       }
+    }
+    if (ddl.canCopyTable()) {
+      checkStoredColumns(statement, catalogTracker);
+    }
+  }
+
+  /**
+   * Checks an unacknowledged statement that has no events. OPTIMIZE TABLE commits the new table
+   * before it is logged, so only a clone undoes it.
+   *
+   * @throws IOException caused by a {@link RebuildRequiredException} if the copies could diverge
+   */
+  void checkMaintenance(DdlStatement statement, CatalogTracker catalogTracker) throws IOException {
+    boolean hasUnreadTables = catalogTracker.hasPendingDdl() && !unreadTables.isEmpty();
+    if (!statement.isOptimizeTable()
+        || !(hasUnreadTables || catalogTracker.getExpressions().hasVerifiedTables())) {
+      return;
+    }
+    try {
+      SessionVariableGuard.MODE_DEPENDENT_COLUMNS.checkDdl(statement, catalogTracker);
+    } catch (UnsupportedTransactionException e) {
+      throw new IOException(
+          e.getMessage(), new RebuildRequiredException("OPTIMIZE TABLE cannot be rolled back", e));
+    } catch (SQLException e) {
+      throw new IOException("Cannot check OPTIMIZE TABLE: " + e.getMessage(), e);
+    }
+  }
+
+  private static void checkStoredColumns(DdlStatement statement, CatalogTracker catalogTracker)
+      throws SQLException {
+    ExpressionCatalog committed = new ExpressionCatalog();
+    committed.readTables(catalogTracker.getUnlockedConnection(), statement.tables());
+    if (committed.hasVerifiedTables()) {
+      SessionVariableGuard.MODE_DEPENDENT_COLUMNS.checkDdl(statement, catalogTracker);
+    }
+    if (!committed.listDependentExpressions(Set.of()).isEmpty()) {
+      SessionVariableGuard.SESSION_DEPENDENT_COLUMNS.checkDdl(statement, catalogTracker);
     }
   }
 

@@ -66,7 +66,8 @@ final class RowNumberingGuard {
       return;
     }
     TableName table = statement.tables().get(0);
-    List<ColumnDefinition> columns = catalogTracker.readColumns(table);
+    List<ColumnDefinition> columns =
+        ColumnDefinition.readColumns(catalogTracker.getUnlockedConnection(), table);
     Optional<String> previousName =
         columns.stream()
             .filter(ColumnDefinition::isAutoIncrement)
@@ -74,6 +75,15 @@ final class RowNumberingGuard {
             .findAny();
     if (previousName.filter(alteration::redefinesColumn).isPresent()) {
       return; // MySQL keeps the values of a column that was already AUTO_INCREMENT.
+    }
+    SessionVariableGuard.ROW_NUMBERS.checkDdl(statement, catalogTracker);
+    if (PhysicalRowOrder.isSortedBy(statement.sql(), statement.sqlMode())) {
+      throw new UnsupportedTransactionException(
+          statement.gtid(),
+          "it numbers the rows of "
+              + table
+              + " with ORDER BY, whose result depends on the session's"
+              + " max_sort_length and sort_buffer_size; remove that clause");
     }
     // A table's counter differs between copies, because a rollback advances it on only one.
     if (previousName.filter(alteration::inheritsCounterOf).isPresent()) {
@@ -142,6 +152,8 @@ final class RowNumberingGuard {
       lastInsert = null;
     } else if (tableDdl != null && ddlTableCount > 1) {
       order = RowOrder.UNKNOWN; // RENAME or EXCHANGE PARTITION brought in another table's rows.
+    } else if (tableDdl != null && sortsRows(tableDdl, transaction)) {
+      order = RowOrder.UNKNOWN;
     } else if (hasInsert) {
       inspectInsert(transaction);
     }
@@ -161,6 +173,11 @@ final class RowNumberingGuard {
   private static boolean resetsOrder(Change change, LoggedTransaction transaction) {
     return change.ddl() == null
         || PhysicalRowOrder.isResetBy(change.ddl(), readSqlMode(transaction.openEvents()));
+  }
+
+  private static boolean sortsRows(Change change, LoggedTransaction transaction) {
+    return change.ddl() != null
+        && PhysicalRowOrder.isSortedBy(change.ddl(), readSqlMode(transaction.openEvents()));
   }
 
   private static long readSqlMode(BinlogEventReader events) {

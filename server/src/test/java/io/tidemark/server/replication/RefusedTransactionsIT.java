@@ -4,6 +4,13 @@ import static io.tidemark.server.replication.ReplicatedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.mysql.query.TableDescription;
+import io.tidemark.mysql.query.TableReader;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableName;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -43,12 +50,157 @@ class RefusedTransactionsIT extends ReplicationFixture {
           ALTER TABLE t ADD v DATE AS (ts); RENAME TABLE t TO u; ALTER TABLE u ADD KEY (v) | column `v`
           CREATE TABLE u (d DATETIME, g DATE AS (d) STORED); ALTER TABLE u MODIFY d TIMESTAMP | column `g`
           CREATE TABLE u (s TEXT, g INT AS (s LIKE 'a\\\\_') STORED) | NO_BACKSLASH_ESCAPES
+          SET sql_quote_show_create = 0; ALTER TABLE t ADD g INT AS (HOUR(ts)) STORED | converts a TIMESTAMP
           ALTER TABLE t ADD x INT DEFAULT (id / 7) | the DEFAULT of a new column of shop.t divides
           ALTER TABLE t ADD v INT AS (id / 7); ALTER TABLE t ADD x INT DEFAULT (V) | column `v` of shop.t divides
           SET default_week_format = 3; CREATE TABLE u (d DATE, v INT AS (WEEK(IFNULL(d, d)))) | WEEK(date, mode)
           """)
   void refusesASessionDependentExpression(String script, String expectedCause) throws Exception {
     assertRefused(script, expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          insert_id | 50 | ALTER TABLE t MODIFY id INT AUTO_INCREMENT
+          insert_id | 50 | ALTER TABLE t ADD n SERIAL, ALGORITHM = COPY
+          old_alter_table | 1 | ALTER TABLE t ADD n SERIAL
+          innodb_ddl_buffer_size | 65536 | ALTER TABLE t ADD n SERIAL
+          innodb_parallel_read_threads | 4 | ALTER TABLE t DROP PRIMARY KEY, ADD n SERIAL
+          old_alter_table | 1 | CREATE TABLE u (c CHAR(2), g INT AS (LENGTH(c)) STORED, KEY (c)); DROP INDEX c ON u
+          innodb_ft_enable_stopword | 0 | CREATE TABLE u (s TEXT); CREATE FULLTEXT INDEX i ON u (s)
+          """)
+  void refusesDdlAfterAnUnloggedVariableWasSetAndAcceptsItsRetry(
+      String variable, int value, String script) throws Exception {
+    writeScript("INSERT INTO t (id) VALUES (0), (7)");
+    assertRefused(
+        "SET %s = %d; %s".formatted(variable, value, script), "can depend on " + variable);
+    writeScript(script.substring(script.indexOf(';') + 1));
+    assertCopiesEqual();
+  }
+
+  @Test
+  void requestsACloneAfterOptimizeTableWithOldAlterTable() throws Exception {
+    writeScript(CREATE_PADDED_TABLE + "OPTIMIZE TABLE u");
+    BinlogCapture capture = primary.getCapture();
+    assertRefused("SET old_alter_table = 1; OPTIMIZE TABLE u", "can depend on old_alter_table");
+    assertThat(capture.getFailure()).hasCauseInstanceOf(RebuildRequiredException.class);
+  }
+
+  @Test
+  void acceptsDdlThatUnloggedVariablesCannotAffect() throws Exception {
+    writeScript(
+        """
+        CREATE TABLE u (id INT AUTO_INCREMENT KEY, n INT, g INT AS (n + 1) STORED);
+        SET insert_id = 50; INSERT INTO u SET n = 1; UPDATE u SET id = 0;
+        SET insert_id = 60, old_alter_table = 1;
+        ALTER TABLE u MODIFY id BIGINT AUTO_INCREMENT; ALTER TABLE u ADD KEY (n)
+        """);
+    assertCopiesEqual();
+    failOver(); // The restart clears the assignments for the other tests.
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KEY (n), PRIMARY KEY", "PRIMARY KEY (n), UNIQUE"})
+  void numbersTheRowsOfManyPagesEquallyOnEachCopy(String oldKey, String newKey) throws Exception {
+    writeScript(
+        """
+        CREATE TABLE u (n INT, padding CHAR(200) DEFAULT 'x', %s);
+        INSERT INTO u (n) WITH RECURSIVE s (n) AS (SELECT 1 UNION SELECT n + 1 FROM s WHERE n < 200)
+          SELECT s.n * 200 + other.n FROM s, s other;
+        ALTER TABLE u ADD id INT AUTO_INCREMENT %s
+        """
+            .formatted(oldKey, newKey));
+    assertCopiesEqual();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE u ADD id INT AUTO_INCREMENT, ADD KEY (id), ORDER BY s | with ORDER BY",
+        "ALTER TABLE u ORDER BY s; ALTER TABLE u ADD id SERIAL | has no primary key"
+      })
+  void refusesToNumberSortedRows(String script, String expectedCause) throws Exception {
+    assertRefused("CREATE TABLE u (s TEXT);" + script, expectedCause);
+  }
+
+  @Test
+  void refusesToCopyAnExistingDependentColumnAfterItsVariableWasSet() throws Exception {
+    executeOnEachCopy("ALTER TABLE shop.t ADD g BLOB AS (AES_ENCRYPT(id, 'k')) STORED");
+    switchOver();
+    assertRefused(
+        "SET block_encryption_mode = 'aes-256-ecb'; ALTER TABLE t ALGORITHM = COPY",
+        "generated columns of shop.t can depend on");
+  }
+
+  @Test
+  void verifiesExpressionsWithUnquotedColumnNames() throws Exception {
+    writeScript(
+        """
+        SET sql_quote_show_create = 0;
+        CREATE TABLE u (größe CHAR(9), date DATETIME, length INT, latin1 INT, g TEXT AS (CONCAT_WS(
+          'größe', LENGTH(größe), CAST(date AS DATE), length, CONVERT(latin1 USING latin1))) STORED);
+        INSERT INTO u VALUES ('a', NOW(), 1, 2, DEFAULT)
+        """);
+    assertRefused(
+        "BEGIN; INSERT INTO t SET id = 1; SET sql_mode = PAD_CHAR_TO_FULL_LENGTH; UPDATE u SET length = 3; COMMIT",
+        "column `g` of shop.u has another result");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          g DECIMAL(9, 2) AS (id / 7) STORED | div_precision_increment = 0
+          v DECIMAL(9, 2) AS (HOUR(ts) / 7), g DOUBLE AS (v) STORED | div_precision_increment = 0
+          g TEXT AS (DAYNAME(ts)) STORED | lc_time_names = de_DE
+          g INT AS (id + LENGTH('a\\nb')) STORED | sql_mode = NO_BACKSLASH_ESCAPES
+          """)
+  void refusesToReadAnExistingColumnThatAReaderOfTheReplicaCanChange(
+      String definitions, String variable) throws Exception {
+    insertAfterReplicaRead(definitions, variable);
+    assertThat(replica.queryValue("SELECT g FROM shop.t"))
+        .isNotEqualTo(primary.queryValue("SELECT g FROM shop.t"));
+    assertThatThrownBy(this::describeReplicaTable)
+        .isInstanceOf(TidemarkException.class)
+        .hasMessageContainingAll("column `g` of shop.t", "redefine the column");
+    // Both servers restart, so that no earlier assignment refuses the ALTER TABLE.
+    failOver();
+    failOver();
+    writeScript("ALTER TABLE t MODIFY g DOUBLE AS (id / 7E0) STORED");
+    assertCopiesEqual();
+    assertThat(describeReplicaTable()).isNotNull();
+  }
+
+  @Test
+  void readsExistingColumnsThatDependOnlyOnTheWriter() throws Exception {
+    insertAfterReplicaRead(
+        "g DATE AS (ts) STORED, w INT AS (EXTRACT(WEEK FROM ts)) STORED, v INT AS (id / 7),"
+            + " b BOOL AS (ts > '2027-01-02 21:00') STORED, e BLOB AS (AES_ENCRYPT(id, 'k')) STORED",
+        "time_zone = '+09:00', default_week_format = 3, block_encryption_mode = 'aes-256-ecb'");
+    assertCopiesEqual();
+    assertThat(describeReplicaTable()).isNotNull();
+  }
+
+  @Test
+  void newPrimaryLogsAnExistingDependentExpression() throws Exception {
+    executeOnEachCopy(
+        "ALTER TABLE shop.t ADD g INT AS (id / 7) STORED, ADD h INT AS (id + 1) STORED");
+    PrintStream standardError = System.err;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(output, true, StandardCharsets.UTF_8));
+    try {
+      switchOver();
+    } finally {
+      System.setErr(standardError);
+    }
+    assertThat(output.toString(StandardCharsets.UTF_8))
+        .containsOnlyOnce("Unsupported expression")
+        .contains("Unsupported expression: column `g` of shop.t divides", "use DIV");
   }
 
   @Test
@@ -182,6 +334,8 @@ class RefusedTransactionsIT extends ReplicationFixture {
     writeScript("SET sql_log_bin = 0; ALTER TABLE t DISCARD TABLESPACE");
     Files.write(file, tablespace);
     assertCaptureRefuses("ALTER TABLE t IMPORT TABLESPACE", "replace rows outside the log");
+    Files.delete(
+        file); // A node would clone a peer. Here the file would block the next CREATE TABLE.
   }
 
   @Test
@@ -191,6 +345,25 @@ class RefusedTransactionsIT extends ReplicationFixture {
     assertRefused(
         "XA START 'x'; INSERT INTO t VALUES (1, NULL, REPEAT('x', 751 << 20)); XA END 'x'; XA PREPARE 'x'",
         "more than 750 MiB");
+  }
+
+  /** Lets the applier use a table that a session with {@code variables} has opened. */
+  private void insertAfterReplicaRead(String definitions, String variables) throws Exception {
+    executeOnEachCopy("ALTER TABLE shop.t ADD (" + definitions + ")");
+    switchOver();
+    replica.mysql.execute("FLUSH LOCAL TABLES");
+    // The connection id selects one of the table cache's 16 instances.
+    for (int index = 0; index < 48; index++) {
+      replica.mysql.execute("SET " + variables, "TABLE shop.t");
+    }
+    writeScript("INSERT INTO t SET id = 1, ts = '2027-01-02 20:00'");
+    replica.awaitCaughtUp();
+  }
+
+  private TableDescription describeReplicaTable() throws SQLException {
+    try (Connection connection = replica.mysql.openConnection()) {
+      return TableReader.describeTable(connection, TableName.parse("shop.t"));
+    }
   }
 
   private void awaitSessionState(String state) {
