@@ -73,6 +73,6 @@ and its peer, one run each on loopback:
 | 4 s later | 6 / 294 | 162 / 138 |
 
 The run's p99 did not improve (202 ms before, 299 after), because one replica can carry this load on loopback. The cost:
-when a replica freezes, the slowest consumer's events pause for about 640 ms instead of 300.
+when a replica freezes, the slowest consumer's events pause for about 640 ms instead of 300. overload-recovery.md removes most of that cost.
 
 After a replica was killed and restarted, the split went from 0 / 300 to 167 / 133 in about 30 s, with no read on the primary.

@@ -59,4 +59,4 @@ load average above 40:
 | Timeout only | 780 ms (635 to 1,146) | 905 ms (741 to 1,234) |
 | With refusal | 278 ms (221 to 452) | 472 ms (332 to 737) |
 
-A frozen or unreachable leader still takes the timeout.
+A frozen or unreachable leader still takes the timeout. election-timing.md has the later changes.

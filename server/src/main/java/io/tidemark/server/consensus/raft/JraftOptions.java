@@ -53,7 +53,7 @@ final class JraftOptions extends NodeOptions {
    */
   @Override
   public int getLeaderLeaseTimeoutMs() {
-    return pauses.hasPausedRecently() ? Integer.MAX_VALUE : getElectionTimeoutMs() * 3 / 2;
+    return pauses.hasPausedRecently() ? Integer.MAX_VALUE : getElectionTimeoutMs() * 5 / 4;
   }
 
   /** Returns the interval of heartbeats, and the least between two checks of a timeout. */

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import io.tidemark.server.log.ApplyResult;
@@ -85,6 +86,9 @@ final class LogStateMachine extends StateMachineAdapter {
   public void onLeaderStop(Status status) {
     context.tracker().clearLeader(status.getErrorMsg());
     node.endLeading();
+    if (status.getRaftError() == RaftError.ERAFTTIMEDOUT) {
+      node.announceQuorumLoss();
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ final class MessageType {
   static final byte STATUS = 6;
   static final byte COMMIT_NOTICE = 7;
   static final byte COMMAND = 8;
+  static final byte QUORUM_LOSS_NOTICE = 9;
 
   private MessageType() {}
 }

@@ -198,6 +198,13 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         commitNotifier.handleNotice(body);
         yield NO_RESPONSE;
       }
+      case MessageType.QUORUM_LOSS_NOTICE -> {
+        RaftNode node = supervisor.getNode();
+        if (node != null) {
+          node.handleQuorumLossNotice(body);
+        }
+        yield NO_RESPONSE;
+      }
       case MessageType.COMMAND -> proposeCommand(body);
       default -> {
         RaftNode node = supervisor.getNode();

@@ -10,6 +10,7 @@ import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.SegmentStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -122,6 +123,12 @@ final class RaftNode {
     }
   }
 
+  /** Handles the notice of {@link #announceQuorumLoss}. Called on an event loop. */
+  void handleQuorumLossNotice(byte[] body) {
+    long term = ByteBuffer.wrap(body).getLong();
+    JraftThreads.getWorkers().execute(() -> suspectLeaderOf(term, /* isCandidate= */ false));
+  }
+
   /** Called after this node has applied the first entry of {@code term}. */
   void beginLeading(long term) {
     if (term == writer.getTerm()) {
@@ -138,6 +145,13 @@ final class RaftNode {
     String reason = "this node no longer leads term " + writer.getTerm();
     writer.close(reason);
     pendingCommands.forEach(command -> command.fail(reason));
+  }
+
+  /** Spares followers that still received this leader's heartbeats another election timeout. */
+  void announceQuorumLoss() {
+    byte[] body = ByteBuffer.allocate(Long.BYTES).putLong(writer.getTerm()).array();
+    PeerTransport transport = context.transport();
+    transport.submitTask(() -> transport.broadcastNotice(MessageType.QUORUM_LOSS_NOTICE, body));
   }
 
   LogWriter getWriter(long term) {

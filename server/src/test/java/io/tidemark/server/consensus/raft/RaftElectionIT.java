@@ -2,7 +2,9 @@ package io.tidemark.server.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
@@ -11,6 +13,7 @@ import com.google.protobuf.Message;
 import io.tidemark.server.consensus.ConsensusSettings;
 import io.tidemark.server.consensus.raft.TestRaftGroup.Member;
 import io.tidemark.server.log.store.EntryId;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -82,11 +85,28 @@ class RaftElectionIT {
     startElection(first);
     Member leader = group.waitForLeader();
 
+    long startNs = System.nanoTime();
     group.getOthers(leader).forEach(Member::stop);
-    Thread.sleep(electionTimeout.toMillis() * 11 / 10);
-
-    assertThat(leader.isLeader()).isTrue();
     group.waitUntil(() -> !leader.isLeader());
+
+    assertThat(System.nanoTime() - startNs).isGreaterThan(electionTimeout.toNanos() * 23 / 20);
+  }
+
+  @Test
+  void followerNeedsNoTimeoutAfterLeaderHasLostItsQuorum() throws Exception {
+    startTwoMembers(UNREACHED_TIMEOUT);
+    startElection(first);
+    long term = group.waitForLeader().getState().term();
+    // An append that is still in transit would renew the follower's lease after the notice.
+    group.waitUntil(() -> second.getState().isCaughtUp());
+    Method stepDown =
+        NodeImpl.class.getDeclaredMethod("stepDown", long.class, boolean.class, Status.class);
+    stepDown.setAccessible(true);
+
+    Status reason = new Status(RaftError.ERAFTTIMEDOUT, "injected loss of the quorum");
+    stepDown.invoke(readField(first, ".node", NodeImpl.class), term, false, reason);
+
+    group.waitUntil(second::isLeader);
   }
 
   private void startTwoMembers(Duration electionTimeout) throws Exception {
