@@ -31,6 +31,7 @@ enum FaultProfile {
     }
     if (this != NODES) {
       scenarios.addAll(ClientScenarios.listAll());
+      scenarios.addAll(Scenarios.listAdditional());
     }
     return scenarios;
   }

@@ -40,7 +40,7 @@ record Scenario(String name, AllowedDelay allowedDelay, Tasks.Action<Roles> acti
       return List.of(primary, replica, otherReplica);
     }
 
-    /** Returns a time from just below the election timeout to several times that. */
+    /** Returns a time from half the election timeout to four times that timeout. */
     long drawDurationMs() {
       return random.nextInt(500, 4000);
     }

@@ -53,6 +53,13 @@ final class Scenarios {
     return catalog.scenarios;
   }
 
+  /** Returns further faults, which would change the plan of every seed in {@link #listAll}. */
+  static List<Scenario> listAdditional() {
+    Scenarios catalog = new Scenarios();
+    catalog.addFlapping("partition-flapping-in-elections", 900, 2200);
+    return catalog.scenarios;
+  }
+
   static List<Scenario> findByNames(String... names) {
     return Stream.of(names)
         .map(
@@ -120,16 +127,7 @@ final class Scenarios {
           node.isolateFromPeers();
           Thread.sleep(LONG_FAULT_MS);
         });
-    addPartition(
-        "partition-flapping",
-        (roles, node) -> {
-          for (int count = 0; count < 6; count++) {
-            node.isolateFromPeers();
-            Thread.sleep(roles.random().nextInt(100, 1200));
-            node.network().healAll();
-            Thread.sleep(roles.random().nextInt(20, 500));
-          }
-        });
+    addFlapping("partition-flapping", 100, 1200);
     addScenario(
         "partition-all",
         roles -> {
@@ -141,6 +139,19 @@ final class Scenarios {
         roles -> {
           killWithUnsavedCommits(roles);
           FaultNode.awaitStep(roles.listReplicas(), "leader of");
+        });
+  }
+
+  private void addFlapping(String name, int minOutageMs, int maxOutageMs) {
+    addPartition(
+        name,
+        (roles, node) -> {
+          for (int count = 0; count < 6; count++) {
+            node.isolateFromPeers();
+            Thread.sleep(roles.random().nextInt(minOutageMs, maxOutageMs));
+            node.network().healAll();
+            Thread.sleep(roles.random().nextInt(20, 500));
+          }
         });
   }
 
