@@ -26,7 +26,7 @@ the health check (1.5 s), a stalled disk (6 s) or an invisible commit (30 s). Th
 | Change | Its own effect |
 | --- | --- |
 | A timeout of 1 s, checked every 50 to 150 ms | A frozen primary pauses commits for 1,194 ms at the median and 1,221 at worst; before, 976 and 1,195 |
-| A leader without a quorum waits 1.25 timeouts | Covers stalled followers. With 1.5 it survived pauses of 1.3 s, but a partitioned primary that clients could still reach cost 1.8 to 2.2 s |
+| A leader without a quorum waits 1.25 timeouts | Covers stalled followers. With 1.5 it survived pauses of 1.3 s, but a partitioned primary that clients could still reach cost 1.8 to 2.2 s on the busy machine. With 1.25 and on reserved cores it cost 1.3 s |
 | `PauseDetector` | Without it, the followers' timers won the race against the first heartbeat, and the series of pauses up to 1.3 s still failed over |
 | A leader refuses pre-votes | Found in JRaft's source, which dates the lease from the slowest follower. Seen only in `RaftElectionIT` |
 | A leader announces its lost quorum | When it could send but not receive, commits paused for 2.8 s without this and 2.0 s with it (medians, at 1.5 timeouts) |
