@@ -73,6 +73,11 @@ The first version used constructors, which were up to ten times as long, and so 
 An allowlist exempts common expressions. A test of the values, to skip the query for `DATE(dt)`, was not built: it would repeat MySQL's rules in Java.
 A promotion now waits for the dictionary query of all expressions, which took 121 ms for 2,000 tables beside the catalog's 53 ms (one run, busy machine).
 
+With a `CHECK` and two generated columns in each of 2,000 tables, a promotion took 85 s (one run, busy machine). MySQL joined `TABLE_CONSTRAINTS`
+and `CHECK_CONSTRAINTS` by visiting every table of the database for each constraint, although the views alone took 76 and 39 ms. Each table also
+needed a query for its columns and one per virtual column, of 2 and 5 ms. The join is now in Java, and columns and indexes are read in bulk.
+Three promotions then took 1.8, 1.1 and 1.2 s. The two changes were not timed separately.
+
 Wrong guesses, all found by the tests:
 
 - `STR_TO_DATE` takes its mode from the session that opened the table, not from the statement. On a replica that can be any reader, so such

@@ -13,8 +13,11 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransientException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * A column as {@code information_schema.COLUMNS} describes it. Immutable.
@@ -42,23 +45,40 @@ public record ColumnDefinition(
 
   private static final String COLUMNS_SQL =
       """
-      SELECT COLUMN_NAME, DATA_TYPE, COLUMN_TYPE, IS_NULLABLE,
+      SELECT TABLE_NAME, COLUMN_NAME, DATA_TYPE, COLUMN_TYPE, IS_NULLABLE,
              NUMERIC_PRECISION, NUMERIC_SCALE, DATETIME_PRECISION,
              CHARACTER_SET_NAME, COLLATION_NAME, EXTRA, COLUMN_KEY
-      FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
+      FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME IN (%s)
       ORDER BY ORDINAL_POSITION
       """;
 
   /** Returns the columns of {@code table} in table order; empty if the table does not exist. */
   public static List<ColumnDefinition> readColumns(Connection connection, TableName table)
       throws SQLException {
-    List<ColumnDefinition> definitions = new ArrayList<>();
-    try (PreparedStatement statement = connection.prepareStatement(COLUMNS_SQL)) {
-      statement.setString(1, table.database());
-      statement.setString(2, table.table());
+    return readColumnsByTable(connection, table.database(), List.of(table.table()))
+        .values()
+        .stream()
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** Returns the columns of the existing tables among {@code tableNames}, with one query. */
+  public static Map<String, List<ColumnDefinition>> readColumnsByTable(
+      Connection connection, String database, List<String> tableNames) throws SQLException {
+    Map<String, List<ColumnDefinition>> definitions = new HashMap<>();
+    String sql =
+        COLUMNS_SQL.formatted(String.join(",", Collections.nCopies(tableNames.size(), "?")));
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setString(1, database);
+      for (int index = 0; index < tableNames.size(); index++) {
+        statement.setString(index + 2, tableNames.get(index));
+      }
       try (ResultSet result = statement.executeQuery()) {
         while (result.next()) {
-          definitions.add(
+          List<ColumnDefinition> columns =
+              definitions.computeIfAbsent(
+                  result.getString("TABLE_NAME"), name -> new ArrayList<>());
+          columns.add(
               new ColumnDefinition(
                   readColumn(result),
                   result.getString("COLUMN_TYPE"),

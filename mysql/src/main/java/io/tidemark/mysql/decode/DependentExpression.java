@@ -54,7 +54,10 @@ public record DependentExpression(String subject, String sql, SessionDependency 
     }
     for (TableExpression expression :
         TableExpression.analyzeTable(
-            connection, definitions, SessionDependency.BOUND_AT_TABLE_OPEN)) {
+            connection,
+            ColumnDefinition.readColumns(connection, table),
+            definitions,
+            SessionDependency.BOUND_AT_TABLE_OPEN)) {
       ColumnDefinition column = expression.column();
       SessionDependency dependency = expression.dependency();
       if (column != null && column.isStoredGenerated() && dependency != null) {

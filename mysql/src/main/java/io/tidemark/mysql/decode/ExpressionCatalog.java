@@ -2,6 +2,7 @@ package io.tidemark.mysql.decode;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -74,11 +75,28 @@ public final class ExpressionCatalog {
 
   private void addDefinitions(Connection connection, List<ExpressionDefinition> definitions)
       throws SQLException {
-    for (Map.Entry<TableName, List<ExpressionDefinition>> entry :
-        definitions.stream().collect(groupingBy(ExpressionDefinition::table)).entrySet()) {
+    for (var entry :
+        definitions.stream().collect(groupingBy(item -> item.table().database())).entrySet()) {
+      addDatabase(connection, entry.getKey(), entry.getValue());
+    }
+  }
+
+  private void addDatabase(
+      Connection connection, String database, List<ExpressionDefinition> definitions)
+      throws SQLException {
+    var definitionsByTable = definitions.stream().collect(groupingBy(ExpressionDefinition::table));
+    var columnsByTable =
+        ColumnDefinition.readColumnsByTable(
+            connection,
+            database,
+            definitionsByTable.keySet().stream().map(TableName::table).toList());
+    for (var entry : definitionsByTable.entrySet()) {
       List<TableExpression> expressions =
           TableExpression.analyzeTable(
-              connection, entry.getValue(), Set.of(SessionDependency.values()));
+              connection,
+              columnsByTable.getOrDefault(entry.getKey().table(), List.of()),
+              entry.getValue(),
+              Set.of(SessionDependency.values()));
       expressionsByTable.put(entry.getKey(), expressions);
       if (expressions.stream().anyMatch(TableExpression::needsVerification)) {
         verifiedTables.add(entry.getKey());

@@ -35,11 +35,10 @@ record TableExpression(
    */
   static List<TableExpression> analyzeTable(
       Connection connection,
+      List<ColumnDefinition> columns,
       List<ExpressionDefinition> definitions,
       Set<SessionDependency> reportedDependencies)
       throws SQLException {
-    List<ColumnDefinition> columns =
-        ColumnDefinition.readColumns(connection, definitions.get(0).table());
     List<Column> schemaColumns = columns.stream().map(ColumnDefinition::column).toList();
     ExpressionAnalyzer analyzer = new ExpressionAnalyzer(schemaColumns, reportedDependencies);
     Map<ColumnDefinition, TableExpression> generatedColumns = new HashMap<>();
@@ -68,8 +67,7 @@ record TableExpression(
           canDependOnMode |= generated.canDependOnMode;
         }
       }
-      boolean isRecomputed =
-          column == null || !column.isVirtual() || definition.isIndexed(connection);
+      boolean isRecomputed = column == null || !column.isVirtual() || definition.isIndexed();
       TableExpression expression =
           new TableExpression(
               definition, column, inputs, isRecomputed, dependency, canDependOnMode);
