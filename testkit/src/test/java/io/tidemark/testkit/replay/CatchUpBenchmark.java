@@ -34,7 +34,12 @@ public final class CatchUpBenchmark {
         runProcess(
             benchmark
                 .cluster
-                .createCommand("bench", "--consumers=6", "--orders=20000", "--duration=" + parts[1])
+                .createCommand(
+                    "bench",
+                    "--workload=single-row",
+                    "--consumers=6",
+                    "--key-skew=0",
+                    "--duration=" + parts[1])
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD));
         continue;
       }
