@@ -6,10 +6,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,16 +170,18 @@ final class ClientConfigParser {
 
   private int readInt() throws IOException {
     try {
-      return Integer.parseInt(readText());
-    } catch (NumberFormatException e) {
+      return new BigDecimal(readText().strip()).intValueExact();
+    } catch (NumberFormatException | ArithmeticException e) {
       throw createTypeError();
     }
   }
 
   private boolean readBoolean() throws IOException {
-    String text = readText();
-    checkType(text.equals("true") || text.equals("false"));
-    return text.equals("true");
+    return switch (readText().strip().toLowerCase(Locale.ROOT)) {
+      case "true", "1" -> true;
+      case "false", "0" -> false;
+      default -> throw createTypeError();
+    };
   }
 
   private void checkType(boolean isExpectedType) {

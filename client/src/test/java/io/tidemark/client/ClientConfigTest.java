@@ -42,7 +42,19 @@ class ClientConfigTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0.0, 1, true", "\"0\", \"True\", true", "0e0, 0, false"})
+  void acceptsOtherSpellingsOfNumbersAndBooleans(String shard, String tls, boolean expectedTls)
+      throws IOException {
+    String gateways = "\"gateways\": [{\"address\": \"a:1\", \"tls\": " + tls + "}], ";
+    String json = VALID_JSON.replace(": 0,", ": " + shard + ",");
+
+    assertThat(loadConfig(json.replace("\"shards\"", gateways + "\"shards\"")).gateways())
+        .containsExactly(new ClientConfig.Gateway("a:1", expectedTls));
+  }
+
+  @ParameterizedTest
   @CsvSource({
+    "\"shard\": 0, \"shard\": 0.5, field 'shards.shard' has a value of the wrong type",
     "}]}]}, }]}]} {}, invalid JSON",
     "}]}]}, }], invalid JSON",
     "}]}]}, '}]}, null]}', field 'shards[]' is missing",
