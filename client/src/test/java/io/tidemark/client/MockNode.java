@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
@@ -178,11 +179,12 @@ final class MockNode implements AutoCloseable {
       if (error != null) {
         sendMessage(new Message.Failure(requestId, error, "injected"));
       } else if (!mysqlPaused) {
-        long position = ReadRequestCodec.getPosition(frame, 0) - resultLag;
+        byte[] bytes = ByteBufUtil.getBytes(frame);
+        long position = ReadRequestCodec.getPosition(bytes, 0) - resultLag;
         long fingerprint = Orders.SCHEMA.getFingerprint();
         int frameIndex =
             ReadResultCodec.beginResult(output, requestId, position, fingerprint, true);
-        for (Key key : ReadRequestCodec.copyKeys(frame, 0)) {
+        for (Key key : ReadRequestCodec.copyKeys(bytes, 0)) {
           ReadResultCodec.writeRow(output, Row.of(Orders.SCHEMA, key.getLong(0), status));
         }
         Frames.endFrame(output, frameIndex);

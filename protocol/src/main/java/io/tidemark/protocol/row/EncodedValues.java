@@ -60,8 +60,12 @@ public abstract sealed class EncodedValues permits Row, Key {
         array, offset, offset + length, other.array, other.offset, other.offset + other.length);
   }
 
-  /** FNV-1a: the usual multiplier 31 collides heavily on the varints of consecutive integers. */
   final int hashBytes() {
+    return hashBytes(array, offset, length);
+  }
+
+  /** FNV-1a: the usual multiplier 31 collides heavily on the varints of consecutive integers. */
+  public static int hashBytes(byte[] array, int offset, int length) {
     int hash = 0x811C9DC5;
     for (int index = offset; index < offset + length; index++) {
       hash = (hash ^ (array[index] & 0xFF)) * 0x01000193;

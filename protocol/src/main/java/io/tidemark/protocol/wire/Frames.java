@@ -28,6 +28,9 @@ public final class Frames {
   /** The largest frame that a client accepts. It equals MySQL's largest packet. */
   public static final int MAX_RESPONSE_BYTES = 1 << 30;
 
+  static final int TYPE_OFFSET = Integer.BYTES;
+  static final int ID_OFFSET = TYPE_OFFSET + 1;
+
   private Frames() {}
 
   /** Writes a header without its length and returns the index to pass to {@link #endFrame}. */
@@ -65,15 +68,15 @@ public final class Frames {
 
   /** Returns the {@link FrameType} of the frame at {@code frameIndex}. */
   public static byte getType(ByteBuf input, int frameIndex) {
-    return input.getByte(frameIndex + Integer.BYTES);
+    return input.getByte(frameIndex + TYPE_OFFSET);
   }
 
   /** Returns the request or subscription id of the frame at {@code frameIndex}. */
   public static int getId(ByteBuf input, int frameIndex) {
-    return input.getInt(frameIndex + Integer.BYTES + 1);
+    return input.getInt(frameIndex + ID_OFFSET);
   }
 
-  private static void checkMaximum(long frameBytes, int maxFrameBytes) {
+  static void checkMaximum(long frameBytes, int maxFrameBytes) {
     if (frameBytes > maxFrameBytes) {
       throw TidemarkException.of(
           ErrorCode.REQUEST_TOO_LARGE,

@@ -5,9 +5,11 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes READ frames and reads their fields in place, without allocation. Call {@link #checkFrame}
@@ -27,6 +29,13 @@ public final class ReadRequestCodec {
 
   /** The offset of the first key's header from the start of the frame. */
   public static final int FIRST_KEY_OFFSET = KEY_COUNT_OFFSET + Short.BYTES;
+
+  private static final VarHandle UNSIGNED_SHORT =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private ReadRequestCodec() {}
 
@@ -69,7 +78,7 @@ public final class ReadRequestCodec {
   /**
    * Throws {@link ErrorCode#INVALID_REQUEST} unless the frame's fields and keys fill it exactly.
    */
-  public static void checkFrame(ByteBuf input, int frameIndex, int frameBytes) {
+  public static void checkFrame(byte[] input, int frameIndex, int frameBytes) {
     if (frameBytes < FIRST_KEY_OFFSET || getPosition(input, frameIndex) < 0) {
       throw Fields.createMalformedError("READ is truncated or has a negative position");
     }
@@ -85,63 +94,76 @@ public final class ReadRequestCodec {
     }
   }
 
+  /**
+   * Returns the length of the READ frame at {@code frameIndex}, after {@link #checkFrame}. Returns
+   * 0 if the frame has another type or extends beyond {@code endIndex}.
+   */
+  public static int findFrame(byte[] input, int frameIndex, int endIndex) {
+    if (endIndex - frameIndex < Frames.HEADER_BYTES
+        || input[frameIndex + Frames.TYPE_OFFSET] != FrameType.READ) {
+      return 0;
+    }
+    int frameBytes = getFrameBytes(input, frameIndex);
+    if (Integer.toUnsignedLong(frameBytes) > endIndex - frameIndex) {
+      return 0;
+    }
+    checkFrame(input, frameIndex, frameBytes);
+    return frameBytes;
+  }
+
+  /** Returns the frame's length. */
+  public static int getFrameBytes(byte[] input, int frameIndex) {
+    return (int) INT.get(input, frameIndex);
+  }
+
+  /** Returns the request's id. */
+  public static int getId(byte[] input, int frameIndex) {
+    return (int) INT.get(input, frameIndex + Frames.ID_OFFSET);
+  }
+
   /** Returns the history id of the request's token. */
-  public static long getHistoryId(ByteBuf input, int frameIndex) {
-    return input.getLong(frameIndex + HISTORY_ID_OFFSET);
+  public static long getHistoryId(byte[] input, int frameIndex) {
+    return (long) LONG.get(input, frameIndex + HISTORY_ID_OFFSET);
   }
 
   /** Returns the shard of the request's token. */
-  public static int getShard(ByteBuf input, int frameIndex) {
-    return input.getUnsignedShort(frameIndex + SHARD_OFFSET);
+  public static int getShard(byte[] input, int frameIndex) {
+    return (char) UNSIGNED_SHORT.get(input, frameIndex + SHARD_OFFSET);
   }
 
   /** Returns the position of the request's token. */
-  public static long getPosition(ByteBuf input, int frameIndex) {
-    return input.getLong(frameIndex + POSITION_OFFSET);
+  public static long getPosition(byte[] input, int frameIndex) {
+    return (long) LONG.get(input, frameIndex + POSITION_OFFSET);
   }
 
   /** Returns how long the request may wait for its position to become visible. */
-  public static int getTimeoutMs(ByteBuf input, int frameIndex) {
-    return input.getInt(frameIndex + TIMEOUT_OFFSET);
+  public static int getTimeoutMs(byte[] input, int frameIndex) {
+    return (int) INT.get(input, frameIndex + TIMEOUT_OFFSET);
   }
 
   /** Returns the id that a {@link Message.DefineTable} bound. The caller validates it. */
-  public static int getTableId(ByteBuf input, int frameIndex) {
-    return input.getUnsignedShort(frameIndex + TABLE_ID_OFFSET);
+  public static int getTableId(byte[] input, int frameIndex) {
+    return (char) UNSIGNED_SHORT.get(input, frameIndex + TABLE_ID_OFFSET);
   }
 
   /** Returns the number of keys. */
-  public static int getKeyCount(ByteBuf input, int frameIndex) {
-    return input.getUnsignedShort(frameIndex + KEY_COUNT_OFFSET);
+  public static int getKeyCount(byte[] input, int frameIndex) {
+    return (char) UNSIGNED_SHORT.get(input, frameIndex + KEY_COUNT_OFFSET);
   }
 
   /** Returns the length of the key whose header is at {@code keyIndex}. */
-  public static int getKeyBytes(ByteBuf input, int keyIndex) {
-    return input.getUnsignedShort(keyIndex);
-  }
-
-  /**
-   * Returns the frame's key, backed by {@code array}, or null unless the frame has exactly one key
-   * and it fits. Its contents are untrusted and not validated.
-   */
-  public static @Nullable Key copyOnlyKey(ByteBuf input, int frameIndex, byte[] array) {
-    int keyIndex = frameIndex + FIRST_KEY_OFFSET;
-    if (getKeyCount(input, frameIndex) != 1 || getKeyBytes(input, keyIndex) > array.length) {
-      return null;
-    }
-    int keyBytes = getKeyBytes(input, keyIndex);
-    input.getBytes(keyIndex + KEY_HEADER_BYTES, array, 0, keyBytes);
-    return Key.wrap(array, 0, keyBytes);
+  public static int getKeyBytes(byte[] input, int keyIndex) {
+    return (char) UNSIGNED_SHORT.get(input, keyIndex);
   }
 
   /** Copies the keys out of the frame. Their contents are untrusted and not validated. */
-  public static List<Key> copyKeys(ByteBuf input, int frameIndex) {
+  public static List<Key> copyKeys(byte[] input, int frameIndex) {
     int keyCount = getKeyCount(input, frameIndex);
     List<Key> keys = new ArrayList<>(keyCount);
     int keyIndex = frameIndex + FIRST_KEY_OFFSET;
     for (int i = 0; i < keyCount; i++) {
       byte[] bytes = new byte[getKeyBytes(input, keyIndex)];
-      input.getBytes(keyIndex + KEY_HEADER_BYTES, bytes);
+      System.arraycopy(input, keyIndex + KEY_HEADER_BYTES, bytes, 0, bytes.length);
       keys.add(Key.wrap(bytes, 0, bytes.length));
       keyIndex += KEY_HEADER_BYTES + bytes.length;
     }

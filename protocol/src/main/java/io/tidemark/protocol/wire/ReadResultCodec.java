@@ -34,10 +34,29 @@ public final class ReadResultCodec {
    */
   public static int beginResult(
       ByteBuf output, int id, long position, long schemaFingerprint, boolean cacheable) {
-    int frameIndex = Frames.beginFrame(output, FrameType.READ_RESULT, id);
-    output.writeLong(position).writeLong(schemaFingerprint);
-    output.writeByte(cacheable ? CACHEABLE_FLAG : 0);
+    int frameIndex = output.writerIndex();
+    writeHeader(output, id, position, schemaFingerprint, cacheable, 0);
     return frameIndex;
+  }
+
+  /**
+   * Like {@link #beginResult} for rows of {@code payloadBytes} with their lengths, and needs no
+   * {@link Frames#endFrame}. Writes nothing and throws if the frame would be too large.
+   */
+  public static void writeHeader(
+      ByteBuf output,
+      int id,
+      long position,
+      long schemaFingerprint,
+      boolean cacheable,
+      long payloadBytes) {
+    long frameBytes = HEADER_BYTES + payloadBytes;
+    Frames.checkMaximum(frameBytes, Frames.MAX_RESPONSE_BYTES);
+    // Each write checks the buffer's bounds and reference count, so six fields take four writes.
+    output.writeLong((frameBytes << 32) | ((FrameType.READ_RESULT & 0xffL) << 24) | (id >>> 8));
+    output.writeLong(((long) id << 56) | (position >>> 8));
+    output.writeLong((position << 56) | (schemaFingerprint >>> 8));
+    output.writeShort(((int) schemaFingerprint << 8) | (cacheable ? CACHEABLE_FLAG : 0));
   }
 
   /** Appends a row, or the marker of an absent row for null. */

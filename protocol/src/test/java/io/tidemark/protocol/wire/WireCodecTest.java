@@ -181,15 +181,15 @@ class WireCodecTest {
       case FrameType.EVENTS -> EventCodec.readBatch(frame, SCHEMAS);
       case FrameType.READ_RESULT -> ReadResultCodec.readResult(frame, SCHEMAS, TOKEN, "node");
       case FrameType.READ -> {
-        ReadRequestCodec.checkFrame(frame, 0, bytes.length);
+        ReadRequestCodec.checkFrame(bytes, 0, bytes.length);
         yield new ReadRequest(
             Token.endOf(
-                ReadRequestCodec.getHistoryId(frame, 0),
-                ReadRequestCodec.getShard(frame, 0),
-                ReadRequestCodec.getPosition(frame, 0)),
-            ReadRequestCodec.getTimeoutMs(frame, 0),
-            ReadRequestCodec.getTableId(frame, 0),
-            ReadRequestCodec.copyKeys(frame, 0));
+                ReadRequestCodec.getHistoryId(bytes, 0),
+                ReadRequestCodec.getShard(bytes, 0),
+                ReadRequestCodec.getPosition(bytes, 0)),
+            ReadRequestCodec.getTimeoutMs(bytes, 0),
+            ReadRequestCodec.getTableId(bytes, 0),
+            ReadRequestCodec.copyKeys(bytes, 0));
       }
       default -> MessageCodec.readMessage(frame);
     };

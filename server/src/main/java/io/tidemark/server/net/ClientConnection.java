@@ -8,11 +8,11 @@ import io.netty.handler.codec.DecoderException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
-import io.tidemark.server.read.CachedRow;
-import io.tidemark.server.read.RowSet;
+import io.tidemark.server.read.EncodedRows;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Delivery;
 import java.io.IOException;
@@ -147,18 +147,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   }
 
   /** Writes a result, or throws {@code OVERLOADED} if there is no memory to hold it. */
-  void sendRows(int requestId, RowSet rows) {
+  void sendRows(int requestId, EncodedRows rows) {
     if (!isClosed) {
       admitResult(rows.countBytes());
       writer.writeRows(requestId, rows);
-    }
-  }
-
-  /** Like {@link #sendRows}. */
-  void sendRow(int requestId, CachedRow row) {
-    if (!isClosed) {
-      admitResult(row.getLength());
-      writer.writeRow(requestId, row);
     }
   }
 
@@ -273,11 +265,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
       }
       return false;
     }
+    if (session != null && Frames.getType(buffer, frameIndex) == FrameType.READ) {
+      input.consumeBytes(session.reads.handleReads(buffer, frameBytes));
+      return true;
+    }
     input.consumeBytes(frameBytes);
+    Message message = MessageCodec.readMessage(buffer.slice(frameIndex, frameBytes));
     if (session == null) {
-      authenticateClient(MessageCodec.readMessage(buffer.slice(frameIndex, frameBytes)));
+      authenticateClient(message);
     } else {
-      session.handleFrame(buffer, frameIndex, frameBytes);
+      session.handleMessage(message);
     }
     return true;
   }

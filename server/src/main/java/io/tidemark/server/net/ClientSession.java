@@ -1,12 +1,8 @@
 package io.tidemark.server.net;
 
-import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.wire.FrameType;
-import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
-import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.server.security.Principal;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -15,7 +11,7 @@ import java.util.function.Supplier;
 final class ClientSession {
   final Principal principal;
   final ConnectionSubscriptions subscriptions;
-  private final ConnectionReads reads;
+  final ConnectionReads reads;
   private final ClientConnection connection;
   private final ConnectionGroup group;
 
@@ -27,16 +23,8 @@ final class ClientSession {
     reads = new ConnectionReads(connection, group, principal);
   }
 
-  /** Handles one frame. Throws only for a protocol violation, which ends the connection. */
-  void handleFrame(ByteBuf input, int frameIndex, int frameBytes) {
-    if (Frames.getType(input, frameIndex) == FrameType.READ) {
-      reads.handleRead(input, frameIndex, frameBytes);
-    } else {
-      handleMessage(MessageCodec.readMessage(input.slice(frameIndex, frameBytes)));
-    }
-  }
-
-  private void handleMessage(Message message) {
+  /** Handles one message. Throws only for a protocol violation, which ends the connection. */
+  void handleMessage(Message message) {
     if (message instanceof Message.Credit credit) {
       subscriptions.addCredit(credit.id(), credit.creditBytes());
     } else if (message instanceof Message.Ping) {

@@ -5,7 +5,6 @@ import io.netty.util.collection.IntObjectMap;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.read.CachedRow;
 import io.tidemark.server.read.FairLimit;
 import io.tidemark.server.read.ReadDispatcher;
 import io.tidemark.server.read.ShardReader;
@@ -23,12 +22,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class ConnectionGroup {
   private static final long MAINTENANCE_INTERVAL_MS = 200;
-  private static final int MAX_FAST_PATH_KEY_BYTES = 256;
 
   final ListenerContext context;
   final ListenerResources resources;
-  final CachedRow cachedRow = new CachedRow();
-  final byte[] keyArray = new byte[MAX_FAST_PATH_KEY_BYTES];
+  final ReadFrames readFrames = new ReadFrames(ReadFrames.BATCH_BYTES);
   final ReusableBuffer receiveBuffer = new ReusableBuffer();
   final ReusableBuffer sendBuffer = new ReusableBuffer();
   private final EventExecutor executor;

@@ -5,17 +5,15 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
-import io.tidemark.protocol.wire.ReadRequestCodec;
+import io.tidemark.server.read.EncodedRows;
 import io.tidemark.server.read.GatedRequest;
+import io.tidemark.server.read.ReadBatch;
 import io.tidemark.server.read.ReadDispatcher;
 import io.tidemark.server.read.RowSet;
 import io.tidemark.server.read.ShardReader;
 import io.tidemark.server.security.Principal;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the READ frames of one connection. Confined to its event loop. */
@@ -26,10 +24,14 @@ final class ConnectionReads {
     private final int id;
     private final ShardReader reader;
 
-    WaitingRead(
-        int id, ShardReader reader, long position, int timeoutMs, TableName table, List<Key> keys) {
-      super(ConnectionReads.this.principal, position, timeoutMs, table, keys);
-      this.id = id;
+    WaitingRead(ReadFrames frames, ShardReader reader, TableName table) {
+      super(
+          ConnectionReads.this.principal,
+          frames.getPosition(),
+          frames.getTimeoutMs(),
+          table,
+          frames.copyKeys());
+      this.id = frames.getId();
       this.reader = reader;
     }
 
@@ -78,34 +80,61 @@ final class ConnectionReads {
         new TableName(truncateIdentifier(name.database()), truncateIdentifier(name.table())));
   }
 
-  /** Answers the frame at {@code frameIndex}. Throws only if the frame is malformed. */
-  void handleRead(ByteBuf input, int frameIndex, int frameBytes) {
-    ReadRequestCodec.checkFrame(input, frameIndex, frameBytes);
-    int id = Frames.getId(input, frameIndex);
-    ShardReader reader = null;
+  /**
+   * Answers the complete READ frame at the reader index, and those after it that can share its
+   * cache lookup. Returns their total length. Throws only if a frame is malformed.
+   */
+  int handleReads(ByteBuf input, int firstFrameBytes) {
+    ReadFrames frames =
+        firstFrameBytes <= ReadFrames.BATCH_BYTES
+            ? group.readFrames
+            : new ReadFrames(firstFrameBytes);
     try {
-      int shard = ReadRequestCodec.getShard(input, frameIndex);
-      ReadDispatcher dispatcher = group.getDispatcher(shard);
+      frames.loadBatch(input);
+      answerBatch(frames);
+      return frames.getConsumedBytes();
+    } finally {
+      frames.lookup.clear();
+    }
+  }
+
+  /** Consumes at least one frame, and stops early if the output is congested. */
+  private void answerBatch(ReadFrames frames) {
+    ShardReader reader = null;
+    ReadDispatcher dispatcher;
+    TableName table;
+    try {
+      dispatcher = group.getDispatcher(frames.getShard());
       reader = dispatcher.getReader();
-      TableName table = getTable(ReadRequestCodec.getTableId(input, frameIndex));
-      reader.checkToken(ReadRequestCodec.getHistoryId(input, frameIndex), shard);
-      reader.admitRead(ReadRequestCodec.getKeyCount(input, frameIndex));
-      long position = ReadRequestCodec.getPosition(input, frameIndex);
-      Key key = ReadRequestCodec.copyOnlyKey(input, frameIndex, group.keyArray);
-      if (key != null && reader.tryReadRow(position, table, key, group.cachedRow)) {
-        connection.sendRow(id, group.cachedRow);
-        return;
-      }
-      List<Key> keys = ReadRequestCodec.copyKeys(input, frameIndex);
-      RowSet rows = reader.tryRead(position, table, keys);
+      table = getTable(frames.getTableId());
+      reader.checkToken(frames.getHistoryId(), frames.getShard());
+    } catch (TidemarkException e) {
+      do {
+        failRead(frames.getId(), reader, e);
+      } while (frames.consumeFrame() && !connection.checkCongestion());
+      return;
+    }
+    try (ReadBatch batch = new ReadBatch(reader, table, frames.lookup)) {
+      do {
+        answerRead(frames, batch, table, dispatcher);
+      } while (frames.consumeFrame() && !connection.checkCongestion());
+    }
+  }
+
+  private void answerRead(
+      ReadFrames frames, ReadBatch batch, TableName table, ReadDispatcher dispatcher) {
+    ShardReader reader = dispatcher.getReader();
+    try {
+      int keyCount = frames.getKeyCount();
+      reader.admitRead(keyCount);
+      EncodedRows rows = batch.tryRead(frames.getPosition(), frames.getFirstKeyIndex(), keyCount);
       if (rows != null) {
-        connection.sendRows(id, rows);
+        connection.sendRows(frames.getId(), rows);
       } else {
-        int timeoutMs = ReadRequestCodec.getTimeoutMs(input, frameIndex);
-        dispatcher.submitRequest(new WaitingRead(id, reader, position, timeoutMs, table, keys));
+        dispatcher.submitRequest(new WaitingRead(frames, reader, table));
       }
     } catch (TidemarkException e) {
-      failRead(id, reader, e);
+      failRead(frames.getId(), reader, e);
     }
   }
 

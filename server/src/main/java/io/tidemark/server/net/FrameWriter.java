@@ -4,15 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
-import io.tidemark.server.read.CachedRow;
-import io.tidemark.server.read.RowSet;
+import io.tidemark.server.read.EncodedRows;
 import io.tidemark.server.stream.Delivery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,24 +33,21 @@ final class FrameWriter {
     MessageCodec.writeMessage(output.getBuffer(), message);
   }
 
-  void writeRows(int requestId, RowSet rows) {
-    long payloadBytes =
-        rows.countBytes() + (long) rows.rows().length * ReadResultCodec.ROW_HEADER_BYTES;
-    writeResultHeader(requestId, rows.schema(), rows.position(), rows.isCacheable(), payloadBytes);
-    for (Row row : rows.rows()) {
-      if (row == null) {
-        appendRow(null, 0, 0);
-      } else {
-        appendRow(row.getArray(), row.getOffset(), row.getLength());
-      }
+  void writeRows(int requestId, EncodedRows rows) {
+    int rowCount = rows.getRowCount();
+    long payloadBytes = rows.countBytes() + (long) rowCount * ReadResultCodec.ROW_HEADER_BYTES;
+    writeSchemaOnce(rows.schema());
+    long fingerprint = rows.schema().getFingerprint();
+    ReadResultCodec.writeHeader(
+        output.getBuffer(),
+        requestId,
+        rows.position(),
+        fingerprint,
+        rows.isCacheable(),
+        payloadBytes);
+    for (int index = 0; index < rowCount; index++) {
+      appendRow(rows.getArray(index), rows.getOffset(index), rows.getLength(index));
     }
-  }
-
-  void writeRow(int requestId, CachedRow row) {
-    int payloadBytes = row.getLength() + ReadResultCodec.ROW_HEADER_BYTES;
-    writeResultHeader(
-        requestId, row.getSchema(), row.getPosition(), row.isCacheable(), payloadBytes);
-    appendRow(row.getArray(), row.getOffset(), row.getLength());
   }
 
   /** Writes one EVENTS frame and returns its length. */
@@ -69,16 +64,6 @@ final class FrameWriter {
     int frameBytes = buffer.writerIndex() - frameIndex + delivery.getByteCount();
     delivery.forEachRange(appendShared);
     return frameBytes;
-  }
-
-  private void writeResultHeader(
-      int requestId, TableSchema schema, long position, boolean isCacheable, long payloadBytes) {
-    writeSchemaOnce(schema);
-    ByteBuf buffer = output.getBuffer();
-    int frameIndex =
-        ReadResultCodec.beginResult(
-            buffer, requestId, position, schema.getFingerprint(), isCacheable);
-    endHeader(buffer, frameIndex, payloadBytes);
   }
 
   /** Appends a row, or the marker of an absent row if {@code array} is null. */

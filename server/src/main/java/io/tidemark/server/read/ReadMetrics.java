@@ -55,8 +55,8 @@ final class ReadMetrics {
     return ThreadLocalRandom.current().nextInt(SAMPLING_INTERVAL) == 0;
   }
 
-  void recordHit() {
-    hits.increment();
+  void recordHits(int hitCount) {
+    hits.increment(hitCount);
   }
 
   void recordMiss() {

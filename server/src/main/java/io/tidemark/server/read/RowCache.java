@@ -55,31 +55,28 @@ public final class RowCache implements VisibilityObserver {
 
   /** Returns the rows in one state at or after {@code minPosition}, or null on any miss. */
   public @Nullable RowSet findRows(TableName table, List<Key> keys, long minPosition) {
+    CacheLookup lookup = CacheLookup.of(keys);
+    lookUpKeys(table, lookup);
+    return lookup.trySelect(0, keys.size(), minPosition) ? lookup.toRowSet() : null;
+  }
+
+  /** Looks up all keys of {@code lookup} in one state. */
+  void lookUpKeys(TableName table, CacheLookup lookup) {
     long stamp = positionLock.tryOptimisticRead();
-    RowSet result = findRowsUnlocked(table, keys, minPosition);
-    if (positionLock.validate(stamp)) {
-      return result;
-    }
-    stamp = positionLock.readLock();
-    try {
-      return findRowsUnlocked(table, keys, minPosition);
-    } finally {
-      positionLock.unlockRead(stamp);
+    lookUpKeysUnlocked(table, lookup);
+    if (!positionLock.validate(stamp)) {
+      stamp = positionLock.readLock();
+      try {
+        lookUpKeysUnlocked(table, lookup);
+      } finally {
+        positionLock.unlockRead(stamp);
+      }
     }
   }
 
-  /** Like {@link #findRows} for one key, but returns false during a concurrent update too. */
-  boolean findRow(TableName table, Key key, long minPosition, CachedRow result) {
-    long stamp = positionLock.tryOptimisticRead();
-    result.position = position;
-    return result.position >= minPosition
-        && store.findRow(table, key, result)
-        && positionLock.validate(stamp);
-  }
-
-  private @Nullable RowSet findRowsUnlocked(TableName table, List<Key> keys, long minPosition) {
-    long currentPosition = position;
-    return currentPosition < minPosition ? null : store.findRows(table, keys, currentPosition);
+  private void lookUpKeysUnlocked(TableName table, CacheLookup lookup) {
+    lookup.position = position;
+    store.lookUpKeys(table, lookup);
   }
 
   @Override

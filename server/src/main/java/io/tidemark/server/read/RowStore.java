@@ -3,16 +3,17 @@ package io.tidemark.server.read;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.server.read.CacheLookup.Probe;
 import io.tidemark.server.stream.RowImage;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -46,6 +47,9 @@ final class RowStore {
   private static final int CAPACITY_BYTES_PER_BUCKET = 512;
   private static final int MAX_BUCKET_COUNT = 1 << 26;
 
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
+
   /** A table's definition. Its id is never reused, so removing it makes its rows unreachable. */
   private record CachedTable(long id, TableSchema schema, CachePolicy policy) {
     boolean hasDefinition(TableSchema otherSchema, CachePolicy otherPolicy) {
@@ -65,27 +69,27 @@ final class RowStore {
     records = new RecordRing(capacityBytes - getIndexBytes());
   }
 
-  /** Returns the rows of {@code keys}, or null unless all of them are cached. */
-  @Nullable RowSet findRows(TableName name, List<Key> keys, long position) {
+  /** Replaces the results in {@code lookup} with the current state of its keys. */
+  void lookUpKeys(TableName name, CacheLookup lookup) {
     CachedTable table = tables.get(name);
     if (table == null) {
-      return null;
+      lookup.schema = null;
+      return;
     }
-    @Nullable Row[] rows = new Row[keys.size()];
-    var result = new CachedRow();
-    for (int rowIndex = 0; rowIndex < rows.length; rowIndex++) {
-      if (!findRecord(table, keys.get(rowIndex), result)) {
-        return null;
-      }
-      rows[rowIndex] = result.getRow();
+    lookup.schema = table.schema();
+    lookup.cachePolicy = table.policy();
+    Probe[] probes = lookup.probes;
+    int keyCount = lookup.keyCount;
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      computeHash(table, probes[keyIndex]);
     }
-    return new RowSet(table.schema(), table.policy(), rows, position);
-  }
-
-  /** Stores the state of {@code key} in {@code result}, or returns false if it is not cached. */
-  boolean findRow(TableName name, Key key, CachedRow result) {
-    CachedTable table = tables.get(name);
-    return table != null && findRecord(table, key, result);
+    if (keyCount > 1) {
+      lookup.prefetchChecksum =
+          prefetchBuckets(probes, keyCount) + prefetchRecords(probes, keyCount);
+    }
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      probes[keyIndex].isHit = findRecord(table, probes[keyIndex]);
+    }
   }
 
   /** Records the table unless it is known, and returns whether it now has this definition. */
@@ -109,8 +113,10 @@ final class RowStore {
     }
     Key key = image.key();
     Row row = image.row();
-    long hash = computeHash(table, key);
-    int slot = selectSlot(table, key, hash);
+    Probe probe = new Probe();
+    probe.setKey(key.getArray(), key.getOffset(), key.getLength());
+    computeHash(table, probe);
+    int slot = selectSlot(table, probe);
     long recordBytes = (long) HEADER_BYTES + key.getLength() + (row == null ? 0 : row.getLength());
     boolean isAllowed =
         image.cachePolicy() == CachePolicy.ROWS_AND_ABSENCE
@@ -118,8 +124,8 @@ final class RowStore {
     if (isAllowed && recordBytes <= records.getMaxRecordBytes()) {
       long address = records.allocateRecord((int) recordBytes);
       writeRecord(address, table, key, row);
-      index.set(slot, (address << TAG_BITS) | (hash & TAG_MASK));
-    } else if (findMatchingSegment(index.get(slot), table, key, hash) != null) {
+      index.set(slot, (address << TAG_BITS) | (probe.hash & TAG_MASK));
+    } else if (findMatchingSegment(index.get(slot), table, probe) != null) {
       index.set(slot, 0);
     }
   }
@@ -137,19 +143,64 @@ final class RowStore {
     return (long) index.length() * Long.BYTES;
   }
 
-  private boolean findRecord(CachedTable table, Key key, CachedRow result) {
-    long hash = computeHash(table, key);
-    int firstSlot = getFirstSlot(hash);
+  /**
+   * Loads each key's bucket into the CPU's cache. No branch depends on the loaded values, so the
+   * memory accesses of different keys overlap.
+   */
+  private long prefetchBuckets(Probe[] probes, int keyCount) {
+    long checksum = 0;
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      checksum += index.getPlain(getFirstSlot(probes[keyIndex].hash));
+    }
+    return checksum;
+  }
+
+  /**
+   * Like {@link #prefetchBuckets}, for the start of each key's probable record. The loads have a
+   * loop of their own, because the CPU overlaps only as many as fit in its instruction window.
+   */
+  private long prefetchRecords(Probe[] probes, int keyCount) {
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      locateCandidate(probes[keyIndex]);
+    }
+    long checksum = 0;
+    for (int offset = 0; offset < PREFETCH_BYTES; offset += 2 * CACHE_LINE_BYTES) {
+      for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+        byte[] segment = probes[keyIndex].segment;
+        if (segment != null) {
+          int lineOffset = probes[keyIndex].rowOffset + offset;
+          checksum += segment[lineOffset & (segment.length - 1)];
+          checksum += segment[(lineOffset + CACHE_LINE_BYTES) & (segment.length - 1)];
+        }
+      }
+    }
+    return checksum;
+  }
+
+  /** Points {@code probe} at the first record with its tag, which may be another key's. */
+  private void locateCandidate(Probe probe) {
+    int firstSlot = getFirstSlot(probe.hash);
+    for (int slot = firstSlot; slot < firstSlot + BUCKET_SIZE; slot++) {
+      long entry = index.getPlain(slot);
+      if (hasTag(entry, probe.hash)) {
+        probe.segment = records.findSegment(entry >>> TAG_BITS);
+        probe.rowOffset = records.getOffset(entry >>> TAG_BITS);
+        return;
+      }
+    }
+  }
+
+  private boolean findRecord(CachedTable table, Probe probe) {
+    int firstSlot = getFirstSlot(probe.hash);
     for (int slot = firstSlot; slot < firstSlot + BUCKET_SIZE; slot++) {
       long entry = index.get(slot);
-      byte[] segment = findMatchingSegment(entry, table, key, hash);
+      byte[] segment = findMatchingSegment(entry, table, probe);
       if (segment != null) {
         int offset = records.getOffset(entry >>> TAG_BITS);
-        result.schema = table.schema();
-        result.isCacheable = table.policy() != CachePolicy.NONE;
-        result.length = (int) INT.get(segment, offset + ROW_LENGTH_OFFSET);
-        result.array = result.length == ABSENT_ROW_LENGTH ? null : segment;
-        result.offset = offset + HEADER_BYTES + key.getLength();
+        int length = (int) INT.get(segment, offset + ROW_LENGTH_OFFSET);
+        probe.segment = length == ABSENT_ROW_LENGTH ? null : segment;
+        probe.rowOffset = offset + HEADER_BYTES + probe.keyLength;
+        probe.rowLength = Math.max(0, length);
         return true;
       }
     }
@@ -157,12 +208,12 @@ final class RowStore {
   }
 
   /** Returns the key's slot if it has one, and otherwise the oldest slot of its bucket. */
-  private int selectSlot(CachedTable table, Key key, long hash) {
-    int firstSlot = getFirstSlot(hash);
+  private int selectSlot(CachedTable table, Probe probe) {
+    int firstSlot = getFirstSlot(probe.hash);
     int oldestSlot = firstSlot;
     for (int slot = firstSlot; slot < firstSlot + BUCKET_SIZE; slot++) {
       long entry = index.get(slot);
-      if (findMatchingSegment(entry, table, key, hash) != null) {
+      if (findMatchingSegment(entry, table, probe) != null) {
         return slot;
       }
       if (entry < index.get(oldestSlot)) {
@@ -173,8 +224,8 @@ final class RowStore {
   }
 
   /** Returns the segment of the entry's record if that is a record of {@code key}. */
-  private byte @Nullable [] findMatchingSegment(long entry, CachedTable table, Key key, long hash) {
-    if (((entry ^ hash) & TAG_MASK) != 0) {
+  private byte @Nullable [] findMatchingSegment(long entry, CachedTable table, Probe probe) {
+    if (!hasTag(entry, probe.hash)) {
       return null;
     }
     byte[] segment = records.findSegment(entry >>> TAG_BITS);
@@ -186,9 +237,9 @@ final class RowStore {
                 segment,
                 offset + HEADER_BYTES,
                 offset + HEADER_BYTES + (int) INT.get(segment, offset + KEY_LENGTH_OFFSET),
-                key.getArray(),
-                key.getOffset(),
-                key.getOffset() + key.getLength());
+                probe.keyArray,
+                probe.keyOffset,
+                probe.keyOffset + probe.keyLength);
     return isMatch ? segment : null;
   }
 
@@ -211,8 +262,13 @@ final class RowStore {
     return (int) (((hash >>> 32) * bucketCount) >>> 32) * BUCKET_SIZE;
   }
 
+  private static boolean hasTag(long entry, long hash) {
+    return ((entry ^ hash) & TAG_MASK) == 0;
+  }
+
   /** Multiplicative hashing with 2^64 divided by the golden ratio. */
-  private static long computeHash(CachedTable table, Key key) {
-    return ((table.id() << 32) ^ key.hashCode()) * 0x9E3779B97F4A7C15L;
+  private static void computeHash(CachedTable table, Probe probe) {
+    int keyHash = EncodedValues.hashBytes(probe.keyArray, probe.keyOffset, probe.keyLength);
+    probe.hash = ((table.id() << 32) ^ keyHash) * 0x9E3779B97F4A7C15L;
   }
 }

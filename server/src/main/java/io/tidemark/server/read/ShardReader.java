@@ -25,8 +25,6 @@ public final class ShardReader {
   /** On a primary, a key that needs a query counts as this many cached keys. */
   private static final int UNCACHED_KEY_WEIGHT = 10;
 
-  private static final long NOT_SAMPLED = Long.MIN_VALUE;
-
   final ReadSettings settings;
   final LongSupplier clockNs;
   final Watermarks watermarks;
@@ -121,32 +119,9 @@ public final class ShardReader {
    * ReadDispatcher}, because the cache is behind {@code position} or lacks a key.
    */
   public @Nullable RowSet tryRead(long position, TableName table, List<Key> keys) {
-    long startTimeNs = startLatencySample();
-    RowSet rows = findCachedRows(position, table, keys);
-    if (rows != null) {
-      endLatencySample(startTimeNs);
-    }
-    return rows;
-  }
-
-  /** The fast path of {@link #tryRead} for one key. Call that method if this one returns false. */
-  public boolean tryReadRow(long position, TableName table, Key key, CachedRow result) {
-    long startTimeNs = startLatencySample();
-    if (!cache.findRow(table, key, position, result)) {
-      return false;
-    }
-    metrics.recordHit();
-    endLatencySample(startTimeNs);
-    return true;
-  }
-
-  private long startLatencySample() {
-    return ReadMetrics.drawSample() ? clockNs.getAsLong() : NOT_SAMPLED;
-  }
-
-  private void endLatencySample(long startTimeNs) {
-    if (startTimeNs != NOT_SAMPLED) {
-      metrics.recordLatency(clockNs.getAsLong() - startTimeNs);
+    CacheLookup lookup = CacheLookup.of(keys);
+    try (ReadBatch batch = new ReadBatch(this, table, lookup)) {
+      return batch.tryRead(position, 0, keys.size()) == null ? null : lookup.toRowSet();
     }
   }
 
@@ -154,7 +129,7 @@ public final class ShardReader {
     RowSet rows = cache.findRows(table, keys, position);
     if (rows != null) {
       rows.checkSize(settings.maxResultBytes());
-      metrics.recordHit();
+      metrics.recordHits(1);
     }
     return rows;
   }

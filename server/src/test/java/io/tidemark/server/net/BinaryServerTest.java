@@ -21,6 +21,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.server.net.RawClient.Response;
 import io.tidemark.server.read.TestShard;
 import io.tidemark.server.security.Principal;
@@ -33,9 +34,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,6 +168,74 @@ class BinaryServerTest {
     assertReadFails(client, token, Collections.nCopies(11, Key.of(1)), ErrorCode.REQUEST_TOO_LARGE);
     client.addMessage(new Message.DefineTable(0, new TableName("payroll", "salaries")));
     assertReadFails(client, token, key, ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void pipelinedReadsSucceedOrFailIndependently() throws IOException {
+    Random random = new Random(20270108);
+    for (long id = 0; id < 200; id++) {
+      shard.commitChange(id % 10 == 0 ? null : id + "x".repeat(random.nextInt(5_000)), id);
+    }
+    RawClient client = connectClient("key");
+    client.addMessage(new Message.DefineTable(1, new TableName("payroll", "salaries")));
+    for (int round = 0; round < 30; round++) {
+      Map<Integer, Object> expectedAnswers = new HashMap<>();
+      for (int count = 0; count < 300; count++) {
+        int id = random.nextInt();
+        expectedAnswers.put(id, addRandomRead(client, id, random));
+        if (random.nextInt(50) == 0) {
+          client.addMessage(new Message.DefineTable(0, TABLE));
+        }
+      }
+      client.sendBytes(random.nextInt(client.getOutput().readableBytes()));
+      while (!expectedAnswers.isEmpty()) {
+        RawClient.Response response = client.receiveResponse();
+        Object answer =
+            response.body() instanceof Message.Failure failure
+                ? failure.code()
+                : response.getRows();
+        assertThat(answer).isEqualTo(expectedAnswers.remove(response.id()));
+      }
+    }
+  }
+
+  /** Returns the expected rows or error code. */
+  private Object addRandomRead(RawClient client, int id, Random random) {
+    long position = shard.watermarks().visible().get();
+    List<Key> keys = createKeys(random.longs(random.nextInt(5), 0, 200).toArray());
+    Token token = createToken(position - random.nextInt(2));
+    switch (random.nextInt(80)) {
+      case 0 -> {
+        client.addRead(id, createToken(position + 1), 0, keys);
+        return ErrorCode.NOT_VISIBLE_YET;
+      }
+      case 1 -> {
+        client.addRead(id, Token.endOf(HISTORY_ID + 1, 0, position), 0, keys);
+        return ErrorCode.INVALID_TOKEN;
+      }
+      case 2 -> {
+        client.addRead(id, Token.endOf(HISTORY_ID, 5, position), 0, keys);
+        return ErrorCode.UNKNOWN_SHARD;
+      }
+      case 3 -> {
+        ReadRequestCodec.writeRequest(client.getOutput(), id, token, 0, 1, keys);
+        return ErrorCode.PERMISSION_DENIED;
+      }
+      case 4 -> {
+        // The frame's length is on either side of ReadFrames.BATCH_BYTES.
+        client.addRead(id, token, 0, createKeys(new long[101 + random.nextInt(800)]));
+        return ErrorCode.REQUEST_TOO_LARGE;
+      }
+      case 5 -> {
+        // A miss in the batch, and a hit once the key is normalized.
+        client.addRead(id, token, 0, List.of(Key.of(2), Key.of("1")));
+        return Arrays.asList(shard.getRows(position, createKeys(2, 1)));
+      }
+      default -> {
+        client.addRead(id, token, 0, keys);
+        return Arrays.asList(shard.getRows(position, keys));
+      }
+    }
   }
 
   @Test

@@ -1,18 +1,22 @@
 package io.tidemark.server.net;
 
-import io.tidemark.protocol.ReadResult;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.ReadResultCodec;
 import io.tidemark.server.read.TestShard;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.openjdk.jmh.annotations.AuxCounters;
@@ -29,9 +33,9 @@ import org.openjdk.jmh.annotations.Threads;
 import org.openjdk.jmh.annotations.Warmup;
 
 /**
- * Cached token reads per second on one saturated listener thread, over loopback TCP. Each read is
- * its own request for one 280-byte row, and the client checks every answer. The figure is the
- * secondary result {@code readCount}. benchmarks/valkey-reads.sh gives Valkey the same load.
+ * Cached token reads per second on one saturated listener thread, over loopback TCP. Rows have 280
+ * bytes, and the client compares every byte of every answer. The figure is the secondary result
+ * {@code readCount}, which counts rows. benchmarks/valkey-reads.sh gives Valkey the same load.
  */
 @State(Scope.Benchmark)
 @Threads(6)
@@ -46,18 +50,21 @@ import org.openjdk.jmh.annotations.Warmup;
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 3, time = 1)
 public class CachedReadBenchmark {
+  private static final String VALUE = "x".repeat(275);
+  private static final byte[] ENCODED_VALUE = Key.of(VALUE).toByteArray();
+
   /** Read-backs concern the rows of the last second; 100,000 rows exceed the CPU's caches. */
   @Param({"1500", "100000"})
   public int rowCount;
 
-  /** The number of requests in one socket write. */
-  @Param({"8", "32", "256"})
-  public int pipelineDepth;
+  /** The number of requests in one socket write, and the number of keys in one request. */
+  @Param({"8x1", "32x1", "256x1", "1x32", "8x32"})
+  public String shape;
 
   private final TestShard shard = new TestShard();
   private BinaryServer server;
-  private List<Key> keys;
-  private Row[] rows;
+  private int pipelineDepth;
+  private int keysPerRequest;
   private Token token;
   private double previousReadCount;
   private long previousCpuTimeNs;
@@ -70,6 +77,8 @@ public class CachedReadBenchmark {
     public long readCount;
     private final SplittableRandom random = new SplittableRandom();
     private final List<RawClient> clients = new ArrayList<>();
+    private final Queue<List<Key>> pendingReads = new ArrayDeque<>();
+    private final ByteBuf expected = Unpooled.buffer();
 
     @Setup
     public void openConnections(CachedReadBenchmark benchmark) throws IOException {
@@ -77,6 +86,8 @@ public class CachedReadBenchmark {
         RawClient client = new RawClient(benchmark.server.getPort());
         client.authenticate("key");
         client.addMessage(new Message.DefineTable(0, TestShard.TABLE));
+        client.addRead(1, benchmark.token, 0, List.of());
+        client.receiveResponse(); // Consumes the schema, which precedes the first result.
         clients.add(client);
       }
     }
@@ -91,11 +102,10 @@ public class CachedReadBenchmark {
 
   @Setup
   public void startServer() throws IOException {
-
+    pipelineDepth = Integer.parseInt(shape.substring(0, shape.indexOf('x')));
+    keysPerRequest = Integer.parseInt(shape.substring(shape.indexOf('x') + 1));
     long[] ids = LongStream.range(0, rowCount).toArray();
-    token = shard.reader.createToken(shard.commitChange("x".repeat(275), ids));
-    keys = TestShard.createKeys(ids);
-    rows = shard.getRows(token.position(), keys);
+    token = shard.reader.createToken(shard.commitChange(VALUE, ids));
     server =
         BinaryServerTest.startListener(
             shard, new ListenerSettings(1, 100, 100, 64 << 20, 1, Duration.ZERO, Duration.ZERO));
@@ -126,21 +136,33 @@ public class CachedReadBenchmark {
   @Benchmark
   public void readRows(ClientState state) throws IOException {
     for (RawClient client : state.clients) {
-      for (int count = 0; count < pipelineDepth; count++) {
-        // Uniform, like valkey-benchmark's keys. The key's index is the request id.
-        int index = state.random.nextInt(1, rowCount);
-        client.addRead(index, token, 0, List.of(keys.get(index)));
+      for (int id = 1; id <= pipelineDepth; id++) {
+        Key[] keys = new Key[keysPerRequest];
+        // Uniform, like valkey-benchmark's keys.
+        Arrays.setAll(keys, index -> Key.of(state.random.nextLong(rowCount)));
+        state.pendingReads.add(Arrays.asList(keys));
+        client.addRead(id, token, 0, Arrays.asList(keys));
       }
       client.flush();
     }
     for (RawClient client : state.clients) {
-      for (int count = 0; count < pipelineDepth; count++) {
-        RawClient.Response response = client.receiveResponse();
-        if (!rows[response.id()].equals(((ReadResult) response.body()).getFirstRow())) {
-          throw new AssertionError("wrong answer: " + response);
-        }
+      state.expected.clear();
+      for (int id = 1; id <= pipelineDepth; id++) {
+        writeExpectedResult(state.expected, id, state.pendingReads.remove());
       }
-      state.readCount += pipelineDepth;
+      client.expectBytes(state.expected);
+      state.readCount += (long) pipelineDepth * keysPerRequest;
     }
+  }
+
+  /** Derives the rows from their keys, because a lookup would cost as much as the server's. */
+  private void writeExpectedResult(ByteBuf output, int id, List<Key> keys) {
+    long fingerprint = TestShard.SCHEMA.getFingerprint();
+    int frameIndex = ReadResultCodec.beginResult(output, id, token.position(), fingerprint, true);
+    for (Key key : keys) {
+      output.writeInt(key.getLength() + ENCODED_VALUE.length);
+      output.writeBytes(key.getArray(), key.getOffset(), key.getLength()).writeBytes(ENCODED_VALUE);
+    }
+    Frames.endFrame(output, frameIndex);
   }
 }

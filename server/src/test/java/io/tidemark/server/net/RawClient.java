@@ -22,6 +22,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class RawClient implements AutoCloseable {
   private final DataInputStream input;
   private final ByteBuf output = Unpooled.buffer();
   private final Map<Long, TableSchema> schemas = new HashMap<>();
+  private byte[] receivedBytes = new byte[0];
 
   public RawClient(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -99,6 +101,19 @@ public final class RawClient implements AutoCloseable {
       return receiveResponse();
     }
     return new Response(Frames.getId(frame, 0), body);
+  }
+
+  /** Throws unless the next received bytes equal those of the heap buffer {@code expected}. */
+  public void expectBytes(ByteBuf expected) throws IOException {
+    int length = expected.writerIndex();
+    if (receivedBytes.length < length) {
+      receivedBytes = new byte[length];
+    }
+    input.readFully(receivedBytes, 0, length);
+    int mismatchIndex = Arrays.mismatch(receivedBytes, 0, length, expected.array(), 0, length);
+    if (mismatchIndex >= 0) {
+      throw new AssertionError("unexpected response byte at index " + mismatchIndex);
+    }
   }
 
   /** Returns whether the server has closed the connection without sending anything more. */

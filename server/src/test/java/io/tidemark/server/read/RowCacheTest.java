@@ -76,7 +76,7 @@ class RowCacheTest {
   // Deferred, because a future would swallow an assertion error in its callback.
   private final List<Runnable> answerChecks = new ArrayList<>();
 
-  private final CachedRow cachedRow = new CachedRow();
+  private final CacheLookup reusedLookup = new CacheLookup();
 
   private void startRandomRead(TestShard shard, Random random) {
     long visible = shard.watermarks().visible().get();
@@ -84,7 +84,7 @@ class RowCacheTest {
     long readable = Math.max(visible, shard.watermarks().emittable().get());
     assertThat(shard.reader.tryRead(readable + 1, TABLE, keys)).isNull();
     for (long position : new long[] {0, Math.max(0, readable), readable + 1}) {
-      assertFastPathAgrees(shard.reader, position, keys.get(0));
+      assertBatchAgrees(shard.reader, position, keys);
     }
     if (visible == Watermark.VOID) {
       assertThat(shard.reader.tryRead(0, TABLE, keys)).isNull();
@@ -111,13 +111,19 @@ class RowCacheTest {
     }
   }
 
-  private void assertFastPathAgrees(ShardReader reader, long position, Key key) {
-    RowSet expected = reader.tryRead(position, TABLE, List.of(key));
-    assertThat(reader.tryReadRow(position, TABLE, key, cachedRow)).isEqualTo(expected != null);
-    if (expected != null) {
-      assertThat(cachedRow.getRow()).isEqualTo(expected.rows()[0]);
-      assertThat(cachedRow.getPosition()).isEqualTo(expected.position());
-      assertThat(cachedRow.isCacheable()).isEqualTo(expected.isCacheable());
+  private void assertBatchAgrees(ShardReader reader, long position, List<Key> keys) {
+    reusedLookup.clear();
+    keys.forEach(key -> reusedLookup.addKey(key.getArray(), key.getOffset(), key.getLength()));
+    try (ReadBatch batch = new ReadBatch(reader, TABLE, reusedLookup)) {
+      for (int index = 0; index < keys.size(); index++) {
+        RowSet expected = reader.tryRead(position, TABLE, List.of(keys.get(index)));
+        assertThat(batch.tryRead(position, index, 1) != null).isEqualTo(expected != null);
+        if (expected != null) {
+          assertThat(reusedLookup.toRowSet().rows()).isEqualTo(expected.rows());
+          assertThat(reusedLookup.position()).isEqualTo(expected.position());
+          assertThat(reusedLookup.isCacheable()).isEqualTo(expected.isCacheable());
+        }
+      }
     }
   }
 
@@ -139,9 +145,9 @@ class RowCacheTest {
     do {
       Row[] rows = shard.reader.tryRead(1, TABLE, createKeys(3, 1)).rows();
       assertThat(rows[0].getString("value")).isEqualTo(rows[1].getString("value"));
-      if (shard.reader.tryReadRow(2, TABLE, Key.of(1), cachedRow)) {
-        assertThat(cachedRow.getRow().getString("value"))
-            .isEqualTo("v" + (cachedRow.getPosition() - 2));
+      RowSet result = shard.reader.tryRead(2, TABLE, createKeys(1));
+      if (result != null) {
+        assertThat(result.rows()[0].getString("value")).isEqualTo("v" + (result.position() - 2));
       }
     } while (!writer.isDone());
     writer.join();

@@ -30,9 +30,10 @@ class RowStoreTest {
       TableSchema schema = schemas.get(random.nextInt(2));
       long id = random.nextInt(100) * 1_000L;
       List<Object> rowId = List.of(schema, id);
-      RowSet found = store.findRows(schema.getTable(), List.of(Key.of(id)), 0);
-      if (found != null) {
-        assertThat(expectedRows).containsEntry(rowId, found.rows()[0]);
+      CacheLookup lookup = CacheLookup.of(List.of(Key.of(id + 1_000), Key.of(id)));
+      store.lookUpKeys(schema.getTable(), lookup);
+      if (lookup.trySelect(1, 1, 0)) {
+        assertThat(expectedRows).containsEntry(rowId, lookup.toRowSet().rows()[0]);
         hitCount++;
       }
       String value = step + "x".repeat(random.nextInt(10) == 0 ? random.nextInt(1_000) : 0);
