@@ -3,7 +3,10 @@ package io.tidemark.mysql.binlog;
 import io.tidemark.mysql.gtid.Gtid;
 import java.io.IOException;
 
-/** Receives the table map and rows events of a transaction that has no DDL, while it is scanned. */
+/**
+ * Receives the table map and rows events of a transaction that has no DDL, while it is scanned.
+ * Called only on the scanning thread.
+ */
 @FunctionalInterface
 public interface RowEventListener {
   RowEventListener NONE = (gtid, begin, prefix, remainder) -> {};

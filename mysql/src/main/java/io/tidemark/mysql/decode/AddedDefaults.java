@@ -1,5 +1,6 @@
 package io.tidemark.mysql.decode;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -7,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The DEFAULT expressions of the columns that an ALTER TABLE adds. Each copy evaluates them for its
- * existing rows, with only those session variables that MySQL logs. Not modified after
- * construction.
+ * existing rows, with only those session variables that MySQL logs. Immutable.
  */
 public final class AddedDefaults {
   private final Set<String> identifiers = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -31,7 +31,7 @@ public final class AddedDefaults {
 
   /** Returns a superset of the names of the columns that the expressions read. */
   public Set<String> getIdentifiers() {
-    return identifiers;
+    return Collections.unmodifiableSet(identifiers);
   }
 
   /** Returns the unlogged variable that the expressions themselves can depend on, if any. */

@@ -16,6 +16,8 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -42,24 +44,42 @@ public final class NodeHttp {
   }
 
   /**
-   * Sends a GET request and returns the lines of its response or error, without a timeout. The
-   * caller's thread reads the socket. {@link HttpClient} passes every 16 KiB through several
-   * threads in lock-step, which is too slow to drain a backlog on saturated cores; see
-   * journal/answer-checking.md.
+   * Sends a GET request and returns the lines of its response or error. Only the wait for the
+   * headers has a timeout, so that a reconnection cannot hide a stalled body. The caller's thread
+   * reads the socket. {@link HttpClient} passes every 16 KiB through several threads in lock-step,
+   * which is too slow to drain a backlog on saturated cores; see journal/answer-checking.md.
    */
-  public Stream<String> openLines(ClientConfig.Node node, String path) throws IOException {
+  public Stream<String> openLines(ClientConfig.Node node, String path, Duration headerTimeout)
+      throws IOException {
     var connection = (HttpURLConnection) URI.create(node.httpUrl() + path).toURL().openConnection();
     if (connection instanceof HttpsURLConnection tlsConnection) {
       tlsConnection.setSSLSocketFactory(sslContext.getSocketFactory());
     }
     connection.setRequestProperty("Authorization", "Bearer " + apiKey);
     InputStream body =
-        connection.getResponseCode() == HttpURLConnection.HTTP_OK
+        readStatusCode(connection, headerTimeout) == HttpURLConnection.HTTP_OK
             ? connection.getInputStream()
             : connection.getErrorStream();
     return new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8))
         .lines()
         .onClose(connection::disconnect);
+  }
+
+  /** The connection's own read timeout would apply to the body too, so a timer disconnects it. */
+  private static int readStatusCode(HttpURLConnection connection, Duration timeout)
+      throws IOException {
+    connection.setConnectTimeout(Math.toIntExact(timeout.toMillis()));
+    CompletableFuture<Boolean> timer = new CompletableFuture<>();
+    timer
+        .completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .thenRunAsync(connection::disconnect);
+    try {
+      // After a failure of an implicit connect, getResponseCode would connect again.
+      connection.connect();
+      return connection.getResponseCode();
+    } finally {
+      timer.cancel(false);
+    }
   }
 
   /** Posts {@code body} as JSON and returns the response's body, which may be an error object. */

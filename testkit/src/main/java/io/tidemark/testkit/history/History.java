@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
-/** A sequence of records that can be read more than once. */
+/**
+ * A sequence of records that can be read more than once. Implementations need not be thread-safe.
+ */
 @FunctionalInterface
 public interface History {
   /** Passes each record to {@code action}, in order. */

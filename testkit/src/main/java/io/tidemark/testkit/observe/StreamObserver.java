@@ -63,7 +63,7 @@ final class StreamObserver {
     long endUs = shard.clock().getTimeUs() + durationUs;
     String path = "/v1/events?shard=" + shard.getShard() + "&from=" + resumeToken;
     shard.history().append(new HistoryRecord.Subscribe(name, shard.getShard()));
-    try (Stream<String> body = shard.http().openLines(node, path)) {
+    try (Stream<String> body = shard.http().openLines(node, path, ObservedShard.REQUEST_TIMEOUT)) {
       for (Iterator<String> lines = body.iterator(); lines.hasNext(); ) {
         JsonNode line = Json.MAPPER.readTree(lines.next());
         if (shard.recordError(name, line)) {
