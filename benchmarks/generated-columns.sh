@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Alternates single-row inserts into a table without expressions, one whose generated column needs
-# no verification, and one whose column does. Prints commits per second, and the rows per second of
-# one large transaction.
+# no verification, one that needs only a test of its dates, and one that needs a query. Prints commits
+# per second, and the rows per second of one large transaction.
 #
 #   generated-columns.sh MYSQL_HOME WRITER_COUNT...
 #
@@ -32,10 +32,11 @@ measure_rate() {
 columns="id BIGINT AUTO_INCREMENT PRIMARY KEY, n INT, at DATETIME"
 "$tidemark" sql "CREATE DATABASE shop; CREATE TABLE shop.plain ($columns, g DATE);
   CREATE TABLE shop.exempt ($columns, g INT AS (n * 2) STORED);
-  CREATE TABLE shop.verified ($columns, g DATE AS (DATE(at)) STORED)" >&2
+  CREATE TABLE shop.date_only ($columns, g DATE AS (DATE(at)) STORED);
+  CREATE TABLE shop.verified ($columns, g DATE AS (LAST_DAY(at)) STORED)" >&2
 sequence="WITH RECURSIVE s (n) AS (SELECT 1 UNION SELECT n + 1 FROM s WHERE n < 300)"
 for round in warmup 1 2 3; do
-  for table in plain exempt verified; do
+  for table in plain exempt date_only verified; do
     for writer_count in "$@"; do
       commit_count=$((500 + 250 * writer_count))
       echo "round=$round table=$table writers=$writer_count commits_per_s=$(measure_rate \

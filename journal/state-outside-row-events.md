@@ -70,7 +70,9 @@ The first version used constructors, which were up to ten times as long, and so 
 
 `ExpressionVerifierIT` replays 560 seeded transactions through MySQL's applier, and each verdict must equal the outcome. Verification adds
 0.7, 0.9 and 1.5 ms to a lone commit, and lowers a large transaction from about 200,000 to 55,000 rows/s (three rounds, busy machine).
-An allowlist exempts common expressions. A test of the values, to skip the query for `DATE(dt)`, was not built: it would repeat MySQL's rules in Java.
+An allowlist exempts common expressions. `DATE(dt)` and a few similar forms skip the query for a valid date that cannot round up to the next minute.
+That gave 201,000, 189,000 and 185,000 rows/s and 623, 569 and 478 lone commits/s, beside 51,000, 56,000 and 48,000 and 423, 390 and 370 for
+`LAST_DAY(dt)`, which still needs the query (alternated).
 A promotion now waits for the dictionary query of all expressions, which took 121 ms for 2,000 tables beside the catalog's 53 ms (one run, busy machine).
 
 With a `CHECK` and two generated columns in each of 2,000 tables, a promotion took 85 s (one run, busy machine). MySQL joined `TABLE_CONSTRAINTS`
@@ -117,6 +119,7 @@ One scan thread has a cost. On 600,000 rows, `ADD KEY` took 7.5, 8.2 and 8.6 s i
 instead of 41, 29 and 28 ms (alternated, busy machine).
 
 `OPTIMIZE TABLE` also obeys `old_alter_table`, and commits before it is logged, so its refusal clones the former primary.
+`OPTIMIZE LOCAL TABLE` changed a stored column in the same way, but leaves no trace in the binlog. That case is open.
 
 ## Tables of earlier releases
 

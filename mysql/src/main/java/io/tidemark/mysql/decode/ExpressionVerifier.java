@@ -163,10 +163,10 @@ public final class ExpressionVerifier implements RowEventListener {
       if (readsLargeObjects) {
         rows.checkRowLoaded();
       }
-      if (before != null && key.table().needsBeforeImage()) {
+      if (before != null && key.table().needsBeforeImage() && key.table().needsEvaluation(before)) {
         addRow(gtid, key, "FALSE" + formatValues(key.table(), before, null));
       }
-      if (after != null) {
+      if (after != null && key.table().needsEvaluation(after)) {
         addRow(gtid, key, "TRUE" + formatValues(key.table(), after, before));
       }
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -35,6 +36,7 @@ final class ShadowTable {
   private boolean needsBeforeImage;
   private final String definitionSql;
   private final boolean parsesDates;
+  private final boolean isIndependentForValidDates;
 
   /**
    * Defines the table.
@@ -66,6 +68,8 @@ final class ShadowTable {
     }
     definitionSql = columnDefinitions.toString();
     parsesDates = definitionSql.contains("str_to_date(");
+    isIndependentForValidDates =
+        verifiedExpressions.stream().allMatch(SqlModeAnalyzer::isIndependentForValidDates);
   }
 
   @SuppressWarnings("ReferenceEquality") // Both are cached, and a comparison of contents is slow.
@@ -92,6 +96,12 @@ final class ShadowTable {
     return needsBeforeImage;
   }
 
+  /** Returns false if the values of {@code image} show that every mode gives its logged results. */
+  boolean needsEvaluation(RowImage image) {
+    return !isIndependentForValidDates
+        || loggedIndexes.stream().anyMatch(index -> hasInvalidDate(image, index));
+  }
+
   boolean parsesDates() {
     return parsesDates;
   }
@@ -112,6 +122,17 @@ final class ShadowTable {
 
   TableExpression getVerifiedExpression(int index) {
     return verifiedExpressions.get(index);
+  }
+
+  private boolean hasInvalidDate(RowImage image, int index) {
+    Column column = tableMap.columns()[index].column();
+    return !image.isNull(index)
+        && switch (column.type()) {
+          case DATE -> !TemporalFormatter.isValidDate(image.getValue(index));
+          case DATETIME ->
+              !TemporalFormatter.isValidDateTime(image.getValue(index), column.scale());
+          default -> false;
+        };
   }
 
   private void addGeneratedColumn(TableExpression expression, ColumnDefinition column) {

@@ -32,7 +32,35 @@ final class SqlModeAnalyzer {
           """
               .split("\\s"));
 
+  private static final Set<ColumnType> DATE_TYPES = Set.of(ColumnType.DATE, ColumnType.DATETIME);
+  private static final Pattern DATE_CAST = Pattern.compile("cast\\(`[^`]+` as date\\)");
+  private static final Pattern DATE_PART_OR_COMPARISON =
+      Pattern.compile(
+          "(year|quarter|month|dayofmonth|dayofweek|weekday|to_days|hour|minute)\\(`[^`]+`\\)"
+              + "|\\(`[^`]+` [<=>]{1,2} `[^`]+`\\)");
+
   private SqlModeAnalyzer() {}
+
+  /**
+   * Returns whether every mode gives one result for operands that pass {@link
+   * TemporalFormatter#isValidDateTime}.
+   */
+  static boolean isIndependentForValidDates(TableExpression expression) {
+    String sql = expression.definition().getSql();
+    ColumnDefinition target = expression.column();
+    ColumnType resultType = target == null ? ColumnType.INT : target.column().type();
+    boolean hasKnownForm =
+        TEMPORAL_TYPES.contains(resultType)
+            ? resultType == ColumnType.DATE && DATE_CAST.matcher(sql).matches()
+            : DATE_PART_OR_COMPARISON.matcher(sql).matches();
+    return hasKnownForm
+        && expression.inputs().stream()
+            .allMatch(
+                input ->
+                    DATE_TYPES.contains(input.column().type())
+                        && !input.isVirtual()
+                        && !input.isStoredGenerated());
+  }
 
   /** Analyzes the dictionary's form of an expression that is stored in {@code target}, if any. */
   static boolean canDependOnMode(

@@ -1,6 +1,7 @@
 package io.tidemark.mysql.decode;
 
 import java.time.LocalDate;
+import java.time.YearMonth;
 
 /**
  * Formats MySQL's binary temporal values as SELECT prints them in UTC.
@@ -73,6 +74,24 @@ final class TemporalFormatter {
     int whole = (int) (magnitude >> FRACTION_BITS);
     appendTime(whole >> 12, (whole >> 6) & 63, whole & 63, text);
     appendFraction((int) (magnitude & ((1 << FRACTION_BITS) - 1)), scale, text);
+  }
+
+  /** Returns whether a DATE column's value is a calendar date in year 1 or later. */
+  static boolean isValidDate(ByteCursor value) {
+    int bits = (int) value.readLittleEndian(3);
+    return isValidDate(bits >> 9, (bits >> 5) & 15, bits & 31);
+  }
+
+  private static boolean isValidDate(int year, int month, int day) {
+    return year > 0 && month > 0 && month <= 12 && YearMonth.of(year, month).isValidDay(day);
+  }
+
+  /** Returns whether a DATETIME column's value has a valid date, and no fraction in second 59. */
+  static boolean isValidDateTime(ByteCursor value, int scale) {
+    long packed = readPacked(value, scale);
+    int yearMonth = (int) (packed >> 46);
+    boolean canCarry = (packed & ((1 << (FRACTION_BITS + 6)) - 1)) > (59 << FRACTION_BITS);
+    return !canCarry && isValidDate(yearMonth / 13, yearMonth % 13, (int) (packed >> 41) & 31);
   }
 
   /** A TIME or DATETIME column is a big-endian packed value with a shorter fraction and a bias. */

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -199,6 +200,43 @@ class ExpressionVerifierIT extends RecordingTest {
     String insert =
         "INSERT INTO t SET j = JSON_OBJECT('price', 1.50, 'a', CAST(CONCAT('[', REPEAT('0.5,', 300000), '1]') AS JSON))";
     assertThat(findRefusal(session.recordEvents(insert))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "g DATE AS (DATE(dt)) STORED, h DATE AS (DATE(d)) STORED NOT NULL, CHECK (d <> dt)",
+        "g TINYINT AS (YEAR(dt)) STORED, h YEAR AS (YEAR(d)) STORED, i CHAR(3) AS (TO_DAYS(dt)) STORED",
+        "g INT AS (QUARTER(dt)) STORED, h INT AS (MONTH(dt)) STORED, i INT AS (DAY(dt)) STORED NOT NULL",
+        "g INT AS (HOUR(dt)) STORED, h INT AS (MINUTE(dt)) STORED, i INT AS (HOUR(d)) STORED",
+        "g INT AS (WEEKDAY(dt)) STORED, h INT AS (DAYOFWEEK(d)) STORED, i BOOL AS (d <= dt) STORED"
+      })
+  void acceptsValidDatesWithoutAQueryAndAnApplierReproducesThem(String definitions)
+      throws Exception {
+    createTable("CREATE TABLE t (id INT PRIMARY KEY, d DATE, dt DATETIME(6), " + definitions + ")");
+    session.recordEvents("CREATE VIEW all_rows AS TABLE t");
+    verifierConnection.close();
+    RandomValues random = new RandomValues(Long.getLong("tidemark.firstSeed", 0));
+    String[] dates = {"0001-01-01", "2027-12-31", "2028-02-29", "9999-12-31"};
+    for (int index = 0; index < TRANSACTION_COUNT; index++) {
+      List<String> script = new ArrayList<>(List.of("BEGIN"));
+      for (int id = 0; id < 10; id++) {
+        String dateTime =
+            "'%s %s'"
+                .formatted(
+                    random.chooseFrom(dates),
+                    random.chooseFrom("00:00:00.4", "23:59:58.999999", "23:59:59"));
+        script.add(nextModeChange(random));
+        script.add(
+            "INSERT IGNORE INTO t SET id = %d, d = '%s', dt = %s"
+                .formatted(id, random.chooseFrom(dates), random.nextChance(8) ? "NULL" : dateTime));
+      }
+      script.add("COMMIT");
+      byte[] events = session.recordEvents(script.toArray(String[]::new));
+      assertThat(findRefusal(events)).as("%s", script).isNull();
+      assertThat(isReproducedByApplier(events)).as("%s", script).isTrue();
+      session.recordEvents("DELETE FROM t");
+    }
   }
 
   @Test
