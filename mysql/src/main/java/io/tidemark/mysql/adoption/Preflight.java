@@ -5,7 +5,7 @@ import static io.tidemark.protocol.row.TableName.quoteIdentifier;
 
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlAccounts;
-import io.tidemark.mysql.decode.DependentExpression;
+import io.tidemark.mysql.expression.DependentExpression;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.expression.SqlModeAnalyzer;
+import io.tidemark.mysql.expression.TableExpression;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import java.util.ArrayList;

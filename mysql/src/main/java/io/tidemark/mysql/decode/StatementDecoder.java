@@ -4,6 +4,7 @@ import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -16,9 +17,9 @@ import java.util.Set;
 /**
  * Decodes a logged statement into one DDL or TRUNCATE change for each table that it affects. Only
  * statements about schema objects give changes, and no error message quotes a statement, because
- * account statements contain password hashes.
+ * account statements contain password hashes. The static entry point is thread-safe.
  */
-final class StatementDecoder {
+public final class StatementDecoder {
   private final SqlTokenizer tokens;
   private final String defaultDatabase;
   private final Catalog catalog;
@@ -43,7 +44,7 @@ final class StatementDecoder {
     changes.addAll(decodeStatement(sql, event.getSqlMode(), event.getDatabase(), catalog));
   }
 
-  static List<Change> decodeStatement(
+  public static List<Change> decodeStatement(
       String sql, long sqlMode, String defaultDatabase, Catalog catalog) {
     SqlTokenizer tokens = new SqlTokenizer(sql, sqlMode);
     boolean isTruncate = tokens.peekKeyword().equals("TRUNCATE");

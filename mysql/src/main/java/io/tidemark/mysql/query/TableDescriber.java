@@ -5,7 +5,7 @@ import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.catalog.SystemDatabases;
-import io.tidemark.mysql.decode.DependentExpression;
+import io.tidemark.mysql.expression.DependentExpression;
 import io.tidemark.mysql.query.TableDescription.FieldSignature;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;

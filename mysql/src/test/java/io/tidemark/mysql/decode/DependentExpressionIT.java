@@ -2,6 +2,8 @@ package io.tidemark.mysql.decode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.expression.DependentExpression;
+import io.tidemark.mysql.expression.SessionDependency;
 import io.tidemark.protocol.row.TableName;
 import java.sql.ResultSet;
 import java.sql.Statement;

@@ -2,8 +2,8 @@ package io.tidemark.server.replication;
 
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
-import io.tidemark.mysql.decode.DependentExpression;
-import io.tidemark.mysql.decode.ExpressionCatalog;
+import io.tidemark.mysql.expression.DependentExpression;
+import io.tidemark.mysql.expression.ExpressionCatalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.replication.ExecutedGtidReader;

@@ -1,12 +1,12 @@
 package io.tidemark.server.replication;
 
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
-import io.tidemark.mysql.decode.AddedDefaults;
-import io.tidemark.mysql.decode.DdlStatement;
-import io.tidemark.mysql.decode.DependentExpression;
-import io.tidemark.mysql.decode.ExpressionCatalog;
-import io.tidemark.mysql.decode.ExpressionDdl;
-import io.tidemark.mysql.decode.SessionDependency;
+import io.tidemark.mysql.ddl.AddedDefaults;
+import io.tidemark.mysql.ddl.DdlStatement;
+import io.tidemark.mysql.ddl.ExpressionDdl;
+import io.tidemark.mysql.expression.DependentExpression;
+import io.tidemark.mysql.expression.ExpressionCatalog;
+import io.tidemark.mysql.expression.SessionDependency;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.sql.SQLException;

@@ -6,7 +6,7 @@ import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.ScheduledEvents;
-import io.tidemark.mysql.decode.ScheduledEventChange;
+import io.tidemark.mysql.ddl.ScheduledEventChange;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.replication.ExecutedGtidReader;
 import io.tidemark.mysql.replication.ReplicaSession;

@@ -1,7 +1,7 @@
 package io.tidemark.server.replication;
 
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
-import io.tidemark.mysql.decode.DdlStatement;
+import io.tidemark.mysql.ddl.DdlStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;

@@ -1,5 +1,6 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.ddl;
 
+import io.tidemark.mysql.sql.SqlTokenizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.expression;
 
 import static io.tidemark.protocol.row.TableName.quoteIdentifier;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -32,9 +32,10 @@ import org.jspecify.annotations.Nullable;
  * @param encodedSql the bytes of the expression, each as one character
  * @param isIndexed whether it is a generated column that is part of an index
  */
-record ExpressionDefinition(
+public record ExpressionDefinition(
     TableName table, Kind kind, String name, String encodedSql, boolean isIndexed) {
-  enum Kind {
+  /** The schema object that has the expression. */
+  public enum Kind {
     COLUMN,
     CONSTRAINT,
     INDEX
@@ -126,14 +127,14 @@ record ExpressionDefinition(
   }
 
   /** Returns the exact expression, in which each string literal that is not ASCII is in hex. */
-  String getExecutableSql() {
+  public String getExecutableSql() {
     return decodeUtf8(
         QUOTED_TOKEN
             .matcher(encodedSql)
             .replaceAll(token -> Matcher.quoteReplacement(encodeLiteral(token.group()))));
   }
 
-  String describeSubject() {
+  public String describeSubject() {
     return "%s %s of %s"
         .formatted(kind.name().toLowerCase(Locale.ROOT), quoteIdentifier(name), table);
   }

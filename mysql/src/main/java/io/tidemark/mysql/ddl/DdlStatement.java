@@ -1,11 +1,14 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.ddl;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.decode.Change;
+import io.tidemark.mysql.decode.StatementDecoder;
 import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.TableName;
 import java.util.List;
 

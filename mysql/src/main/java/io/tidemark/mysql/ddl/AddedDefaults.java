@@ -1,5 +1,8 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.ddl;
 
+import io.tidemark.mysql.expression.SessionDependency;
+import io.tidemark.mysql.sql.SqlNode;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,7 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.ddl;
 
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.mysql.sql.SqlTokenizer;
 
 /** Recognizes the statements that replace a table's file outside the binlog. Stateless. */
 public final class TablespaceTransfers {

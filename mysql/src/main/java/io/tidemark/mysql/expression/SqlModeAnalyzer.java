@@ -1,6 +1,7 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.expression;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import java.util.HashSet;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Recognizes common expressions whose result is equal under every {@code sql_mode}, so that commits
  * to their tables need no verification. Anything that it does not know can depend on it. Stateless.
  */
-final class SqlModeAnalyzer {
+public final class SqlModeAnalyzer {
   private static final Set<ColumnType> TEMPORAL_TYPES =
       Set.of(ColumnType.DATE, ColumnType.TIME, ColumnType.DATETIME, ColumnType.TIMESTAMP);
 
@@ -42,10 +43,10 @@ final class SqlModeAnalyzer {
   private SqlModeAnalyzer() {}
 
   /**
-   * Returns whether every mode gives one result for operands that pass {@link
-   * TemporalFormatter#isValidDateTime}.
+   * Returns whether every mode gives one result for operands that have a calendar date in year 1 or
+   * later, and no fraction in second 59.
    */
-  static boolean isIndependentForValidDates(TableExpression expression) {
+  public static boolean isIndependentForValidDates(TableExpression expression) {
     String sql = expression.definition().getSql();
     ColumnDefinition target = expression.column();
     ColumnType resultType = target == null ? ColumnType.INT : target.column().type();

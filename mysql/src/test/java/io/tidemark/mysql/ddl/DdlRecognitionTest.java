@@ -1,8 +1,10 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.expression.SessionDependency;
 import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.expression;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.protocol.ErrorCode;

@@ -1,6 +1,7 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.ddl;
 
 import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.TableName;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,7 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.expression;
 
+import io.tidemark.mysql.sql.SqlNode;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import java.util.Arrays;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * form of an expression, which quotes each column and parenthesizes each operation. Not
  * thread-safe.
  */
-final class ExpressionAnalyzer {
+public final class ExpressionAnalyzer {
   private static final Map<String, SessionDependency> DEPENDENT_FUNCTIONS =
       Map.of(
           "FROM_UNIXTIME", SessionDependency.TIMESTAMP_CONVERSION,
@@ -70,7 +72,7 @@ final class ExpressionAnalyzer {
   }
 
   /** Every CREATE TABLE statement that defines a dependency has such a keyword. */
-  static boolean isRelevantKeyword(String keyword) {
+  public static boolean isRelevantKeyword(String keyword) {
     return keyword.equals("/")
         || keyword.equals("INTERVAL")
         || TEMPORAL_KEYWORDS.contains(keyword)

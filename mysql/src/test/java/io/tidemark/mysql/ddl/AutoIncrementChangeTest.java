@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.sql;
 
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.charset.CharacterSet;
@@ -6,7 +6,7 @@ import io.tidemark.protocol.row.TableName;
 import java.util.Locale;
 
 /** Splits a statement that MySQL has accepted into tokens, skipping comments. Not thread-safe. */
-final class SqlTokenizer {
+public final class SqlTokenizer {
   private static final long ANSI_QUOTES_MODE = 1L << 2;
   private static final int VERSION_DIGITS = 5;
   private static final String ESCAPED_CHARACTERS = "\\'\0\n\r\032";
@@ -21,61 +21,61 @@ final class SqlTokenizer {
   private String keyword = "";
 
   /** Creates a tokenizer whose current token is the first one of {@code sql}. */
-  SqlTokenizer(String sql, long sqlMode) {
+  public SqlTokenizer(String sql, long sqlMode) {
     this.sql = sql;
     this.sqlMode = sqlMode;
     skipToken();
   }
 
   /** Creates a tokenizer of the statement of {@code event}. */
-  SqlTokenizer(QueryEvent event) {
+  public SqlTokenizer(QueryEvent event) {
     this(decodeStatement(event), event.getSqlMode());
   }
 
-  static String decodeStatement(QueryEvent event) {
+  public static String decodeStatement(QueryEvent event) {
     return CharacterSet.fromCollationId(event.getClientCollationId())
         .decodeString(event.getStatementBytes());
   }
 
-  boolean isAtEnd() {
+  public boolean isAtEnd() {
     return isAtEnd;
   }
 
-  boolean isBacktickQuoted() {
+  public boolean isBacktickQuoted() {
     return !isAtEnd && peekCharacter(-1) == '`';
   }
 
   /** Returns whether the current token is quoted, and MySQL may print it with a backslash. */
-  boolean needsEscapes() {
+  public boolean needsEscapes() {
     return needsEscapes;
   }
 
   /** Returns the current word or symbol in upper case, or the empty string if it is quoted. */
-  String peekKeyword() {
+  public String peekKeyword() {
     return keyword;
   }
 
   /** Consumes the current token and returns what {@link #peekKeyword} returned for it. */
-  String readKeyword() {
+  public String readKeyword() {
     String consumedKeyword = keyword;
     skipToken();
     return consumedKeyword;
   }
 
   /** Returns the current token's text without quotes. */
-  String peekIdentifier() {
+  public String peekIdentifier() {
     return text;
   }
 
   /** Consumes the current token and returns its text without quotes. */
-  String readIdentifier() {
+  public String readIdentifier() {
     String identifier = text;
     skipToken();
     return identifier;
   }
 
   /** Consumes the current token if it is {@code expectedKeyword}. */
-  boolean acceptKeyword(String expectedKeyword) {
+  public boolean acceptKeyword(String expectedKeyword) {
     if (!keyword.equals(expectedKeyword)) {
       return false;
     }
@@ -84,7 +84,7 @@ final class SqlTokenizer {
   }
 
   /** Consumes {@code name} or {@code database.name}. */
-  TableName readQualifiedName(String defaultDatabase) {
+  public TableName readQualifiedName(String defaultDatabase) {
     String first = readIdentifier();
     return acceptKeyword(".")
         ? new TableName(first, readIdentifier())
@@ -92,19 +92,19 @@ final class SqlTokenizer {
   }
 
   /** Consumes {@code IF EXISTS} or {@code IF NOT EXISTS}, if present. */
-  void skipExistenceClause() {
+  public void skipExistenceClause() {
     if (acceptKeyword("IF")) {
       skipPastKeyword("EXISTS");
     }
   }
 
-  void skipPastKeyword(String expectedKeyword) {
+  public void skipPastKeyword(String expectedKeyword) {
     while (!isAtEnd && !acceptKeyword(expectedKeyword)) {
       skipToken();
     }
   }
 
-  void skipToken() {
+  public void skipToken() {
     // After these symbols a word is part of a name, even if it is a reserved word.
     boolean isNamePart = keyword.equals(".") || keyword.equals("@");
     skipSpaceAndComments();

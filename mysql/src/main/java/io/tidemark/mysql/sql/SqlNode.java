@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.sql;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,15 +12,16 @@ import java.util.Set;
  * @param keyword a token's keyword, or for a group the preceding keyword, such as a function name
  * @param text a token's text without quotes
  */
-record SqlNode(Kind kind, String keyword, String text, List<SqlNode> children) {
-  enum Kind {
+public record SqlNode(Kind kind, String keyword, String text, List<SqlNode> children) {
+  /** Only a token in backticks counts as an identifier. */
+  public enum Kind {
     GROUP,
     IDENTIFIER,
     OTHER
   }
 
   /** Returns all groups, each after its children. The last one is the whole text. */
-  static List<SqlNode> parseGroups(SqlTokenizer tokens) {
+  public static List<SqlNode> parseGroups(SqlTokenizer tokens) {
     List<SqlNode> groups = new ArrayList<>();
     Deque<SqlNode> openGroups = new ArrayDeque<>();
     openGroups.push(new SqlNode(Kind.GROUP, "", "", new ArrayList<>()));
@@ -40,13 +41,13 @@ record SqlNode(Kind kind, String keyword, String text, List<SqlNode> children) {
     return groups;
   }
 
-  boolean isWeekWithoutMode() {
+  public boolean isWeekWithoutMode() {
     return (keyword.equals("WEEK") && kind == Kind.GROUP && findChild(Set.of(",")) < 0)
         || (keyword.equals("EXTRACT") && findChild(Set.of("WEEK")) == 0);
   }
 
   /** Returns the index of the first child with one of {@code keywords}, or -1. */
-  int findChild(Set<String> keywords) {
+  public int findChild(Set<String> keywords) {
     for (int index = 0; index < children.size(); index++) {
       if (keywords.contains(children.get(index).keyword)) {
         return index;

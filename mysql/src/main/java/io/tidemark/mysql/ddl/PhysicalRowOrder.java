@@ -1,4 +1,6 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.ddl;
+
+import io.tidemark.mysql.sql.SqlTokenizer;
 
 /**
  * The physical order of a table's rows. Without a primary key it is insert order on the primary but

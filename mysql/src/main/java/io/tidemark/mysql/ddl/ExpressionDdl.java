@@ -1,5 +1,7 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.ddl;
 
+import io.tidemark.mysql.expression.ExpressionAnalyzer;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;

@@ -1,6 +1,7 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.expression;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.Column;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependency the session variable other than {@code sql_mode} that it depends on, if any
  * @param canDependOnMode false only if every {@code sql_mode} gives the same result
  */
-record TableExpression(
+public record TableExpression(
     ExpressionDefinition definition,
     @Nullable ColumnDefinition column,
     Set<ColumnDefinition> inputs,
@@ -80,7 +81,7 @@ record TableExpression(
   }
 
   /** MySQL does not log the value of an index expression, and no event or read returns it. */
-  boolean needsVerification() {
+  public boolean needsVerification() {
     return isRecomputed
         && definition.kind() != ExpressionDefinition.Kind.INDEX
         && (canDependOnMode || dependency != null);

@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.expression;
 
 import static java.util.stream.Collectors.groupingBy;
 
@@ -65,11 +65,11 @@ public final class ExpressionCatalog {
     return !verifiedTables.isEmpty();
   }
 
-  boolean needsVerification(TableName table) {
+  public boolean needsVerification(TableName table) {
     return verifiedTables.contains(table);
   }
 
-  List<TableExpression> getExpressions(TableName table) {
+  public List<TableExpression> getExpressions(TableName table) {
     return expressionsByTable.getOrDefault(table, List.of());
   }
 
