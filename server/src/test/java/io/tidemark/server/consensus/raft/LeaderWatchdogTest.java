@@ -22,6 +22,13 @@ class LeaderWatchdogTest {
   }
 
   @Test
+  void makesTheFollowerWithTheLowerIdTheFirstCandidate() {
+    var follower = new LeaderWatchdog("c", List.of("b", "d"), Duration.ofNanos(1000));
+    follower.hasLeaderExited(createState(1, "b"), peerId -> false, 0);
+    assertThat(follower.isFirstCandidate()).isTrue();
+  }
+
+  @Test
   void ignoresRefusalThatPrecedesLeadersTerm() {
     watchdog.hasLeaderExited(createState(1, "b"), "c"::equals, 0);
     assertThat(watchdog.hasLeaderExited(createState(2, "c"), peerId -> true, 50)).isFalse();
