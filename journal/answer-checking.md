@@ -104,10 +104,12 @@ rejected, because it would hide a node that replays slowly. `IsolationCheckIT` p
 That test's first run, on cores shared with builds, reported a Java consumer instead, which had been up to 20 s late since the JVM's start. The wait before
 the first fault had covered only the HTTP streams, until then the slowest clients. It now includes the Java consumers' read-backs.
 
+On `081f3c9`, the clusters 1000040, 1000080 and 1000200 passed at the first attempt, one at a time on 18 cores that other work kept at a load average of 130 to 180.
+
 ## Profiles
 
 New scenarios in the existing list would have changed every seed's shuffle, so they are in separate profiles. Each has run on JDK 25 without a
-violation: 18 faults of `clients`, 20 of `eviction`, and twice 7 of `production`.
+violation: 18 and 8 faults of `clients`, 20 of `eviction`, and 7, 7 and 9 of `production`.
 
 - In the first `clients` run, the cluster passed although every write to the cascading tables failed with `No database selected`. The required count of
   cascade events exposed that.

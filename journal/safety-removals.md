@@ -53,3 +53,15 @@ a campaign of five `stop-mysql-replica` faults failed for each of three removals
 | A fill's look-back at changes that the cache has applied | 74 of 76,637 reads wrong |
 | A wait ends at the cache's position instead of `visible` | 39 of 77,859 reads wrong; the benchmark's own read-backs were all right |
 | DDL does not clear the cache | All four readers of the counter table fail |
+
+Seven more removals cover the `clients` and `eviction` profiles. Each campaign had one fault, and passed without the removal.
+
+| Removed | Result |
+| --- | --- |
+| A gateway's read gate opens one position early | Stale reads of the generated column and the counter table through a gateway. A first run on saturated cores had only timed out before its fault. |
+| A gateway never gives up on a silent shard | 44,261 events or reads of the other shard exceed 5 s |
+| The client's ping timeout | Events pause for 8.5 s while the primary is reachable |
+| `cascade` events of deletes | Both copies keep a deleted child row |
+| Tables with cascades are not cached | Stale reads of the `ON UPDATE CASCADE` table |
+| Deletes in keys-only streams | 932 violations of the event order |
+| An evicted segment stays readable while one bit of it changes | A read returns a wrong generated value |

@@ -45,7 +45,7 @@ check_removal() {
     if ! run_test "$test" && grep -q 'Tests run:' test.log; then
       echo "DETECTED: $name by $test"
       grep -m 1 '^seed ' test.log || true
-      grep -hs -m 2 -E '^VIOLATED|Assertion.*Error' ./*/target/fault-clusters/*.log || true
+      grep -hs -m 2 -A 1 -E '^VIOLATED|The cluster failed' ./*/target/fault-clusters/*.log || true
       grep -m 1 -A 5 -E '^\[ERROR\] (Failures|Errors): *$' test.log | cut -c 1-300
     else
       echo "NOT DETECTED: $name by $test"
