@@ -19,7 +19,9 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent
 LAUNCHER = SOURCE_DIRECTORY.parents[1] / "bin/tidemark"
 CORES = sorted(os.sched_getaffinity(0))
 SHARD_CORES = [CORES[0:6], CORES[6:12]]
-WARMUP_S, BEFORE_S, DURATION_S = 25, 15, 70
+WARMUP_S, BEFORE_S, DURATION_S = 25, 15, 80
+# The replicas free their relay logs after the transaction is visible.
+CLEANUP_S = 8
 
 
 def format_command(cores: list[int], *arguments: str) -> list[str]:
@@ -76,7 +78,7 @@ def measure_cluster() -> None:
     for name in "commit_ms", "read_back_ms":
         seconds = report["details"][name + "_by_second"]
         print_p99(name + " p99 per second, before", seconds[:BEFORE_S])
-        print_p99(name + " p99 per second, during", seconds[BEFORE_S:][:elapsed_s + 1])
+        print_p99(name + " p99 per second, during", seconds[BEFORE_S:][:elapsed_s + CLEANUP_S])
     for name in "term", "pid", "mysql_pid":
         is_unchanged = [node[name] for node in nodes] == [node[name] for node in read_nodes()]
         print(f"{name} unchanged: {is_unchanged}")

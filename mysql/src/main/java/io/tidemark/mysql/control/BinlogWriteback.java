@@ -29,6 +29,7 @@ final class BinlogWriteback {
   private static final Logger LOGGER = LoggerFactory.getLogger(BinlogWriteback.class);
   private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long RECLAIM_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Path indexFile;
   private @Nullable Path activeFile;
@@ -49,13 +50,17 @@ final class BinlogWriteback {
   private static void followLogs(Path dataDirectory, BooleanSupplier isServerAlive) {
     var binlog = new BinlogWriteback(dataDirectory.resolve("binlog.index"));
     var relayLog = new BinlogWriteback(dataDirectory.resolve("relay.index"));
+    var reclaimer = new RelayLogReclaimer(dataDirectory);
     long intervalNs = MAX_POLL_INTERVAL_NS;
     while (isServerAlive.getAsBoolean()) {
       if (binlog.syncNextRange() || relayLog.syncNextRange()) {
         intervalNs = MIN_POLL_INTERVAL_NS;
       } else {
         LockSupport.parkNanos(intervalNs);
-        intervalNs = Math.min(MAX_POLL_INTERVAL_NS, 2 * intervalNs);
+        intervalNs =
+            reclaimer.reclaimStep(relayLog.activeFile)
+                ? RECLAIM_INTERVAL_NS
+                : Math.min(MAX_POLL_INTERVAL_NS, 2 * intervalNs);
       }
     }
   }
