@@ -183,7 +183,7 @@ final class MockNode implements AutoCloseable {
         long position = ReadRequestCodec.getPosition(bytes, 0) - resultLag;
         long fingerprint = Orders.SCHEMA.getFingerprint();
         int frameIndex =
-            ReadResultCodec.beginResult(output, requestId, position, fingerprint, true);
+            ReadResultCodec.writeHeader(output, requestId, position, fingerprint, true, 0);
         for (Key key : ReadRequestCodec.copyKeys(bytes, 0)) {
           ReadResultCodec.writeRow(output, Row.of(Orders.SCHEMA, key.getLong(0), status));
         }

@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes and decodes READ_RESULT frames. To encode, call {@link #beginResult}, then {@code
- * writeRow} once per key, then {@link Frames#endFrame}. Stateless and thread-safe.
+ * Encodes and decodes READ_RESULT frames. To encode, call {@link #writeHeader}, then {@code
+ * writeRow} once per key. Stateless and thread-safe.
  */
 public final class ReadResultCodec {
   /** The size of a frame without rows. */
@@ -27,23 +27,15 @@ public final class ReadResultCodec {
   private ReadResultCodec() {}
 
   /**
-   * Writes the header and returns the frame index.
+   * Writes the header and returns the frame index. Writes nothing and throws if the frame would be
+   * too large.
    *
    * @param position the upper bound of the state from which the rows come
    * @param schemaFingerprint the table's schema, which the connection must have sent before
+   * @param payloadBytes the size of the rows with their lengths, or 0 if {@link Frames#endFrame}
+   *     follows them
    */
-  public static int beginResult(
-      ByteBuf output, int id, long position, long schemaFingerprint, boolean cacheable) {
-    int frameIndex = output.writerIndex();
-    writeHeader(output, id, position, schemaFingerprint, cacheable, 0);
-    return frameIndex;
-  }
-
-  /**
-   * Like {@link #beginResult} for rows of {@code payloadBytes} with their lengths, and needs no
-   * {@link Frames#endFrame}. Writes nothing and throws if the frame would be too large.
-   */
-  public static void writeHeader(
+  public static int writeHeader(
       ByteBuf output,
       int id,
       long position,
@@ -52,11 +44,13 @@ public final class ReadResultCodec {
       long payloadBytes) {
     long frameBytes = HEADER_BYTES + payloadBytes;
     Frames.checkMaximum(frameBytes, Frames.MAX_RESPONSE_BYTES);
+    int frameIndex = output.writerIndex();
     // Each write checks the buffer's bounds and reference count, so six fields take four writes.
     output.writeLong((frameBytes << 32) | ((FrameType.READ_RESULT & 0xffL) << 24) | (id >>> 8));
     output.writeLong(((long) id << 56) | (position >>> 8));
     output.writeLong((position << 56) | (schemaFingerprint >>> 8));
     output.writeShort(((int) schemaFingerprint << 8) | (cacheable ? CACHEABLE_FLAG : 0));
+    return frameIndex;
   }
 
   /** Appends a row, or the marker of an absent row for null. */

@@ -161,8 +161,8 @@ class WireCodecTest {
       batch.events().forEach(event -> EventCodec.writeEvent(output, event));
       Frames.endFrame(output, frameIndex);
     } else if (value instanceof ReadResult result) {
-      ReadResultCodec.beginResult(
-          output, 1, result.token().position(), SCHEMA.getFingerprint(), result.cacheable());
+      ReadResultCodec.writeHeader(
+          output, 1, result.token().position(), SCHEMA.getFingerprint(), result.cacheable(), 0);
       result.rows().forEach(row -> ReadResultCodec.writeRow(output, row));
       Frames.endFrame(output, 0);
     } else if (value instanceof ReadRequest request) {

@@ -7,7 +7,10 @@ import io.tidemark.protocol.row.TableSchema;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a read as one byte range per key, all from one committed state of one table. */
+/**
+ * The result of a read as one byte range per key, all from one committed state of one table. Each
+ * implementation states its thread safety.
+ */
 public interface EncodedRows {
   TableSchema schema();
 

@@ -158,7 +158,8 @@ public class CachedReadBenchmark {
   /** Derives the rows from their keys, because a lookup would cost as much as the server's. */
   private void writeExpectedResult(ByteBuf output, int id, List<Key> keys) {
     long fingerprint = TestShard.SCHEMA.getFingerprint();
-    int frameIndex = ReadResultCodec.beginResult(output, id, token.position(), fingerprint, true);
+    int frameIndex =
+        ReadResultCodec.writeHeader(output, id, token.position(), fingerprint, true, 0);
     for (Key key : keys) {
       output.writeInt(key.getLength() + ENCODED_VALUE.length);
       output.writeBytes(key.getArray(), key.getOffset(), key.getLength()).writeBytes(ENCODED_VALUE);
