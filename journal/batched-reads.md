@@ -16,7 +16,7 @@ two middle stages are plain loads whose sum is stored. They affect no result. Re
 
 ## Roofline
 
-`experiments/batched-reads/socket-floor.c` does one `recv` and one `send` of constant bytes per batch. Two runs under `valkey-benchmark`:
+`experiments/batched-reads/socket-floor.c` does one `recv` and one `send` of constant bytes per batch. The first two runs under `valkey-benchmark`:
 
 | Requests per write | Sockets alone, ns of CPU per read | Tidemark among 1,500 rows | Among 100,000 rows |
 | --- | --- | --- | --- |
@@ -36,7 +36,7 @@ Million rows/s, three alternating runs on four cores of a busy machine, with the
 | Version | 256 requests of one key, 1,500 rows | The same, 100,000 rows | 8 requests of 32 keys, 100,000 rows |
 | --- | --- | --- | --- |
 | One lookup per request | 2.81; 2.75; 3.15 | 0.87; 1.00; 0.84 | 1.64; 1.21; 0.95 |
-| Staged batches, with objects per read (`object-per-read.patch`) | 2.60; 2.71; 3.49 | 2.06; 1.51; 2.05 | not run |
+| Staged batches, with objects per read (`experiments/batched-reads/object-per-read.patch`, on `0080cbb`) | 2.60; 2.71; 3.49 | 2.06; 1.51; 2.05 | not run |
 | Also decoded in place, no object per read, header in four writes (chosen) | 3.12; 3.57; 2.99 | 2.31; 2.51; 2.57 | 2.20; 2.42; 3.19 |
 
 - The three changes of the last row were not measured separately.
