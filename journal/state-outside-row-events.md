@@ -111,7 +111,7 @@ The variables that an account without global privileges can set were then listed
 | `innodb_ddl_threads` | No effect on the numbers |
 | `sql_quote_show_create` | At 0 the dictionary stores expressions without backticks, so the analysis saw no columns. It now quotes them itself; `mysqldump` sets this variable, so an assignment cannot be refused |
 | `max_sort_length`, `sort_buffer_size` | They can change `ALTER TABLE ... ORDER BY` (not tried). The node's readers set both, so numbering sorted rows is refused from the text |
-| The two stopword variables | They change a `FULLTEXT` index, but no row (not tried). Refused for a statement that defines such an index; a rebuild of an existing one is not checked |
+| The two stopword variables | They change a `FULLTEXT` index, but no row: MySQL refuses `MATCH` in generated columns, defaults, index expressions and constraints, and nodes never use it. Refused for a statement that defines such an index; a rebuild of an existing one is not checked |
 | `last_insert_id`, `rand_seed1`, `block_encryption_mode` | MySQL itself refuses their functions in a new column's `DEFAULT` |
 | `max_points_in_geometry` | It can only make an applier fail, which rebuilds that replica (not tried) |
 
@@ -119,7 +119,18 @@ One scan thread has a cost. On 600,000 rows, `ADD KEY` took 7.5, 8.2 and 8.6 s i
 instead of 41, 29 and 28 ms (alternated, busy machine).
 
 `OPTIMIZE TABLE` also obeys `old_alter_table`, and commits before it is logged, so its refusal clones the former primary.
-`OPTIMIZE LOCAL TABLE` changed a stored column in the same way, but leaves no trace in the binlog. That case is open.
+
+`OPTIMIZE LOCAL TABLE` changes a stored column in the same way, but leaves no trace in the binlog. The assumption that an ordinary account
+can run it was wrong. MySQL 8.4 requires the global privilege `OPTIMIZE_LOCAL_TABLE`, also for `OPTIMIZE PARTITION LOCAL`, in a prepared
+statement and in a routine. `super_read_only` refuses it even for `root`, so replicas were never exposed. Adopted accounts could keep the privilege.
+
+| Option | Verdict |
+| --- | --- |
+| Compare `Com_optimize` or InnoDB's table ids with the log, and clone on a difference | Not built: a check after each read, and a clone for a statement that MySQL can refuse |
+| Make the privilege reserved at adoption | Chosen. It costs nothing at run time. MySQL's upgrade script grants it to every `SYSTEM_USER`, so the locked `mysql.sys` and `mysql.infoschema` are exempt |
+
+The other `LOCAL` forms need no global privilege. `REPAIR` and `ANALYZE` were not logged and changed no value. `REBUILD`, `COALESCE`, `ADD` and
+`REORGANIZE PARTITION` were logged despite `LOCAL`, so the checks of `ALTER TABLE` apply.
 
 ## Tables of earlier releases
 

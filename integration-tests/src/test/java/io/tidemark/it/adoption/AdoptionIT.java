@@ -61,6 +61,10 @@ class AdoptionIT {
         "CREATE TABLE shop.visits (created TIMESTAMP, day DATE AS (DATE(created)) STORED)",
         "CREATE USER replicator, clerk IDENTIFIED BY 'clerk-password'",
         "GRANT REPLICATION SLAVE ON *.* TO replicator",
+        "CREATE ROLE maintenance",
+        "GRANT OPTIMIZE_LOCAL_TABLE ON *.* TO maintenance",
+        // An upgrade from MySQL 8.0 adds these grants.
+        "GRANT OPTIMIZE_LOCAL_TABLE ON *.* TO 'mysql.sys'@localhost, 'mysql.infoschema'@localhost",
         "GRANT ALL ON `sh%`.* TO clerk");
   }
 
@@ -81,10 +85,12 @@ class AdoptionIT {
         .contains(
             "ALTER TABLE `shop`.`orders` ENGINE = InnoDB",
             "REVOKE REPLICATION SLAVE ON *.* FROM `replicator`@`%`",
+            "REVOKE OPTIMIZE_LOCAL_TABLE ON *.* FROM `maintenance`@`%`",
             "column `day` of shop.visits converts a TIMESTAMP",
             "INSTALL PLUGIN clone",
             "default_time_zone: '+02:00'",
-            "pattern `sh%`");
+            "pattern `sh%`")
+        .doesNotContain("mysql.sys", "mysql.infoschema");
     assertThat(result.exitStatus()).isOne();
     assertThat(source.queryValue("@@gtid_executed")).isEqualTo(executed);
     assertThat(getNode("s0-a").dataDirectory()).doesNotExist();
@@ -128,7 +134,11 @@ class AdoptionIT {
     cluster.assertAllCopiesReturn("SELECT @@gtid_executed", source.queryValue("@@gtid_executed"));
     assertThatThrownBy(() -> executeOnPrimary("admin", PASSWORD, "SET sql_log_bin = OFF"))
         .hasMessageContaining("Access denied");
+    assertThatThrownBy(
+            () -> executeOnPrimary("admin", PASSWORD, "OPTIMIZE LOCAL TABLE shop.orders"))
+        .hasMessageContaining("OPTIMIZE_LOCAL_TABLE");
     executeOnPrimary("clerk", "clerk-password", INSERT);
+    executeOnPrimary("clerk", "clerk-password", "OPTIMIZE TABLE shop.orders");
     orderCount++;
     assertThat(readFirstEvent().at("/source/table").asText()).isEqualTo("orders");
     assertThat(runAdopt("--revoke-privileges").stderr()).contains("is not empty");

@@ -9,6 +9,10 @@ import java.util.List;
  * commits, stay connected to a fenced server, or write outside the binlog. Stateless.
  */
 final class ReservedPrivileges {
+  /**
+   * OPTIMIZE LOCAL TABLE can recompute stored generated columns, and is not logged. An upgrade from
+   * MySQL 8.0 also grants its privilege to MySQL's locked internal accounts, which may keep it.
+   */
   private static final String GRANTS_SQL =
       """
       SELECT user, host, CONCAT(user, '@', host) = CURRENT_USER() AS is_current,
@@ -21,6 +25,8 @@ final class ReservedPrivileges {
         UNION SELECT user, host, priv FROM mysql.global_grants WHERE priv IN (
           'BINLOG_ADMIN', 'CLONE_ADMIN', 'CONNECTION_ADMIN', 'GROUP_REPLICATION_ADMIN',
           'REPLICATION_SLAVE_ADMIN', 'SESSION_VARIABLES_ADMIN', 'SYSTEM_VARIABLES_ADMIN')
+        UNION SELECT user, host, priv FROM mysql.global_grants
+          WHERE priv = 'OPTIMIZE_LOCAL_TABLE' AND user NOT IN ('mysql.infoschema', 'mysql.sys')
       ) AS grants (user, host, privilege)
       WHERE user NOT IN ('mysql.session', ?)
       GROUP BY user, host ORDER BY user, host
