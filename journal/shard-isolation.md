@@ -35,14 +35,14 @@ That is one run each. The binlog cache's temporary file never reached the disk, 
 | --- | --- | --- | --- | --- |
 | Neither change, alternating with the next row | 9.7, 11.2, 9.5 | 18, 13, 13 | 520, 447, 322 | 49, 43, 43 |
 | Write-back | 11.4, 14.5, 13.6, 9.7 | 30, 21, 21, 9 | 170, 79, 166, 132 | 51, 48, 54, 40 |
-| Both | 10.8 | 11 | 55 | 40 |
+| Both, afterwards | 10.8, 10.6 | 11, 13 | 55, 45 | 40, 46 |
 
 The first three medians with write-back were worse than those without. Two of them were already worse during the statement, when nothing is
 written back, so other work is the probable cause. Switching write-back every 8 s at 1,458 tx/s gave a median second's commit p99 of 5.5 ms
 with it and 6.4 without.
 
 We first judged the deletion minor from its 19 ms above. The script also hid it, because its window ended 1 s after the transaction was visible:
-it reported 33 ms for the run whose next second had 132 ms. The window now lasts 8 s longer. With the reclaimer, those seconds had at most 14 ms.
+it reported 33 ms for the run whose next second had 132 ms. The window now lasts 8 s longer. With the reclaimer, those seconds had at most 18 ms.
 
 What remains is InnoDB. Three servers write about 1 GiB/s to one disk, and lowering `innodb_io_capacity` would limit every busy shard.
 
