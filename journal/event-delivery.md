@@ -64,6 +64,8 @@ The old test's later passes at 0.8 million were not reproduced: warm passes on a
 | `tail` formats batches on several threads | Third passes of 288,000, 345,000 and 309,000 before; 387,000, 409,000 and 465,000 after, JVM start included |
 | JSON ranges of 96 KiB, so that one range is one batch | Worse for single-row transactions: 0.86 to 0.89 million against 0.91 to 1.05. Their ranges are longer again, which was not compared |
 
+[catch-up.md](catch-up.md) continues with the first pass of a new process.
+
 ## Large rows
 
 Delivering a row needs about four times its size, and the node exits on `OutOfMemoryError`. So large transactions are decoded one
