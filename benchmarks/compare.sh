@@ -9,6 +9,8 @@ mysql_directory=$1
 round_count=${2:-3}
 scratch_directory=$(mktemp -d)
 trap 'rm -rf "$scratch_directory"' EXIT
+# The collector of Tidemark's load generator; see conf/jvm.options.
+export CONSUMER_JAVA_OPTS='-XX:+UseZGC -XX:ZCollectionIntervalMinor=1 -XX:MetaspaceSize=128m'
 
 for ((round = 1; round <= round_count; round++)); do
   echo "== Tidemark"

@@ -154,5 +154,14 @@ then, which deoptimized its consumers. It now records the warm-up too and discar
 
 The first round misses the p99 target by 0.2 ms. The price is p50, which rose from 4.7 to 5.7 ms, and from 3.1 to 5.3 with 100 consumers.
 
-Part of the gain is the load generator's, which now runs ZGC. Debezium's consumers still run G1. Their one run with ZGC
-collapsed in the commits while the host withheld 4 cores, so whether ZGC would lower their p99 is unknown.
+Part of the gain is the load generator's, which now runs ZGC, while Debezium's consumers ran G1. We suspected that this favoured Tidemark,
+and repeated the comparison at `361652e` with ZGC for both. It did not lower Debezium's p99 beyond the spread of its runs.
+
+| System | Read-back p99, ms | Server cores |
+| --- | --- | --- |
+| `361652e` | 9.73, 9.54, 9.54, 9.86 | 5.59, 5.52, 5.88, 5.69 |
+| Debezium and Kafka | 39.4, 32.9, 38.0, 46.0 | 14.25, 11.59, 11.91, 12.02 |
+| Ratio | 0.247, 0.290, 0.251, 0.214 | 0.39, 0.48, 0.49, 0.47 |
+
+The ratio of the median p99s is 0.249, so the target has no margin, and two rounds miss it. Debezium's fourth run had 1.2 cores of steal;
+without that round the ratio is 0.251. Its primary's MySQL used 2 more cores in the first run than in the others, for an unknown reason.
