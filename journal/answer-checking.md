@@ -116,3 +116,16 @@ violation: 18 and 8 faults of `clients`, 20 of `eviction`, and 7, 7 and 9 of `pr
 - `production` never reached its first fault on cores shared with builds, where it committed about 350 tx/s a shard. On 14 cores with the default key
   skew it passed, but with a median commit latency of 5 s. The hottest row then takes 105 serial commits a second, so the profile now has the skew
   of the sizing benchmark. With that, another seed and no loop disks, the median was 15 ms.
+
+## All profiles on one commit
+
+`361652e` ran 300 faults of all 119 kinds on 16 clusters, with the options in [performance](../docs/performance.md#answers-under-faults).
+All passed at the first attempt: 151 failovers, 2,506,831 acknowledged writes, 24,278,514 events and 14,203,248 reads. No limit, seed or workload was changed.
+
+- The three clusters that had failed on `ad9bba5` passed, again five at once on 32 cores. Only 10 of that plan's 20 clusters ran.
+- The two bugs of `8b09927` had each appeared once in 500 faults. A run of 300 misses a bug that rare about half of the time.
+- The campaign reports commit pauses after a node's fault without limiting them. Two faults of the primary alone exceeded the 2 s target:
+  `stop-mysql-primary` with 2,028 ms and `disk-stalled-primary` with 6,839 ms.
+- Killing or terminating a node in its promotion paused commits for up to 9.4 s. In the one case examined, two nodes were down for 6 of its 8.5 s.
+- Queries behind the cache were rare outside `nodes`: 386 against 2,215. `production` recovered no prepared XA transaction; the other profiles recovered 24.
+- No test checks the limit of 5% on hedged reads. The campaign checks their answers but does not count them.
