@@ -64,9 +64,15 @@ Wrong guesses:
 
 One run with 4 shards, 25 consumers of all shards, and 256 MiB heaps on the shard with the transaction. It caused no election and no wrong answer. That shard's commits waited up to 16 s, and its events up to 66 s. The other shards' p99 in the median second was 31 ms before, 39 ms in the next 39 s and 56 ms after that, with five seconds above 500 ms. The run still had the heap growth stalls, and the consumers handled the million events on the thread that served the other shards, so it does not show isolation.
 
+## On one machine
+
+`experiments/fleet/compare-gateways.sh` repeats the gateway comparison with pre-touched heaps, on links with the fleet's bandwidth but without its tunnel. Direct connections won all three rounds, by 1.3 to 2.1 ms at p99 (docs/sizing.md). Our earlier rule, gateways from a quarter of the link, was therefore wrong: by the computed 95 MB/s these replicas used over 40% of theirs, and commits were no slower than with gateways. The fleet's workload had a p99 of 9 to 10 ms here, so bandwidth alone does not explain the 55 ms of one shard on separate machines. A first attempt on 14 cores of a busy machine gave 42 to 88 ms in both modes and decided nothing.
+
+`cluster start --shards 48` took 61 s and 54 GB on JDK 17. With 20 tx/s per shard and 10 consumers, read-back p50 was 11 ms and p99 30 ms, with no wrong answer among 576,000 and 144 equal copies. The 144 newly started nodes and their servers used 22 of 32 cores for that, so one machine checks the topology but not the load.
+
 ## Not done
 
-- Direct connections against gateways with pre-touched heaps. The medians decide for gateways; the p99 does not decide.
+- Direct connections against gateways on separate machines with pre-touched heaps. There the medians decide for gateways; the p99 does not decide.
 - The cause of one consumer's p99 of 14 s in the 5-minute run. Its logs were not kept. It received every event.
 - A run long enough to see a shard's p99 return after the loss of a node at 48 shards. With 2 shards it was under 300 ms within 5 s of losing the primary.
 - CUBIC against BBR in alternating runs.
