@@ -55,7 +55,12 @@ public final class ClientConfigFile implements Supplier<ClientConfig> {
     return config;
   }
 
-  private static ClientConfig loadValidConfig(Path file) throws IOException {
+  /**
+   * Reads {@code file} once, and checks its {@code ca_certificate} if any address uses TLS.
+   *
+   * @throws IOException if it is unreadable or invalid
+   */
+  public static ClientConfig loadValidConfig(Path file) throws IOException {
     ClientConfig config = ClientConfig.load(file);
     try {
       if (config.usesTls() || config.hasTlsGateway()) {

@@ -21,16 +21,20 @@ public final class ClientConfigOption {
   }
 
   public ClientConfig load() throws IOException {
-    return loadReloadable().get();
+    return ClientConfigFile.loadValidConfig(getExistingFile());
   }
 
   /** Returns the configuration of a command that may outlive a certificate authority. */
   public ClientConfigFile loadReloadable() throws IOException {
+    return ClientConfigFile.load(getExistingFile());
+  }
+
+  private Path getExistingFile() {
     if (Files.notExists(file) || Files.isDirectory(file)) {
       throw new CommandException(
           file
               + " is not a file; pass --client-config with the client.json that 'cluster start' or 'cluster init' wrote");
     }
-    return ClientConfigFile.load(file);
+    return file;
   }
 }
