@@ -10,7 +10,7 @@ import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.mysql.replication.DumpClient;
+import io.tidemark.mysql.protocol.DumpClient;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.supervisor.MysqlDataDirectory;

@@ -5,7 +5,7 @@ import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.mysql.replication.PreparedXaTransactions;
+import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -9,7 +9,7 @@ import io.tidemark.mysql.binlog.TransactionScanner;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.expression.ExpressionCatalog;
-import io.tidemark.mysql.replication.PreparedXaTransactions;
+import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import io.tidemark.mysql.testing.RandomTable;
 import io.tidemark.mysql.testing.RandomValues;
 import io.tidemark.mysql.testing.TestMysqlServer;

@@ -7,7 +7,7 @@ import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.server.read.FairLimit;
+import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.stream.BatchEncoder;
 import io.tidemark.server.stream.Delivery;
 import io.tidemark.server.stream.EncodedBatch;

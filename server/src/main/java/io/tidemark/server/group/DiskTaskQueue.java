@@ -3,7 +3,7 @@ package io.tidemark.server.group;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.read.FairLimit;
+import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.security.Principal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;

@@ -2,7 +2,7 @@ package io.tidemark.server.http;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.read.FairLimit;
+import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.security.Principal;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.tidemark.server.node;
 
+import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.consensus.ConsensusSettings;
 import io.tidemark.server.http.HttpSettings;
-import io.tidemark.server.net.ListenerSettings;
 import io.tidemark.server.read.ReadSettings;
 import io.tidemark.server.role.RoleSettings;
 import io.tidemark.server.snapshot.SnapshotSettings;

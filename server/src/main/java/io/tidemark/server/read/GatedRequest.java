@@ -3,6 +3,7 @@ package io.tidemark.server.read;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.security.Principal;
 import java.util.List;
 

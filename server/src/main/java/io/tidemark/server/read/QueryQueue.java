@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

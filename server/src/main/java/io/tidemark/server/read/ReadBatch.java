@@ -1,6 +1,8 @@
 package io.tidemark.server.read;
 
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.cache.CacheLookup;
+import io.tidemark.server.cache.EncodedRows;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayDeque;
 import java.util.List;

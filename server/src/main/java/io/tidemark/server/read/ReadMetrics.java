@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.server.cache.RowCache;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import io.tidemark.server.cache.RowSet;
 import java.util.IdentityHashMap;
 
 /**

@@ -2,6 +2,7 @@ package io.tidemark.server.read;
 
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.cache.RowSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -6,6 +6,8 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.change.DecodedTransaction;
+import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.Genesis;
 import io.tidemark.server.security.Principal;

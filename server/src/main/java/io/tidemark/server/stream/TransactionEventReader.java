@@ -9,6 +9,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
+import io.tidemark.server.change.CommittedChanges;
 import io.tidemark.server.log.LoggedTransaction;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tidemark.server.supervisor;
 
-import io.tidemark.server.replication.RebuildRequiredException;
+import io.tidemark.server.apply.RebuildRequiredException;
 import io.tidemark.server.role.DatabaseException;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.Callable;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.limit.RateLimiter;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;

@@ -12,6 +12,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayList;
 import java.util.List;

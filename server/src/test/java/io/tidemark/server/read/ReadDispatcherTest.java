@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -7,6 +7,7 @@ import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.testing.TestMysqlServer;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.Genesis;
 import io.tidemark.server.log.LogSettings;

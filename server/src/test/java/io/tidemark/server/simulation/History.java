@@ -1,7 +1,7 @@
 package io.tidemark.server.simulation;
 
 import io.tidemark.protocol.row.Key;
-import io.tidemark.server.read.RowSet;
+import io.tidemark.server.cache.RowSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -7,7 +7,7 @@ import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.mysql.replication.DumpClient;
+import io.tidemark.mysql.protocol.DumpClient;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.testkit.load.Tasks;

@@ -1,0 +1,84 @@
+package io.tidemark.mysql.protocol;
+
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.StreamEventReader;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Set;
+
+/** Lists and recreates the prepared XA transactions of a server. Stateless. */
+public final class PreparedXaTransactions {
+
+  private PreparedXaTransactions() {}
+
+  /** Returns a mutable set of the prepared transactions' xids, spelled as in the binlog. */
+  public static Set<String> readXids(Connection connection) throws SQLException {
+    Set<String> xids = new HashSet<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery("XA RECOVER")) {
+      while (result.next()) {
+        byte[] data = result.getBytes("data");
+        int globalIdLength = result.getInt("gtrid_length");
+        xids.add(
+            "X'%s',X'%s',%s"
+                .formatted(
+                    HexFormat.of().formatHex(data, 0, globalIdLength),
+                    HexFormat.of().formatHex(data, globalIdLength, data.length),
+                    result.getString("formatID")));
+      }
+    }
+    return xids;
+  }
+
+  /** Opens a connection whose packet limit is MySQL's maximum. The server must be offline. */
+  public static Connection openConnection(MysqlEndpoint endpoint) throws SQLException {
+    try (Connection control = endpoint.openConnection();
+        Statement statement = control.createStatement()) {
+      // A session copies the global value when it connects, and cannot change it.
+      statement.execute(
+          "SET @previous = @@global.max_allowed_packet, GLOBAL max_allowed_packet = 1 << 30");
+      try {
+        return endpoint.openConnection();
+      } finally {
+        statement.execute("SET GLOBAL max_allowed_packet = @previous");
+      }
+    }
+  }
+
+  /** Applies the row changes in {@code events} and leaves them prepared under {@code xid}. */
+  public static void prepareTransaction(Connection connection, String xid, StreamEventReader events)
+      throws SQLException, IOException {
+    BinlogStatement binlogStatement = new BinlogStatement(connection);
+    binlogStatement.executeFormatDescription();
+    restoreSession(connection, QueryEvent.parse(events.readNextQuery()));
+    try (Statement statement = connection.createStatement()) {
+      // A format description leaves gtid_next undetermined.
+      statement.execute("SET gtid_next = AUTOMATIC");
+      // Gap locks, which the original may not have taken, could block another prepared transaction.
+      statement.execute("SET SESSION transaction_isolation = 'READ-COMMITTED'");
+      statement.execute("XA START " + xid);
+      binlogStatement.executeRows(events);
+      statement.execute("XA END " + xid);
+      statement.execute("XA PREPARE " + xid);
+    }
+  }
+
+  /** Sets the variables on which generated columns and constraints can depend. */
+  private static void restoreSession(Connection connection, QueryEvent start) throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            "SET sql_mode = ?, time_zone = COALESCE(?, @@global.time_zone), lc_time_names = ?")) {
+      statement.setLong(1, start.getSqlMode());
+      statement.setString(2, start.getTimeZone());
+      statement.setInt(3, start.getLocaleId());
+      statement.execute();
+    }
+  }
+}

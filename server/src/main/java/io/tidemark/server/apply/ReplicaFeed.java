@@ -1,0 +1,127 @@
+package io.tidemark.server.apply;
+
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.protocol.FeedServer;
+import io.tidemark.mysql.protocol.SourceSession;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogCursor;
+import io.tidemark.server.log.LoggedTransaction;
+import io.tidemark.server.watermark.Watermarks;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Is the replication source of the local MySQL server. It sends only committed transactions, so a
+ * replica never applies what a failover could lose. A new connection from the server replaces the
+ * previous one. Thread-safe.
+ */
+public final class ReplicaFeed extends ReplicationTask {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFeed.class);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
+  private final MysqlEndpoint endpoint;
+  private final CommittedLog log;
+  private final Watermarks watermarks;
+  private final ReplicationPacer pacer;
+  private final AtomicReference<@Nullable SourceSession> currentSession = new AtomicReference<>();
+
+  private ReplicaFeed(
+      MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Runnable failureListener) {
+    super("replica-feed", failureListener);
+    this.endpoint = endpoint;
+    this.log = log;
+    this.watermarks = watermarks;
+    pacer = new ReplicationPacer(this, watermarks);
+  }
+
+  /**
+   * Starts listening.
+   *
+   * @param endpoint the local MySQL server
+   * @param feedEndpoint the loopback address to bind and the credentials that the replica presents
+   */
+  public static ReplicaFeed start(
+      MysqlEndpoint endpoint,
+      MysqlEndpoint feedEndpoint,
+      CommittedLog log,
+      Watermarks watermarks,
+      Runnable failureListener)
+      throws IOException {
+    ReplicaFeed feed = new ReplicaFeed(endpoint, log, watermarks, failureListener);
+    FeedServer server = feed.addResource(new FeedServer(feedEndpoint));
+    feed.addResource(() -> feed.replaceSession(null));
+    server.start(feed::replaceSession, feed::reportFailure);
+    feed.startThread();
+    return feed;
+  }
+
+  @Override
+  protected void run() throws SQLException, RebuildRequiredException {
+    while (isRunning()) {
+      SourceSession session = currentSession.get();
+      if (session == null) {
+        parkThread(HEARTBEAT_INTERVAL);
+        continue;
+      }
+      try (session) {
+        serveSession(session);
+      } catch (IOException e) {
+        LOGGER.debug("The replica's connection to the feed ended", e);
+        currentSession.compareAndSet(session, null);
+      }
+    }
+  }
+
+  private void replaceSession(@Nullable SourceSession session) {
+    SourceSession previous = currentSession.getAndSet(session);
+    if (previous != null) {
+      closeQuietly(previous);
+    }
+    if (session != null && !isRunning()) {
+      closeQuietly(session);
+    }
+    wakeThread();
+  }
+
+  private void serveSession(SourceSession session)
+      throws IOException, SQLException, RebuildRequiredException {
+    LogCursor cursor = openCursorAfter(log, session.getReplicaGtidSet());
+    XaTranslator translator = createTranslator(session);
+    long heartbeatTimeNs = System.nanoTime();
+    while (session.equals(currentSession.get())) {
+      if (cursor.getPosition() < watermarks.durable().get()) {
+        sendCommitted(translator, cursor);
+        session.flush();
+        pacer.awaitBatch();
+      } else if (System.nanoTime() - heartbeatTimeNs >= 0) {
+        session.sendHeartbeat();
+        heartbeatTimeNs = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
+      } else {
+        pacer.awaitCommit(cursor.getPosition() + 1, HEARTBEAT_INTERVAL);
+      }
+    }
+  }
+
+  private XaTranslator createTranslator(SourceSession session) throws SQLException {
+    try {
+      return new XaTranslator(endpoint, session);
+    } catch (SQLException e) {
+      // Setting offline_mode also ends the node's own connections while they log in.
+      LOGGER.debug("Connecting to MySQL again", e);
+      return new XaTranslator(endpoint, session);
+    }
+  }
+
+  private void sendCommitted(XaTranslator translator, LogCursor cursor)
+      throws IOException, SQLException {
+    for (LoggedTransaction next = cursor.poll(); next != null; next = cursor.poll()) {
+      watermarks.fed().advance(next.getPosition());
+      translator.sendTransaction(next);
+    }
+  }
+}

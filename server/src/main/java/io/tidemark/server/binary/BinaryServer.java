@@ -1,0 +1,95 @@
+package io.tidemark.server.binary;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.client.NettyTransport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** The listener of the binary protocol, on a node or a gateway. Thread-safe. */
+public final class BinaryServer implements AutoCloseable {
+  private static final int ACCEPT_BACKLOG = 4_096;
+
+  private final EventLoopGroup eventLoops;
+  private final Map<EventExecutor, ConnectionGroup> groups = new HashMap<>();
+  private final Channel serverChannel;
+
+  private BinaryServer(
+      InetSocketAddress address,
+      ListenerContext context,
+      ListenerSettings settings,
+      MeterRegistry registry)
+      throws IOException {
+    eventLoops = NettyTransport.createEventLoopGroup(settings.threadCount(), "tidemark-binary");
+    ListenerResources resources = new ListenerResources(settings, registry);
+    for (EventExecutor eventLoop : eventLoops) {
+      groups.put(eventLoop, new ConnectionGroup(context, settings, resources, eventLoop));
+    }
+    ChannelFuture binding = createBootstrap(context).bind(address).awaitUninterruptibly();
+    serverChannel = binding.channel();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
+    }
+  }
+
+  /** Starts listening on {@code address}. */
+  public static BinaryServer start(
+      InetSocketAddress address,
+      ListenerContext context,
+      ListenerSettings settings,
+      MeterRegistry registry)
+      throws IOException {
+    return new BinaryServer(address, context, settings, registry);
+  }
+
+  public int getPort() {
+    return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+  }
+
+  /** Fails the unanswered reads with a retryable error and closes all connections. */
+  @Override
+  public void close() {
+    serverChannel.close().awaitUninterruptibly();
+    groups.values().forEach(group -> group.executeTask(group::close));
+    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    groups.values().forEach(ConnectionGroup::discardBuffers);
+  }
+
+  private ServerBootstrap createBootstrap(ListenerContext context) {
+    return new ServerBootstrap()
+        .group(eventLoops)
+        .channel(NettyTransport.getServerChannelClass())
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+        .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                if (context.tlsHandlerFactory() != null) {
+                  channel.pipeline().addLast(context.tlsHandlerFactory().apply(channel.alloc()));
+                }
+                ConnectionGroup group = requireNonNull(groups.get(channel.eventLoop()));
+                channel.config().setRecvByteBufAllocator(new ReceiveAllocator(group.receiveBuffer));
+                channel.pipeline().addLast(new ClientConnection(group, channel));
+              }
+            });
+  }
+}

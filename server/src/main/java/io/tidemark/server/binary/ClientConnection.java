@@ -1,0 +1,333 @@
+package io.tidemark.server.binary;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.FrameType;
+import io.tidemark.protocol.wire.Frames;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.server.cache.EncodedRows;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.Delivery;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection: framing, authentication and backpressure. While its output is congested
+ * it handles no requests, so a client that does not read holds a bounded amount of memory. Confined
+ * to its event loop.
+ */
+final class ClientConnection extends ChannelInboundHandlerAdapter implements EventRounds.Receiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+  private static final long AUTHENTICATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /** While the buffer budget is exhausted, a connection may retain buffers for this long. */
+  private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * A stalled connection may retain a large event this long; later large events may wait for it.
+   */
+  private static final long SHARED_ARRAY_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Reads released from the gate together may exceed the congestion limit up to this size. */
+  private static final int MAX_PENDING_RESULT_BYTES = 8 << 20;
+
+  /** The owner of the connections that have not authenticated yet. */
+  private static final String UNAUTHENTICATED_OWNER = "unauthenticated";
+
+  private final ConnectionGroup group;
+  private final ListenerResources resources;
+  private final Channel channel;
+  private final InputBuffer input;
+  private final OutputQueue output;
+  private final FrameWriter writer;
+  private final long openTimeNs = System.nanoTime();
+  private @Nullable ClientSession session;
+  private @Nullable Object limitOwner;
+  private boolean hasUnflushedOutput;
+  private boolean isPaused;
+  private boolean isClosed;
+  private long progressBytes;
+  private long progressTimeNs = openTimeNs;
+
+  ClientConnection(ConnectionGroup group, Channel channel) {
+    this.group = group;
+    this.channel = channel;
+    resources = group.resources;
+    input = new InputBuffer(channel.alloc(), resources.buffers);
+    output = new OutputQueue(channel, resources, group.sendBuffer);
+    writer = new FrameWriter(output);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    group.addConnection(this);
+    acquireConnectionPermit(UNAUTHENTICATED_OWNER);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (isClosed) {
+      ((ByteBuf) message).release();
+    } else {
+      input.append((ByteBuf) message);
+      handleFrames();
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    flushOutput();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      markUnflushed();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    isClosed = true;
+    group.removeConnection(this);
+    releaseConnectionPermit();
+    if (session != null) {
+      session.subscriptions.close();
+    }
+    input.discard();
+    output.discard();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException || cause instanceof DecoderException) {
+      LOGGER.debug("Connection from {} failed: {}", channel.remoteAddress(), cause.toString());
+      isClosed = true;
+      channel.close();
+    } else {
+      closeWithError(cause);
+    }
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns whether the output is congested, in which case work resumes once it has drained. */
+  boolean checkCongestion() {
+    boolean isCongested = output.isCongested();
+    isPaused |= isCongested;
+    return isCongested || isClosed;
+  }
+
+  @Override
+  public boolean sendEvents() {
+    if (session == null || !session.subscriptions.pollAll()) {
+      return false;
+    }
+    flushOutput();
+    return true;
+  }
+
+  /** Writes one EVENTS frame and returns its length. */
+  int sendDelivery(int subscriptionId, Delivery delivery) {
+    markUnflushed();
+    resources.sentEvents.increment(delivery.getEventCount());
+    return writer.writeEvents(subscriptionId, delivery);
+  }
+
+  /** Writes a result, or throws {@code OVERLOADED} if there is no memory to hold it. */
+  void sendRows(int requestId, EncodedRows rows) {
+    if (!isClosed) {
+      admitResult(rows.countBytes());
+      writer.writeRows(requestId, rows);
+    }
+  }
+
+  private void admitResult(long resultBytes) {
+    long pendingBytes = output.getPendingBytes();
+    if (pendingBytes > MAX_PENDING_RESULT_BYTES
+        || (resources.buffers.isExhausted()
+            && pendingBytes + resultBytes > OutputQueue.CHUNK_BYTES)) {
+      throw TidemarkException.of(
+          ErrorCode.OVERLOADED, "the buffers for unsent results are full; the client is too slow");
+    }
+    markUnflushed();
+  }
+
+  void sendMessage(Message message) {
+    if (!isClosed) {
+      markUnflushed();
+      writer.writeMessage(message);
+    }
+  }
+
+  void sendFailure(int id, Throwable failure) {
+    Throwable cause = TidemarkException.unwrapFailure(failure);
+    if (cause instanceof TidemarkException error) {
+      sendMessage(Message.Failure.of(id, error));
+    } else {
+      LOGGER.error("Request {} from {} failed", id, channel.remoteAddress(), failure);
+      sendMessage(new Message.Failure(id, ErrorCode.INTERNAL, "see the server's log"));
+    }
+  }
+
+  void announceRole() {
+    if (session != null) {
+      sendMessage(new Message.Pong(group.context.servingState().getRole()));
+    }
+  }
+
+  void flushOutput() {
+    if (!hasUnflushedOutput || isClosed) {
+      return;
+    }
+    output.flush();
+    hasUnflushedOutput = false;
+    if (isPaused && !output.isCongested()) {
+      isPaused = false;
+      group.executeAfterIo(this::resumeWork);
+    }
+  }
+
+  /** Closes the connection if it is unauthenticated for too long, revoked or stalled. */
+  void runMaintenance(long nowNs) {
+    long transferredBytes = output.getWrittenBytes() + input.getConsumedBytes();
+    boolean retainsBuffers = output.isCongested() || input.getReadableBytes() > 0;
+    if (!retainsBuffers || transferredBytes - progressBytes >= Frames.MAX_REQUEST_BYTES) {
+      progressBytes = transferredBytes;
+      progressTimeNs = nowNs;
+    }
+    if (session == null && nowNs - openTimeNs > AUTHENTICATION_TIMEOUT_NS) {
+      closeWithError(TidemarkException.of(ErrorCode.UNAVAILABLE, "no HELLO within the timeout"));
+    } else if (session != null && session.principal.isRevoked()) {
+      closeWithError(TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key was revoked"));
+    } else if (isStalledTooLong(nowNs - progressTimeNs)) {
+      LOGGER.warn(
+          "Closing the stalled connection from {} to free its buffers", channel.remoteAddress());
+      closeWithError(TidemarkException.of(ErrorCode.OVERLOADED, "the connection is stalled"));
+    }
+  }
+
+  private boolean isStalledTooLong(long stallNs) {
+    return (stallNs > STALL_TIMEOUT_NS && resources.buffers.isExhausted())
+        || (stallNs > SHARED_ARRAY_STALL_TIMEOUT_NS && output.retainsLargeArray());
+  }
+
+  private void resumeWork() {
+    handleFrames();
+    if (!checkCongestion()) {
+      channel.config().setAutoRead(true);
+    }
+    if (session != null) {
+      session.subscriptions.resumeBlocked();
+    }
+  }
+
+  private void handleFrames() {
+    try {
+      while (input.getReadableBytes() >= Frames.HEADER_BYTES) {
+        if (checkCongestion()) {
+          channel.config().setAutoRead(false);
+          break;
+        }
+        if (!handleNextFrame()) {
+          break;
+        }
+      }
+      input.compact();
+    } catch (RuntimeException e) {
+      closeWithError(e);
+    }
+  }
+
+  /** Returns false if the next frame is incomplete. */
+  private boolean handleNextFrame() {
+    ByteBuf buffer = input.getBuffer();
+    int frameIndex = buffer.readerIndex();
+    int maxFrameBytes = session == null ? Frames.MAX_HELLO_BYTES : Frames.MAX_REQUEST_BYTES;
+    int frameBytes = Frames.getFrameBytes(buffer, frameIndex, maxFrameBytes);
+    if (buffer.readableBytes() < frameBytes) {
+      if (frameBytes > Frames.MAX_HELLO_BYTES && resources.buffers.isExhausted()) {
+        throw TidemarkException.of(
+            ErrorCode.OVERLOADED,
+            "max_buffered_bytes leaves no memory for a frame of " + frameBytes + " bytes");
+      }
+      return false;
+    }
+    if (session != null && Frames.getType(buffer, frameIndex) == FrameType.READ) {
+      input.consumeBytes(session.reads.handleReads(buffer, frameBytes));
+      return true;
+    }
+    input.consumeBytes(frameBytes);
+    Message message = MessageCodec.readMessage(buffer.slice(frameIndex, frameBytes));
+    if (session == null) {
+      authenticateClient(message);
+    } else {
+      session.handleMessage(message);
+    }
+    return true;
+  }
+
+  private void authenticateClient(Message message) {
+    if (!(message instanceof Message.Hello hello)) {
+      throw TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the first frame must be HELLO");
+    }
+    if (hello.protocolVersion() != Frames.PROTOCOL_VERSION) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST,
+          "protocol version %d is not supported; this server has version %d"
+              .formatted(hello.protocolVersion(), Frames.PROTOCOL_VERSION));
+    }
+    ListenerContext context = group.context;
+    Principal principal = context.authenticator().apply(hello.apiKey());
+    if (principal == null) {
+      throw TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key is unknown or revoked");
+    }
+    acquireConnectionPermit(principal);
+    session = new ClientSession(this, group, principal);
+    NodeRole role = context.servingState().getRole();
+    sendMessage(new Message.Welcome(Frames.PROTOCOL_VERSION, context.serverId(), role));
+  }
+
+  private void acquireConnectionPermit(Object owner) {
+    releaseConnectionPermit();
+    if (!resources.connections.tryAcquire(owner, 1)) {
+      throw TidemarkException.of(
+          ErrorCode.OVERLOADED,
+          "connections of '" + owner + "' exceed its share of max_connections");
+    }
+    limitOwner = owner;
+  }
+
+  private void releaseConnectionPermit() {
+    if (limitOwner != null) {
+      resources.connections.release(limitOwner, 1);
+      limitOwner = null;
+    }
+  }
+
+  private void markUnflushed() {
+    if (!hasUnflushedOutput) {
+      hasUnflushedOutput = true;
+      group.scheduleFlush(this);
+    }
+  }
+
+  private void closeWithError(Throwable cause) {
+    sendFailure(Frames.CONNECTION_ID, cause);
+    flushOutput();
+    isClosed = true;
+    channel.close();
+  }
+}

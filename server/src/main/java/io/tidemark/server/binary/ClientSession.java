@@ -1,0 +1,83 @@
+package io.tidemark.server.binary;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.security.Principal;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Routes the frames of an authenticated connection. Confined to its event loop. */
+final class ClientSession {
+  final Principal principal;
+  final ConnectionSubscriptions subscriptions;
+  final ConnectionReads reads;
+  private final ClientConnection connection;
+  private final ConnectionGroup group;
+
+  ClientSession(ClientConnection connection, ConnectionGroup group, Principal principal) {
+    this.connection = connection;
+    this.group = group;
+    this.principal = principal;
+    subscriptions = new ConnectionSubscriptions(connection, group, principal);
+    reads = new ConnectionReads(connection, group, principal);
+  }
+
+  /** Handles one message. Throws only for a protocol violation, which ends the connection. */
+  void handleMessage(Message message) {
+    if (message instanceof Message.Credit credit) {
+      subscriptions.addCredit(credit.id(), credit.creditBytes());
+    } else if (message instanceof Message.Ping) {
+      connection.announceRole();
+    } else if (message instanceof Message.DefineTable definition) {
+      reads.defineTable(definition);
+    } else if (message instanceof Message.Subscribe request) {
+      runRequest(request, () -> subscriptions.openSubscription(request));
+    } else if (message instanceof Message.Cancel) {
+      subscriptions.cancelSubscription(message.id());
+    } else if (message instanceof Message.WaitForToken wait) {
+      answerLater(
+          wait, () -> group.getShard(wait.token().shard()).waits().awaitToken(principal, wait));
+    } else if (message instanceof Message.WaitForGtid wait) {
+      answerLater(wait, () -> group.getShard(wait.shard()).waits().awaitGtid(principal, wait));
+    } else if (message instanceof Message.Group request) {
+      answerLater(request, () -> handleGroupRequest(request));
+    } else {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST, "unexpected frame " + message.getClass().getSimpleName());
+    }
+  }
+
+  private CompletableFuture<Message> handleGroupRequest(Message.Group message) {
+    return group
+        .getShard(message.request().shard())
+        .groups()
+        .handleRequest(principal, message.request())
+        .thenApply(statuses -> new Message.GroupResult(message.id(), statuses));
+  }
+
+  private void answerLater(Message request, Supplier<CompletableFuture<? extends Message>> action) {
+    runRequest(
+        request,
+        () ->
+            action
+                .get()
+                .whenCompleteAsync(
+                    (response, failure) -> {
+                      if (failure == null) {
+                        connection.sendMessage(response);
+                      } else {
+                        connection.sendFailure(request.id(), failure);
+                      }
+                    },
+                    group::executeTask));
+  }
+
+  private void runRequest(Message request, Runnable action) {
+    try {
+      action.run();
+    } catch (TidemarkException e) {
+      connection.sendFailure(request.id(), e);
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.tidemark.server.binary;
+
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.read.ReadDispatcher;
+import io.tidemark.server.read.ShardReader;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The connections of one I/O thread, with the thread's read dispatchers. It sends live events to
+ * all of them in paced rounds, and flushes each at most once per task. Confined to its event loop
+ * unless a method says otherwise.
+ */
+final class ConnectionGroup {
+  private static final long MAINTENANCE_INTERVAL_MS = 200;
+
+  final ListenerContext context;
+  final ListenerResources resources;
+  final ReadFrames readFrames = new ReadFrames(ReadFrames.BATCH_BYTES);
+  final ReusableBuffer receiveBuffer = new ReusableBuffer();
+  final ReusableBuffer sendBuffer = new ReusableBuffer();
+  private final EventExecutor executor;
+  private final EventRounds rounds;
+  private final IntObjectMap<ServedShard> shards = new IntObjectHashMap<>();
+  private final IntObjectMap<ReadDispatcher> dispatchers = new IntObjectHashMap<>();
+  // Copy-on-write, because a failed write removes its connection during an iteration.
+  private final List<ClientConnection> connections = new CopyOnWriteArrayList<>();
+  private final Queue<ClientConnection> unflushedConnections = new ArrayDeque<>();
+  private final Runnable eventListener = this::requestRound;
+  private final Runnable roleListener = this::announceRole;
+  private final Runnable flushTask = this::flushConnections;
+  private volatile int subscriptionCount;
+  private boolean isFlushScheduled;
+  private boolean hasAbandonedReads;
+
+  ConnectionGroup(
+      ListenerContext context,
+      ListenerSettings settings,
+      ListenerResources resources,
+      EventExecutor executor) {
+    this.context = context;
+    this.resources = resources;
+    this.executor = executor;
+    rounds =
+        new EventRounds(
+            connections,
+            new FlushPacer(settings),
+            this::executeTask,
+            (task, delayNs) -> executor.schedule(task, delayNs, TimeUnit.NANOSECONDS),
+            System::nanoTime,
+            context.shards().size() == 1
+                ? context.shards().get(0).events()::getLatestEventAgeUs
+                : () -> 0);
+    long maxWaitingBytes = context.shards().get(0).reader().getSettings().maxWaitingBytes();
+    FairLimit waitingBytes = new FairLimit(maxWaitingBytes / settings.threadCount());
+    for (ServedShard shard : context.shards()) {
+      ShardReader reader = shard.reader();
+      shards.put(reader.getShard(), shard);
+      dispatchers.put(reader.getShard(), new ReadDispatcher(reader, executor, waitingBytes));
+      shard.events().addListener(eventListener);
+    }
+    context.servingState().addListener(roleListener);
+    executor.scheduleWithFixedDelay(
+        this::maintainConnections, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  ServedShard getShard(int shard) {
+    return findForShard(shards, shard);
+  }
+
+  ReadDispatcher getDispatcher(int shard) {
+    return findForShard(dispatchers, shard);
+  }
+
+  void addConnection(ClientConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(ClientConnection connection) {
+    connections.remove(connection);
+    hasAbandonedReads = true;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes it.
+  void changeSubscriptionCount(int difference) {
+    subscriptionCount += difference;
+  }
+
+  /** Flushes {@code connection} after the current task. */
+  void scheduleFlush(ClientConnection connection) {
+    unflushedConnections.add(connection);
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      executeTask(flushTask);
+    }
+  }
+
+  /** Runs {@code task} on the event loop unless that has stopped. Thread-safe. */
+  void executeTask(Runnable task) {
+    try {
+      executor.execute(task);
+    } catch (RejectedExecutionException e) {
+      // The event loop closed every connection when it stopped.
+    }
+  }
+
+  /**
+   * Like {@link #executeTask}, but lets the event loop poll its sockets first, so that a task that
+   * submits itself again does not delay other connections' reads. Thread-safe.
+   */
+  void executeAfterIo(Runnable task) {
+    executeTask(() -> executor.schedule(task, 0, TimeUnit.NANOSECONDS));
+  }
+
+  /** Fails the unanswered reads and stops sending events. */
+  void close() {
+    context.servingState().removeListener(roleListener);
+    shards.values().forEach(shard -> shard.events().removeListener(eventListener));
+    dispatchers.values().forEach(ReadDispatcher::close);
+    flushConnections();
+  }
+
+  /** Frees the thread's buffers. Call it after the event loop has stopped. */
+  void discardBuffers() {
+    receiveBuffer.discardBuffer();
+    sendBuffer.discardBuffer();
+  }
+
+  private <T> T findForShard(IntObjectMap<T> valuesByShard, int shard) {
+    T value = valuesByShard.get(shard);
+    if (value == null) {
+      throw TidemarkException.of(
+          ErrorCode.UNKNOWN_SHARD, context.serverId() + " does not serve shard " + shard);
+    }
+    return value;
+  }
+
+  /** Runs on the thread that advanced the event gate. */
+  private void requestRound() {
+    if (subscriptionCount > 0) {
+      rounds.requestRound();
+    }
+  }
+
+  private void flushConnections() {
+    isFlushScheduled = false;
+    for (int count = unflushedConnections.size(); count > 0; count--) {
+      unflushedConnections.remove().flushOutput();
+    }
+  }
+
+  /** Runs on the thread that changed the role. */
+  private void announceRole() {
+    executeTask(() -> connections.forEach(ClientConnection::announceRole));
+    requestRound();
+  }
+
+  private void maintainConnections() {
+    long nowNs = System.nanoTime();
+    connections.forEach(connection -> connection.runMaintenance(nowNs));
+    requestRound(); // Polls the idle subscriptions for heartbeats.
+    if (hasAbandonedReads) {
+      hasAbandonedReads = false;
+      TidemarkException error = TidemarkException.of(ErrorCode.UNAVAILABLE, "connection closed");
+      for (ReadDispatcher dispatcher : dispatchers.values()) {
+        dispatcher.failWaiting(ConnectionReads::isAbandoned, error);
+      }
+    }
+  }
+}

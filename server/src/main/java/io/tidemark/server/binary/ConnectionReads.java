@@ -1,0 +1,163 @@
+package io.tidemark.server.binary;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.cache.EncodedRows;
+import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.read.GatedRequest;
+import io.tidemark.server.read.ReadBatch;
+import io.tidemark.server.read.ReadDispatcher;
+import io.tidemark.server.read.ShardReader;
+import io.tidemark.server.security.Principal;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the READ frames of one connection. Confined to its event loop. */
+final class ConnectionReads {
+  private static final int MAX_IDENTIFIER_LENGTH = 64;
+
+  private final class WaitingRead extends GatedRequest.Read {
+    private final int id;
+    private final ShardReader reader;
+
+    WaitingRead(ReadFrames frames, ShardReader reader, TableName table) {
+      super(
+          ConnectionReads.this.principal,
+          frames.getPosition(),
+          frames.getTimeoutMs(),
+          table,
+          frames.copyKeys());
+      this.id = frames.getId();
+      this.reader = reader;
+    }
+
+    @Override
+    protected void onRows(RowSet rows) {
+      try {
+        connection.sendRows(id, rows);
+      } catch (TidemarkException e) {
+        onFailure(e);
+      }
+    }
+
+    @Override
+    protected void onFailure(TidemarkException error) {
+      failRead(id, reader, error);
+    }
+
+    boolean isConnectionClosed() {
+      return connection.isClosed();
+    }
+  }
+
+  private final ClientConnection connection;
+  private final ConnectionGroup group;
+  private final Principal principal;
+  private final IntObjectMap<TableName> tablesById = new IntObjectHashMap<>();
+
+  ConnectionReads(ClientConnection connection, ConnectionGroup group, Principal principal) {
+    this.connection = connection;
+    this.group = group;
+    this.principal = principal;
+  }
+
+  /** Returns whether {@code request} came from a connection that has closed. */
+  static boolean isAbandoned(GatedRequest request) {
+    return request instanceof WaitingRead read && read.isConnectionClosed();
+  }
+
+  /**
+   * Binds a table id. A name that is too long for MySQL stays too long, but takes little memory.
+   */
+  void defineTable(Message.DefineTable definition) {
+    TableName name = definition.table();
+    tablesById.put(
+        definition.tableId(),
+        new TableName(truncateIdentifier(name.database()), truncateIdentifier(name.table())));
+  }
+
+  /**
+   * Answers the complete READ frame at the reader index, and those after it that can share its
+   * cache lookup. Returns their total length. Throws only if a frame is malformed.
+   */
+  int handleReads(ByteBuf input, int firstFrameBytes) {
+    ReadFrames frames =
+        firstFrameBytes <= ReadFrames.BATCH_BYTES
+            ? group.readFrames
+            : new ReadFrames(firstFrameBytes);
+    try {
+      frames.loadBatch(input);
+      answerBatch(frames);
+      return frames.getConsumedBytes();
+    } finally {
+      frames.lookup.clear();
+    }
+  }
+
+  /** Consumes at least one frame, and stops early if the output is congested. */
+  private void answerBatch(ReadFrames frames) {
+    ShardReader reader = null;
+    ReadDispatcher dispatcher;
+    TableName table;
+    try {
+      dispatcher = group.getDispatcher(frames.getShard());
+      reader = dispatcher.getReader();
+      table = getTable(frames.getTableId());
+      reader.checkToken(frames.getHistoryId(), frames.getShard());
+    } catch (TidemarkException e) {
+      do {
+        failRead(frames.getId(), reader, e);
+      } while (frames.consumeFrame() && !connection.checkCongestion());
+      return;
+    }
+    try (ReadBatch batch = new ReadBatch(reader, table, frames.lookup)) {
+      do {
+        answerRead(frames, batch, table, dispatcher);
+      } while (frames.consumeFrame() && !connection.checkCongestion());
+    }
+  }
+
+  private void answerRead(
+      ReadFrames frames, ReadBatch batch, TableName table, ReadDispatcher dispatcher) {
+    ShardReader reader = dispatcher.getReader();
+    try {
+      int keyCount = frames.getKeyCount();
+      reader.admitRead(keyCount);
+      EncodedRows rows = batch.tryRead(frames.getPosition(), frames.getFirstKeyIndex(), keyCount);
+      if (rows != null) {
+        connection.sendRows(frames.getId(), rows);
+      } else {
+        dispatcher.submitRequest(new WaitingRead(frames, reader, table));
+      }
+    } catch (TidemarkException e) {
+      failRead(frames.getId(), reader, e);
+    }
+  }
+
+  private void failRead(int id, @Nullable ShardReader reader, TidemarkException error) {
+    if (reader != null && !connection.isClosed()) {
+      reader.recordFailure(error);
+    }
+    connection.sendFailure(id, error);
+  }
+
+  private TableName getTable(int tableId) {
+    TableName table = tablesById.get(tableId);
+    if (table == null) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST, "table id " + tableId + " is not defined");
+    }
+    ShardReader.checkPermission(principal, table);
+    return table;
+  }
+
+  private static String truncateIdentifier(String identifier) {
+    return identifier.length() <= MAX_IDENTIFIER_LENGTH
+        ? identifier
+        : identifier.substring(0, MAX_IDENTIFIER_LENGTH) + "...";
+  }
+}

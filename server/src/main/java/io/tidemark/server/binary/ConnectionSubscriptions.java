@@ -1,0 +1,156 @@
+package io.tidemark.server.binary;
+
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.Delivery;
+import io.tidemark.server.stream.EventFormat;
+import io.tidemark.server.stream.Subscription;
+import io.tidemark.server.stream.SubscriptionRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The subscriptions of one connection and their credit. Confined to its event loop. */
+final class ConnectionSubscriptions {
+  /** Bounds how long one subscriber that is catching up occupies the event loop. */
+  private static final int MAX_FRAME_BYTES = 256 << 10;
+
+  private final class OpenSubscription {
+    final int id;
+    final AtomicBoolean isPollScheduled = new AtomicBoolean();
+    final Subscription cursor;
+    long creditBytes;
+    boolean isClosed;
+
+    /** Whether events may be waiting for credit or for the socket. */
+    boolean isBlocked;
+
+    OpenSubscription(Message.Subscribe request) {
+      id = request.id();
+      creditBytes = request.creditBytes();
+      EventFormat format = request.keysOnly() ? EventFormat.BINARY_KEYS_ONLY : EventFormat.BINARY;
+      var parameters =
+          new SubscriptionRequest(request.start(), Set.copyOf(request.tables()), principal, format);
+      cursor = group.getShard(request.shard()).events().subscribe(parameters, this::schedulePoll);
+    }
+
+    /** Polls outside the paced rounds. Runs on any thread. */
+    void schedulePoll() {
+      if (isPollScheduled.compareAndSet(false, true)) {
+        group.executeAfterIo(
+            () -> {
+              isPollScheduled.set(false);
+              if (pollEvents(this)) {
+                connection.flushOutput();
+              }
+            });
+      }
+    }
+
+    void resumeIfBlocked() {
+      if (isBlocked && creditBytes > 0) {
+        schedulePoll();
+      }
+    }
+  }
+
+  private final ClientConnection connection;
+  private final ConnectionGroup group;
+  private final Principal principal;
+  private final List<OpenSubscription> subscriptions = new ArrayList<>();
+  private final IntObjectMap<OpenSubscription> subscriptionsById = new IntObjectHashMap<>();
+
+  ConnectionSubscriptions(ClientConnection connection, ConnectionGroup group, Principal principal) {
+    this.connection = connection;
+    this.group = group;
+    this.principal = principal;
+  }
+
+  void openSubscription(Message.Subscribe request) {
+    cancelSubscription(request.id());
+    if (!group.resources.subscriptions.tryAcquire(principal, 1)) {
+      throw TidemarkException.of(
+          ErrorCode.OVERLOADED,
+          "subscriptions of API key '" + principal + "' exceed its share of max_subscriptions");
+    }
+    OpenSubscription subscription;
+    try {
+      subscription = new OpenSubscription(request);
+    } catch (RuntimeException e) {
+      group.resources.subscriptions.release(principal, 1);
+      throw e;
+    }
+    subscriptions.add(subscription);
+    subscriptionsById.put(subscription.id, subscription);
+    group.changeSubscriptionCount(1);
+    pollEvents(subscription);
+    subscription.schedulePoll(); // The first poll returns only a heartbeat.
+  }
+
+  void addCredit(int id, int creditBytes) {
+    OpenSubscription subscription = subscriptionsById.get(id);
+    if (subscription != null) {
+      subscription.creditBytes += creditBytes;
+      subscription.resumeIfBlocked();
+    }
+  }
+
+  void cancelSubscription(int id) {
+    OpenSubscription subscription = subscriptionsById.remove(id);
+    if (subscription != null) {
+      subscription.isClosed = true;
+      subscription.cursor.close();
+      subscriptions.remove(subscription);
+      group.changeSubscriptionCount(-1);
+      group.resources.subscriptions.release(principal, 1);
+    }
+  }
+
+  /** Writes at most one frame per subscription, and returns whether it wrote any. */
+  boolean pollAll() {
+    boolean hasWritten = false;
+    // Backwards, because a failed subscription removes itself.
+    for (int index = subscriptions.size() - 1; index >= 0; index--) {
+      hasWritten |= pollEvents(subscriptions.get(index));
+    }
+    return hasWritten;
+  }
+
+  /** Continues after the socket has drained, starting with another subscription each time. */
+  void resumeBlocked() {
+    Collections.rotate(subscriptions, 1);
+    subscriptions.forEach(OpenSubscription::resumeIfBlocked);
+  }
+
+  void close() {
+    List.copyOf(subscriptions).forEach(subscription -> cancelSubscription(subscription.id));
+  }
+
+  private boolean pollEvents(OpenSubscription subscription) {
+    subscription.isBlocked = subscription.creditBytes <= 0 || connection.checkCongestion();
+    if (subscription.isClosed || subscription.isBlocked) {
+      return false;
+    }
+    try {
+      Delivery delivery =
+          subscription.cursor.poll((int) Math.min(MAX_FRAME_BYTES, subscription.creditBytes));
+      if (delivery == null) {
+        return false;
+      }
+      subscription.creditBytes -= connection.sendDelivery(subscription.id, delivery);
+      if (delivery.hasMore()) {
+        subscription.schedulePoll();
+      }
+    } catch (RuntimeException e) {
+      cancelSubscription(subscription.id);
+      connection.sendFailure(subscription.id, e);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.server.binary;
+
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Sends live events to the connections of one I/O thread, in rounds that a {@link FlushPacer}
+ * spaces. Confined to that thread, except for {@link #requestRound}.
+ */
+final class EventRounds {
+  /** A connection. */
+  interface Receiver {
+    /** Sends the events that are ready, and returns whether there were any. */
+    boolean sendEvents();
+  }
+
+  /**
+   * The thread polls its sockets after this many writes, so that the first consumers' read-backs do
+   * not wait for the end of the round.
+   */
+  static final int FLUSHES_PER_SLICE = 8;
+
+  private final Iterable<? extends Receiver> receivers;
+  private final FlushPacer pacer;
+  private final Executor executor;
+  private final ObjLongConsumer<Runnable> scheduler;
+  private final LongSupplier clockNs;
+  private final LongSupplier eventAgeUs;
+  private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final Runnable startTask = this::startRound;
+  private final Runnable sliceTask = this::sendSlice;
+  private volatile boolean hasNewEvents;
+  private Iterator<? extends Receiver> remainingReceivers = Collections.emptyIterator();
+  private long roundStartTimeNs;
+  private int roundFlushCount;
+  private int roundSliceCount;
+  private double meanEventAgeUs;
+
+  /**
+   * Creates an idle instance.
+   *
+   * @param receivers its iterators must tolerate concurrent modification
+   * @param scheduler runs a task after a delay in nanoseconds, and after polling the sockets
+   * @param eventAgeUs the age of the newest event, plus any constant
+   */
+  EventRounds(
+      Iterable<? extends Receiver> receivers,
+      FlushPacer pacer,
+      Executor executor,
+      ObjLongConsumer<Runnable> scheduler,
+      LongSupplier clockNs,
+      LongSupplier eventAgeUs) {
+    this.receivers = receivers;
+    this.pacer = pacer;
+    this.executor = executor;
+    this.scheduler = scheduler;
+    this.clockNs = clockNs;
+    this.eventAgeUs = eventAgeUs;
+  }
+
+  /** Ensures that a round starts after this call. Wakes only an idle thread. Thread-safe. */
+  void requestRound() {
+    hasNewEvents = true;
+    if (!isScheduled.get() && isScheduled.compareAndSet(false, true)) {
+      executor.execute(startTask);
+    }
+  }
+
+  private void startRound() {
+    if (!hasNewEvents) {
+      isScheduled.set(false);
+      if (hasNewEvents) {
+        requestRound();
+      }
+      return;
+    }
+    hasNewEvents = false;
+    remainingReceivers = receivers.iterator();
+    roundStartTimeNs = clockNs.getAsLong();
+    roundFlushCount = 0;
+    roundSliceCount = 0;
+    sendSlice();
+  }
+
+  private void sendSlice() {
+    long startTimeNs = clockNs.getAsLong();
+    meanEventAgeUs += (eventAgeUs.getAsLong() - meanEventAgeUs) / ++roundSliceCount;
+    int flushCount = 0;
+    while (flushCount < FLUSHES_PER_SLICE && remainingReceivers.hasNext()) {
+      flushCount += remainingReceivers.next().sendEvents() ? 1 : 0;
+    }
+    long endTimeNs = clockNs.getAsLong();
+    pacer.recordFlushes(flushCount, endTimeNs - startTimeNs);
+    roundFlushCount += flushCount;
+    if (remainingReceivers.hasNext()) {
+      scheduler.accept(sliceTask, 0);
+    } else {
+      long intervalNs = pacer.finishRound(roundFlushCount, (long) meanEventAgeUs);
+      long elapsedNs = endTimeNs - roundStartTimeNs;
+      scheduler.accept(startTask, Math.max(0, intervalNs - elapsedNs));
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.tidemark.server.binary;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.EventCodec;
+import io.tidemark.protocol.wire.Frames;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.ReadResultCodec;
+import io.tidemark.server.cache.EncodedRows;
+import io.tidemark.server.stream.Delivery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one connection's responses, each schema before its first use. Not thread-safe. */
+final class FrameWriter {
+  /** Beyond this count the record of sent schemas restarts, and schemas are sent again. */
+  private static final int MAX_SENT_SCHEMA_COUNT = 4_096;
+
+  private final OutputQueue output;
+  private final Delivery.BytesConsumer appendShared;
+  private final LongObjectMap<Boolean> sentFingerprints = new LongObjectHashMap<>();
+
+  FrameWriter(OutputQueue output) {
+    this.output = output;
+    this.appendShared = output::appendShared;
+  }
+
+  void writeMessage(Message message) {
+    MessageCodec.writeMessage(output.getBuffer(), message);
+  }
+
+  void writeRows(int requestId, EncodedRows rows) {
+    int rowCount = rows.getRowCount();
+    long payloadBytes = rows.countBytes() + (long) rowCount * ReadResultCodec.ROW_HEADER_BYTES;
+    writeSchemaOnce(rows.schema());
+    long fingerprint = rows.schema().getFingerprint();
+    ReadResultCodec.writeHeader(
+        output.getBuffer(),
+        requestId,
+        rows.position(),
+        fingerprint,
+        rows.isCacheable(),
+        payloadBytes);
+    for (int index = 0; index < rowCount; index++) {
+      appendRow(rows.getArray(index), rows.getOffset(index), rows.getLength(index));
+    }
+  }
+
+  /** Writes one EVENTS frame and returns its length. */
+  int writeEvents(int subscriptionId, Delivery delivery) {
+    List<TableSchema> schemas = delivery.getSchemas();
+    for (int index = 0; index < schemas.size(); index++) {
+      writeSchemaOnce(schemas.get(index));
+    }
+    ByteBuf buffer = output.getBuffer();
+    int frameIndex =
+        EventCodec.beginBatch(
+            buffer, subscriptionId, delivery.getResumeToken(), delivery.getSnapshot());
+    endHeader(buffer, frameIndex, delivery.getByteCount());
+    int frameBytes = buffer.writerIndex() - frameIndex + delivery.getByteCount();
+    delivery.forEachRange(appendShared);
+    return frameBytes;
+  }
+
+  /** Appends a row, or the marker of an absent row if {@code array} is null. */
+  private void appendRow(byte @Nullable [] array, int offset, int length) {
+    if (array == null) {
+      ReadResultCodec.writeRow(output.getBuffer(), null);
+    } else {
+      output.getBuffer().writeInt(length);
+      output.appendShared(array, offset, length);
+    }
+  }
+
+  /** Sets the frame's length, or removes its header and throws if the frame is too large. */
+  private static void endHeader(ByteBuf buffer, int frameIndex, long payloadBytes) {
+    try {
+      Frames.endFrame(buffer, frameIndex, (int) Math.min(payloadBytes, Integer.MAX_VALUE));
+    } catch (TidemarkException e) {
+      buffer.writerIndex(frameIndex);
+      throw e;
+    }
+  }
+
+  private void writeSchemaOnce(TableSchema schema) {
+    if (!sentFingerprints.containsKey(schema.getFingerprint())) {
+      if (sentFingerprints.size() == MAX_SENT_SCHEMA_COUNT) {
+        sentFingerprints.clear();
+      }
+      sentFingerprints.put(schema.getFingerprint(), Boolean.TRUE);
+      writeMessage(new Message.Schema(schema));
+    }
+  }
+}

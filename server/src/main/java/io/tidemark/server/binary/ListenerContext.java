@@ -1,0 +1,23 @@
+package io.tidemark.server.binary;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.watermark.ServingState;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link BinaryServer} serves, and to whom. Immutable and thread-safe.
+ *
+ * @param serverId the name that clients report as the source of a result
+ * @param authenticator returns the principal of an API key, or null
+ * @param tlsHandlerFactory creates each connection's TLS handler; null for plain TCP
+ */
+public record ListenerContext(
+    String serverId,
+    ServingState servingState,
+    List<ServedShard> shards,
+    Function<String, @Nullable Principal> authenticator,
+    @Nullable Function<ByteBufAllocator, SslHandler> tlsHandlerFactory) {}

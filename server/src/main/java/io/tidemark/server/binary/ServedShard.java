@@ -1,0 +1,65 @@
+package io.tidemark.server.binary;
+
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.read.LocalReadService;
+import io.tidemark.server.read.ReadService;
+import io.tidemark.server.read.ShardReader;
+import io.tidemark.server.security.Principal;
+import io.tidemark.server.stream.EventSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What a listener serves of one shard. Immutable and thread-safe. */
+public record ServedShard(
+    ShardReader reader, EventSource events, WaitHandler waits, GroupHandler groups) {
+  /** Answers consumer group requests. Thread-safe and non-blocking. */
+  @FunctionalInterface
+  public interface GroupHandler {
+    CompletableFuture<List<GroupStatus>> handleRequest(Principal principal, GroupRequest request);
+  }
+
+  /** Answers the requests that wait for a MySQL server. Thread-safe and non-blocking. */
+  public interface WaitHandler {
+    CompletableFuture<Message.WaitResult> awaitToken(
+        Principal principal, Message.WaitForToken request);
+
+    CompletableFuture<Message.WaitResult> awaitGtid(
+        Principal principal, Message.WaitForGtid request);
+  }
+
+  /** Serves a node's own copy, whose MySQL server clients reach at {@code mysqlAddress}. */
+  public static ServedShard ofNode(
+      LocalReadService reads, EventSource events, GroupHandler groups, String mysqlAddress) {
+    return new ServedShard(reads.getReader(), events, new LocalWaits(reads, mysqlAddress), groups);
+  }
+
+  private record LocalWaits(ReadService reads, String mysqlAddress) implements WaitHandler {
+    @Override
+    public CompletableFuture<Message.WaitResult> awaitToken(
+        Principal principal, Message.WaitForToken request) {
+      return reads
+          .awaitToken(principal, request.token(), request.timeoutMs())
+          .thenApply(token -> new Message.WaitResult(request.id(), token, mysqlAddress));
+    }
+
+    @Override
+    public CompletableFuture<Message.WaitResult> awaitGtid(
+        Principal principal, Message.WaitForGtid request) {
+      GtidSet gtids;
+      try {
+        gtids = GtidSet.parse(request.gtid());
+      } catch (IllegalArgumentException e) {
+        return CompletableFuture.failedFuture(
+            TidemarkException.of(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e));
+      }
+      return reads
+          .awaitGtids(principal, gtids, request.timeoutMs())
+          .thenApply(token -> new Message.WaitResult(request.id(), token, mysqlAddress));
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.tidemark.server.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableSchema;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one cache lookup, and their hits and misses at one position. The keys may be those of
+ * several reads; as {@link EncodedRows} it is the range selected last. Once it has grown, reusing
+ * it allocates nothing. Not thread-safe.
+ */
+public final class CacheLookup implements EncodedRows {
+  /** One key and its result. */
+  static final class Probe {
+    byte[] keyArray = NO_BYTES;
+    int keyOffset;
+    int keyLength;
+    long hash;
+    boolean isHit;
+    byte @Nullable [] segment;
+    int rowOffset;
+    int rowLength;
+
+    void setKey(byte[] array, int offset, int length) {
+      keyArray = array;
+      keyOffset = offset;
+      keyLength = length;
+    }
+  }
+
+  private static final byte[] NO_BYTES = {};
+
+  Probe[] probes = {};
+  int keyCount;
+
+  /** Null if the table's definition is not cached, in which case every read misses. */
+  @Nullable TableSchema schema;
+
+  CachePolicy cachePolicy = CachePolicy.NONE;
+  long position;
+
+  /** The sum of the prefetched values. Storing it keeps the compiler from removing the loads. */
+  long prefetchChecksum;
+
+  private int firstSelectedIndex;
+  private int selectedCount;
+
+  public static CacheLookup of(List<Key> keys) {
+    CacheLookup lookup = new CacheLookup();
+    keys.forEach(key -> lookup.addKey(key.getArray(), key.getOffset(), key.getLength()));
+    return lookup;
+  }
+
+  /** Adds an encoded key, which must not change until {@link #clear}. */
+  public void addKey(byte[] array, int offset, int length) {
+    if (keyCount == probes.length) {
+      probes = Arrays.copyOf(probes, 2 * keyCount + 1);
+    }
+    if (probes[keyCount] == null) {
+      probes[keyCount] = new Probe();
+    }
+    probes[keyCount++].setKey(array, offset, length);
+  }
+
+  /** Removes the keys, and the references that would retain evicted segments. */
+  public void clear() {
+    while (keyCount > 0) {
+      probes[--keyCount].segment = null;
+    }
+    schema = null;
+  }
+
+  /** Selects a range of keys, unless one is a miss or the state precedes {@code minPosition}. */
+  public boolean trySelect(int firstKeyIndex, int rowCount, long minPosition) {
+    firstSelectedIndex = firstKeyIndex;
+    selectedCount = rowCount;
+    boolean isHit = schema != null && position >= minPosition;
+    for (int rowIndex = 0; isHit && rowIndex < rowCount; rowIndex++) {
+      isHit = probes[firstKeyIndex + rowIndex].isHit;
+    }
+    return isHit;
+  }
+
+  /** Returns the selected rows in a form that stays valid after this object is reused. */
+  public RowSet toRowSet() {
+    @Nullable Row[] rows = new Row[selectedCount];
+    for (int index = 0; index < rows.length; index++) {
+      byte[] array = getArray(index);
+      rows[index] =
+          array == null ? null : Row.wrap(schema(), array, getOffset(index), getLength(index));
+    }
+    return new RowSet(schema(), cachePolicy, rows, position);
+  }
+
+  @Override
+  public TableSchema schema() {
+    return requireNonNull(schema);
+  }
+
+  @Override
+  public CachePolicy cachePolicy() {
+    return cachePolicy;
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
+  @Override
+  public int getRowCount() {
+    return selectedCount;
+  }
+
+  @Override
+  public byte @Nullable [] getArray(int rowIndex) {
+    return probes[firstSelectedIndex + rowIndex].segment;
+  }
+
+  @Override
+  public int getOffset(int rowIndex) {
+    return probes[firstSelectedIndex + rowIndex].rowOffset;
+  }
+
+  @Override
+  public int getLength(int rowIndex) {
+    return probes[firstSelectedIndex + rowIndex].rowLength;
+  }
+}

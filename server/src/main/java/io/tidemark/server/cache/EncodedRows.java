@@ -1,0 +1,57 @@
+package io.tidemark.server.cache;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableSchema;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a read as one byte range per key, all from one committed state of one table. Each
+ * implementation states its thread safety.
+ */
+public interface EncodedRows {
+  TableSchema schema();
+
+  CachePolicy cachePolicy();
+
+  /** Returns an upper bound of the state's position. */
+  long position();
+
+  /** Returns the number of rows, absent ones included. */
+  int getRowCount();
+
+  /** Returns the array that holds a row and is never modified, or null if the row is absent. */
+  byte @Nullable [] getArray(int rowIndex);
+
+  int getOffset(int rowIndex);
+
+  /** Returns a row's encoded size, or 0 if it is absent. */
+  int getLength(int rowIndex);
+
+  /** Returns whether the table's events describe every change to its rows. */
+  default boolean isCacheable() {
+    return cachePolicy() != CachePolicy.NONE;
+  }
+
+  /** Returns the total encoded size of the rows. */
+  default long countBytes() {
+    long byteCount = 0;
+    for (int rowIndex = 0; rowIndex < getRowCount(); rowIndex++) {
+      byteCount += getLength(rowIndex);
+    }
+    return byteCount;
+  }
+
+  /** Throws {@code REQUEST_TOO_LARGE} if several rows together exceed {@code maxBytes}. */
+  default void checkSize(long maxBytes) {
+    if (countBytes() > maxBytes
+        && IntStream.range(0, getRowCount()).filter(index -> getArray(index) != null).count() > 1) {
+      throw TidemarkException.of(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "result of %d bytes exceeds max_result_bytes=%d; read fewer keys"
+              .formatted(countBytes(), maxBytes));
+    }
+  }
+}

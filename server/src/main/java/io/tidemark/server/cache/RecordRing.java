@@ -1,0 +1,75 @@
+package io.tidemark.server.cache;
+
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Append-only memory of bounded size, which drops its oldest segment when it is full. Segments are
+ * never reused, so a slice stays valid after its segment is dropped. One thread at a time may write
+ * while any number read.
+ */
+final class RecordRing {
+  /** Less than half of G1's smallest region, so that no segment is a humongous object. */
+  private static final int MAX_SEGMENT_BYTES = 256 << 10;
+
+  private static final int MIN_SEGMENT_BYTES = 64;
+  private static final int MIN_SEGMENT_COUNT = 16;
+
+  private record Segment(long number, byte[] bytes) {}
+
+  private final int segmentBytes;
+  private final int segmentShift;
+  private final int maxSegmentCount;
+  private final AtomicReferenceArray<@Nullable Segment> segments;
+  private long nextAddress;
+  private volatile long sizeBytes;
+
+  RecordRing(long capacityBytes) {
+    long targetBytes = Math.min(MAX_SEGMENT_BYTES, capacityBytes / MIN_SEGMENT_COUNT);
+    segmentBytes = Integer.highestOneBit((int) Math.max(MIN_SEGMENT_BYTES, targetBytes));
+    segmentShift = Integer.numberOfTrailingZeros(segmentBytes);
+    maxSegmentCount = Math.toIntExact(Math.max(1, capacityBytes / segmentBytes));
+    segments = new AtomicReferenceArray<>(2 * Integer.highestOneBit(maxSegmentCount));
+    nextAddress = segmentBytes;
+  }
+
+  int getMaxRecordBytes() {
+    return segmentBytes;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Reserves contiguous bytes and returns their address. Addresses are positive and increase. */
+  long allocateRecord(int byteCount) {
+    if (getOffset(nextAddress) + byteCount > segmentBytes) {
+      nextAddress += segmentBytes - getOffset(nextAddress);
+    }
+    long address = nextAddress;
+    if (getOffset(address) == 0) {
+      long number = address >>> segmentShift;
+      segments.set(getSlot(number - maxSegmentCount), null);
+      segments.set(getSlot(number), new Segment(number, new byte[segmentBytes]));
+      sizeBytes = Math.min(number, maxSegmentCount) * segmentBytes;
+    }
+    nextAddress += byteCount;
+    return address;
+  }
+
+  /** Returns the array that holds {@code address}, or null if it has been dropped. */
+  byte @Nullable [] findSegment(long address) {
+    long number = address >>> segmentShift;
+    Segment segment = segments.get(getSlot(number));
+    return segment != null && segment.number() == number ? segment.bytes() : null;
+  }
+
+  /** Returns the offset of {@code address} in its segment. */
+  int getOffset(long address) {
+    return (int) address & (segmentBytes - 1);
+  }
+
+  private int getSlot(long segmentNumber) {
+    return (int) segmentNumber & (segments.length() - 1);
+  }
+}

@@ -1,0 +1,39 @@
+package io.tidemark.server.cache;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableSchema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of one table from one committed state. Thread-safe, because nothing modifies {@code rows}.
+ *
+ * @param rows one element per requested key, null where the row is absent
+ * @param position an upper bound of the state's position
+ */
+public record RowSet(
+    TableSchema schema, CachePolicy cachePolicy, @Nullable Row[] rows, long position)
+    implements EncodedRows {
+  @Override
+  public int getRowCount() {
+    return rows.length;
+  }
+
+  @Override
+  public byte @Nullable [] getArray(int rowIndex) {
+    Row row = rows[rowIndex];
+    return row == null ? null : row.getArray();
+  }
+
+  @Override
+  public int getOffset(int rowIndex) {
+    Row row = rows[rowIndex];
+    return row == null ? 0 : row.getOffset();
+  }
+
+  @Override
+  public int getLength(int rowIndex) {
+    Row row = rows[rowIndex];
+    return row == null ? 0 : row.getLength();
+  }
+}

@@ -1,0 +1,145 @@
+package io.tidemark.server.capture;
+
+import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.BinlogFormatException;
+import io.tidemark.mysql.binlog.EventStream;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.control.MysqlAdmin;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.apply.RebuildRequiredException;
+import io.tidemark.server.apply.ReplicationTask;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogCursor;
+import io.tidemark.server.log.LoggedTransaction;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Returns a former primary to a prefix of the committed log.
+ *
+ * <p>A primary fsyncs neither its binlog nor its redo log at each commit, so after a crash the
+ * binlog can hold transactions that the shard did not commit and ones that InnoDB lost. InnoDB
+ * alone is consistent: it commits only acknowledged transactions, in log order, each with its GTID.
+ * Without a binlog, crash recovery keeps those and rolls back the prepared ones. Stateless.
+ */
+public final class BinlogRewinder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BinlogRewinder.class);
+  private static final int BINLOG_MAGIC_BYTES = 4;
+  private static final Set<Integer> METADATA_EVENT_TYPES =
+      Set.of(EventType.FORMAT_DESCRIPTION, EventType.PREVIOUS_GTIDS, EventType.GTID);
+  private static final Pattern MAINTENANCE_STATEMENT =
+      Pattern.compile(
+          "\\s*+(?>/\\*(?!!).*?\\*/\\s*+)*+(REPAIR|ANALYZE)\\b",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+  private BinlogRewinder() {}
+
+  /** Deletes the stopped server's binlog. After a crash during the call, call it again. */
+  public static void discardBinlog(Path dataDirectory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(dataDirectory, "binlog.*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+    DurableFiles.sync(dataDirectory);
+  }
+
+  /** Calls {@link #discardBinlog} if {@link #hasOnlyRefusedStatements} holds. */
+  public static void discardRefusedStatements(Path dataDirectory) throws IOException {
+    if (hasOnlyRefusedStatements(dataDirectory)) {
+      LOGGER.info("Discarding the GTIDs of REPAIR or ANALYZE statements that this replica refused");
+      discardBinlog(dataDirectory);
+    }
+  }
+
+  /**
+   * Returns whether a replica's last binlog file has transactions, and each is a {@code REPAIR} or
+   * an {@code ANALYZE}. A read-only server refuses these but still logs them under a GTID of its
+   * own. They change no row, and only that file has their GTIDs, so no clone is needed.
+   */
+  public static boolean hasOnlyRefusedStatements(Path dataDirectory) {
+    try {
+      List<String> fileNames = Files.readAllLines(dataDirectory.resolve("binlog.index"));
+      return !fileNames.isEmpty()
+          && hasOnlyMaintenanceStatements(
+              dataDirectory.resolve(fileNames.get(fileNames.size() - 1)));
+    } catch (IOException | BinlogFormatException e) {
+      LOGGER.warn("Cannot read the binlog in {}: {}", dataDirectory, e.toString());
+      return false;
+    }
+  }
+
+  private static boolean hasOnlyMaintenanceStatements(Path binlogFile) throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(binlogFile));
+        EventStream events = new EventStream(input)) {
+      input.skipNBytes(BINLOG_MAGIC_BYTES);
+      boolean hasStatement = false;
+      while (events.readHeader()) {
+        if (METADATA_EVENT_TYPES.contains(events.getType())) {
+          events.finishEvent();
+        } else if (events.getType() == EventType.QUERY
+            && isMaintenanceStatement(events.readEvent())) {
+          hasStatement = true;
+        } else {
+          return false;
+        }
+      }
+      return hasStatement;
+    }
+  }
+
+  private static boolean isMaintenanceStatement(BinlogEvent event) {
+    return MAINTENANCE_STATEMENT
+        .matcher(QueryEvent.parse(event).getStatement(StandardCharsets.ISO_8859_1))
+        .lookingAt();
+  }
+
+  /**
+   * Records the GTIDs that a started server has lost although it has later ones. A statement
+   * without an InnoDB commit, such as {@code DROP TABLE IF EXISTS} of a missing table, has its GTID
+   * only in the binlog, and applying it after later transactions could destroy their data.
+   *
+   * @param log a log that contains all of the server's GTIDs
+   * @throws RebuildRequiredException if another kind of transaction is missing
+   */
+  public static void restoreLostGtids(MysqlAdmin admin, CommittedLog log)
+      throws SQLException, RebuildRequiredException {
+    GtidSet executed = admin.readExecutedGtids();
+    LogCursor cursor = ReplicationTask.openCursorAfter(log, executed);
+    long prefixCount =
+        Objects.requireNonNull(log.getGenesis()).baseGtidSet().countGtids() + cursor.getPosition();
+    GtidSet lost = GtidSet.EMPTY;
+    for (long laterCount = executed.countGtids() - prefixCount; laterCount > 0; ) {
+      LoggedTransaction transaction = cursor.poll();
+      if (transaction == null) {
+        throw new RebuildRequiredException("MySQL has transactions outside the log: " + executed);
+      } else if (executed.contains(transaction.getGtid())) {
+        laterCount--;
+      } else if (transaction.getKind() == TransactionKind.DDL) {
+        lost = lost.with(transaction.getGtid());
+      } else {
+        throw new RebuildRequiredException(
+            "MySQL lacks transaction " + transaction.getGtid() + " but has later ones");
+      }
+    }
+    if (!lost.isEmpty()) {
+      LOGGER.info("Restoring the GTIDs of statements without an InnoDB commit: {}", lost);
+      admin.addExecutedGtids(lost);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.tidemark.server.capture;
+
+import static io.tidemark.server.capture.ReplicatedServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.server.watermark.Watermark;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+class BinlogRewinderIT extends ReplicationFixture {
+  @Test
+  void keepsCommittedAndRollsBackUncommittedTransactions() throws Exception {
+    for (String table : List.of("changed", "altered", "dropped", "truncated")) {
+      write(
+          "CREATE TABLE shop." + table + " (id INT PRIMARY KEY, amount INT)",
+          "INSERT INTO shop." + table + " VALUES (1, 1)");
+    }
+    log.pauseCommits();
+    List<Future<?>> writes =
+        List.of(
+            proposeWrite("INSERT INTO shop.changed VALUES (2, 10)"),
+            proposeWrite("INSERT INTO shop.changed VALUES (3, 100)"),
+            proposeWrite("UPDATE shop.changed SET amount = 1000 WHERE id = 1"),
+            proposeWrite("ALTER TABLE shop.altered ADD extra INT, ALGORITHM = COPY"),
+            proposeWrite("DROP TABLE shop.dropped"),
+            proposeWrite("TRUNCATE shop.truncated"));
+    primary.getCapture().close();
+    log.commitNextProposal();
+    Thread.sleep(200);
+    assertThat(writes).noneMatch(Future::isDone);
+
+    failOver();
+
+    writes.forEach(write -> assertThatThrownBy(write::get).hasCauseInstanceOf(SQLException.class));
+    assertCopiesEqual();
+    assertThat(replica.queryValue("SELECT SUM(amount) FROM shop.changed")).isEqualTo("11");
+  }
+
+  @Test
+  void rewindsATransactionWhoseGtidWasCommittedWithOtherContent() throws Exception {
+    write("CREATE TABLE shop.reused (id INT PRIMARY KEY)");
+    String setGtid = "SET gtid_next = '" + new UUID(1, 1) + ":1'";
+    log.pauseCommits();
+    proposeWrite(setGtid, "INSERT INTO shop.reused VALUES (1)");
+    proposeWrite("CREATE USER rewound_user");
+    primary.kill();
+    log.discardProposals();
+    promoteReplica();
+    write(setGtid, "INSERT INTO shop.reused VALUES (2)");
+
+    replica.rewindAndRestart();
+    replica.startReplica();
+
+    assertCopiesEqual();
+    assertThat(replica.queryValue("SELECT SUM(id) FROM shop.reused")).isEqualTo("2");
+  }
+
+  @Test
+  void rewindsAStatementFormatChangeInsteadOfProposingIt() throws Exception {
+    write("CREATE TABLE shop.refused (id INT PRIMARY KEY)");
+    long position = getLastPosition();
+    startWrite("SET binlog_format = STATEMENT", "INSERT INTO shop.refused VALUES (1)");
+    waitUntil(() -> primary.getCapture().getFailure() != null);
+    assertThat(primary.getCapture().getFailure())
+        .isInstanceOf(UnsupportedTransactionException.class)
+        .hasMessageContaining("binlog_format");
+
+    primary.mysql.kill();
+    waitUntil(() -> primary.getTracker().getFailure() != null);
+    assertThat(primary.watermarks.visible().get()).isEqualTo(Watermark.VOID);
+    failOver();
+
+    assertThat(getLastPosition()).isEqualTo(position);
+    assertCopiesEqual();
+    assertThat(replica.query("SELECT * FROM shop.refused")).isEmpty();
+  }
+
+  @Test
+  void rewindsAStatementThatNumbersRowsFromTheLocalCounter() throws Exception {
+    write(
+        "USE shop",
+        "CREATE TABLE renumbered (id INT AUTO_INCREMENT PRIMARY KEY)",
+        "INSERT INTO renumbered VALUES (), ()",
+        "BEGIN",
+        "INSERT INTO renumbered VALUES (), (), ()",
+        "ROLLBACK");
+    String alterSql = "ALTER TABLE shop.renumbered MODIFY id INT, ADD wide_id SERIAL";
+    Future<?> alteration = startWrite(alterSql);
+    waitUntil(() -> alteration.isDone() || primary.getCapture().getFailure() != null);
+    Throwable failure = primary.getCapture().getFailure();
+    failOver();
+    assertCopiesEqual();
+    assertThat(failure).hasMessageContaining("AUTO_INCREMENT = n");
+
+    write(alterSql + ", AUTO_INCREMENT = 1");
+    write("ALTER TABLE shop.renumbered CHANGE wide_id new_id BIGINT AUTO_INCREMENT");
+    assertCopiesEqual();
+  }
+
+  @Test
+  void doesNotRepeatAStatementWhoseGtidWasOnlyInTheBinlog() throws Exception {
+    write(
+        "DROP TABLE IF EXISTS shop.recreated",
+        "CREATE TABLE shop.recreated (id INT)",
+        "CREATE TABLE IF NOT EXISTS shop.recreated (id INT)",
+        "ANALYZE TABLE shop.recreated",
+        "OPTIMIZE TABLE shop.recreated",
+        "FLUSH PRIVILEGES",
+        "INSERT INTO shop.recreated VALUES (1)",
+        "SET gtid_next = 'AUTOMATIC:tagged'",
+        "INSERT INTO shop.recreated VALUES (2)",
+        "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS");
+    failOver();
+    assertCopiesEqual();
+    assertThat(replica.queryValue("SELECT SUM(id) FROM shop.recreated")).isEqualTo("3");
+  }
+
+  /** The table has no key, so a commit that is lost or applied twice changes its checksum. */
+  @Test
+  void appliesExactlyTheCommitsThatInnodbLost() throws Exception {
+    write("CREATE TABLE shop.keyless (amount INT)");
+    String[] inserts =
+        Collections.nCopies(100_000, "INSERT INTO shop.keyless VALUES (1)").toArray(String[]::new);
+    for (int round = 1; round <= 3; round++) {
+      long crashPosition = getLastPosition() + 700L * round;
+      for (int writer = 0; writer < 4; writer++) {
+        startWrite(inserts);
+      }
+      waitUntil(() -> getLastPosition() >= crashPosition);
+      primary.mysql.kill();
+      failOver();
+      assertCopiesEqual();
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.server.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class XaTranslatorIT extends ReplicationFixture {
+  @BeforeEach
+  void createTables() throws Exception {
+    write(
+        "USE shop",
+        "DROP TABLE IF EXISTS xa, audit",
+        "CREATE TABLE xa (id CHAR(2) PRIMARY KEY, data LONGTEXT)",
+        "CREATE TABLE audit (id CHAR(2))",
+        "CREATE TRIGGER audit_xa AFTER INSERT ON xa FOR EACH ROW INSERT INTO audit VALUES (NEW.id)");
+  }
+
+  @Test
+  void replicaKeepsEveryKindOfGtidAcrossARestart() throws Exception {
+    write(getPrepareStatements("a"));
+    write(getPrepareStatements("b"));
+    write(getPrepareStatements("c"));
+    write(
+        "USE shop",
+        "XA COMMIT 'a'",
+        "XA ROLLBACK 'b'",
+        "DROP TABLE IF EXISTS missing",
+        "FLUSH PRIVILEGES",
+        "SET gtid_next = 'AUTOMATIC:tag'",
+        "UPDATE xa SET data = '' WHERE id = 'a'");
+    replica.awaitCaughtUp();
+    replica.query("FLUSH LOCAL ENGINE LOGS");
+
+    replica.rewindAndRestart();
+
+    assertThat(replica.mysql.getAdmin().readExecutedGtids())
+        .isEqualTo(log.getCommitted().getEnd().gtidSet());
+    replica.startReplica();
+    write("XA COMMIT 'c'");
+    assertCopiesHold("a,c");
+  }
+
+  @Test
+  void transactionsStayPreparedAcrossFailoverRewindAndSwitchover() throws Exception {
+    write(getPrepareStatements("c"));
+    write(getPrepareStatements("r"));
+    write(getPrepareStatements("ÿ"));
+    log.pauseCommits();
+    proposeWrite(getPrepareStatements("p"));
+    proposeWrite("XA COMMIT 'c'");
+    proposeWrite("XA ROLLBACK 'r'");
+
+    failOver();
+    assertThat(primary.query("XA RECOVER")).hasSize(3);
+    write("XA ROLLBACK 'c'", "XA COMMIT 'r'");
+    switchOver();
+    write("XA COMMIT 'ÿ'");
+    write("DELETE FROM shop.xa WHERE id = 'r'", "DELETE FROM shop.audit WHERE id = 'r'");
+    write(getPrepareStatements("r"));
+    write("XA COMMIT 'r'");
+
+    assertCopiesHold("r,ÿ");
+  }
+
+  private void assertCopiesHold(String expectedIds) throws Exception {
+    assertCopiesEqual();
+    for (String table : new String[] {"xa", "audit"}) {
+      assertThat(replica.queryValue("SELECT GROUP_CONCAT(id ORDER BY id) FROM shop." + table))
+          .isEqualTo(expectedIds);
+    }
+  }
+
+  private static String[] getPrepareStatements(String id) {
+    return """
+        SET binlog_transaction_compression = (? = 'r'); XA START ?;
+        INSERT INTO shop.xa VALUES (?, ''); UPDATE shop.xa SET data = REPEAT(?, 300000) WHERE id = ?;
+        XA END ?; XA PREPARE ?
+        """
+        .replace("?", "'" + id + "'")
+        .split(";");
+  }
+}
