@@ -5,6 +5,8 @@ import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.row.TableMap;
+import io.tidemark.mysql.binlog.row.TableMapCache;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.Operation;

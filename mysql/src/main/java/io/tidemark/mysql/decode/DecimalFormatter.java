@@ -1,24 +1,20 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.mysql.binlog.row.ByteCursor;
+import io.tidemark.mysql.binlog.row.ColumnLayout;
+
 /**
  * Formats MySQL's binary DECIMAL. It stores big-endian groups of nine digits on both sides of the
  * point, with a shorter group at each outer end. The first bit is set for a non-negative number,
  * and a negative number has all bits inverted.
  */
 final class DecimalFormatter {
-  private static final int GROUP_DIGITS = 9;
-  private static final int[] BYTES_BY_DIGIT_COUNT = {0, 1, 1, 2, 2, 3, 3, 4, 4, 4};
-
   private DecimalFormatter() {}
-
-  static int getByteCount(int precision, int scale) {
-    return getPartByteCount(precision - scale) + getPartByteCount(scale);
-  }
 
   static void formatDecimal(ByteCursor value, int precision, int scale, TextBuffer text) {
     if (precision == 0
         || scale > precision
-        || value.getRemaining() != getByteCount(precision, scale)) {
+        || value.getRemaining() != ColumnLayout.getDecimalBytes(precision, scale)) {
       throw new IllegalArgumentException(
           "DECIMAL(%d,%d) cannot have %d bytes".formatted(precision, scale, value.getRemaining()));
     }
@@ -28,7 +24,7 @@ final class DecimalFormatter {
     }
     boolean hasDigits = false;
     for (int remainingDigits = precision - scale; remainingDigits > 0; ) {
-      int digitCount = (remainingDigits - 1) % GROUP_DIGITS + 1;
+      int digitCount = (remainingDigits - 1) % ColumnLayout.DECIMAL_GROUP_DIGITS + 1;
       int group = readGroup(value, digitCount, signOffset);
       if (hasDigits) {
         text.appendDigits(group, digitCount);
@@ -44,15 +40,12 @@ final class DecimalFormatter {
     if (scale > 0) {
       text.appendByte('.');
     }
-    for (int remainingDigits = scale; remainingDigits > 0; remainingDigits -= GROUP_DIGITS) {
-      int digitCount = Math.min(remainingDigits, GROUP_DIGITS);
+    for (int remainingDigits = scale;
+        remainingDigits > 0;
+        remainingDigits -= ColumnLayout.DECIMAL_GROUP_DIGITS) {
+      int digitCount = Math.min(remainingDigits, ColumnLayout.DECIMAL_GROUP_DIGITS);
       text.appendDigits(readGroup(value, digitCount, signOffset), digitCount);
     }
-  }
-
-  private static int getPartByteCount(int digitCount) {
-    return digitCount / GROUP_DIGITS * Integer.BYTES
-        + BYTES_BY_DIGIT_COUNT[digitCount % GROUP_DIGITS];
   }
 
   private static boolean isNegative(ByteCursor value, int signOffset) {
@@ -60,7 +53,7 @@ final class DecimalFormatter {
   }
 
   private static int readGroup(ByteCursor value, int digitCount, int signOffset) {
-    int byteCount = BYTES_BY_DIGIT_COUNT[digitCount];
+    int byteCount = ColumnLayout.getDigitBytes(digitCount);
     long highestBit = 1L << (byteCount * Byte.SIZE - 1);
     long signBit = value.getPosition() == signOffset ? highestBit : 0;
     long invertedBits = isNegative(value, signOffset) ? 2 * highestBit - 1 : 0;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import io.tidemark.mysql.binlog.row.ByteCursor;
 import io.tidemark.mysql.decode.JsonValue.Member;
 import java.io.IOException;
 import java.util.Arrays;

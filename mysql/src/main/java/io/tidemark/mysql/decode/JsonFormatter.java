@@ -1,6 +1,9 @@
 package io.tidemark.mysql.decode;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
+import io.tidemark.mysql.binlog.row.ByteCursor;
+import io.tidemark.mysql.binlog.row.ColumnLayout;
+import io.tidemark.mysql.binlog.row.FieldType;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Base64;
@@ -92,10 +95,10 @@ final class JsonFormatter {
           TemporalFormatter.formatPackedDate(data.readLittleEndian(Long.BYTES), text);
       case FieldType.TIME ->
           TemporalFormatter.formatPackedTime(
-              data.readLittleEndian(Long.BYTES), TemporalFormatter.MAX_SCALE, text);
+              data.readLittleEndian(Long.BYTES), ColumnLayout.MAX_TEMPORAL_SCALE, text);
       case FieldType.DATETIME, FieldType.TIMESTAMP ->
           TemporalFormatter.formatPackedDateTime(
-              data.readLittleEndian(Long.BYTES), TemporalFormatter.MAX_SCALE, text);
+              data.readLittleEndian(Long.BYTES), ColumnLayout.MAX_TEMPORAL_SCALE, text);
       case FieldType.VAR_STRING -> appendEscaped(data, text);
       default -> {
         byte[] base64 = BASE64.encode(data.toByteArray());

@@ -1,5 +1,6 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.mysql.binlog.row.ByteCursor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

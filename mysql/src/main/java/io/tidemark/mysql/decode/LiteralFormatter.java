@@ -2,6 +2,10 @@ package io.tidemark.mysql.decode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.mysql.binlog.row.ByteCursor;
+import io.tidemark.mysql.binlog.row.ColumnFormat;
+import io.tidemark.mysql.binlog.row.ColumnLayout;
+import io.tidemark.mysql.binlog.row.FieldType;
 import io.tidemark.protocol.HeapLimit;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.tidemark.mysql.decode;
 
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.row.ByteCursor;
 import io.tidemark.mysql.expression.TableExpression;
 import java.io.ByteArrayInputStream;
 import java.sql.Connection;

@@ -4,6 +4,8 @@ import static io.tidemark.protocol.row.TableName.quoteIdentifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.tidemark.mysql.binlog.row.RowImage;
+import io.tidemark.mysql.binlog.row.TableMap;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.expression.SqlModeAnalyzer;
 import io.tidemark.mysql.expression.TableExpression;

@@ -1,5 +1,7 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.mysql.binlog.row.ByteCursor;
+import io.tidemark.mysql.binlog.row.ColumnLayout;
 import java.time.LocalDate;
 import java.time.YearMonth;
 
@@ -11,8 +13,6 @@ import java.time.YearMonth;
  * by 5 bits for the day and by year * 13 + month. A negative TIME is the negated packed value.
  */
 final class TemporalFormatter {
-  static final int MAX_SCALE = 6;
-
   private static final int FRACTION_BITS = 24;
   private static final int SECONDS_PER_DAY = 86_400;
   private static final int[] MICROS_PER_UNIT_BY_SCALE = {
@@ -22,10 +22,6 @@ final class TemporalFormatter {
   private TemporalFormatter() {}
 
   /** Returns the size of a column's fraction: one byte for each two digits. */
-  static int getFractionBytes(int scale) {
-    return (scale + 1) / 2;
-  }
-
   static void formatDate(ByteCursor value, TextBuffer text) {
     int bits = (int) value.readLittleEndian(3);
     appendDate(bits >> 9, (bits >> 5) & 15, bits & 31, text);
@@ -41,7 +37,7 @@ final class TemporalFormatter {
 
   static void formatTimestamp(ByteCursor value, int scale, TextBuffer text) {
     long epochSeconds = value.readBigEndian(Integer.BYTES);
-    int fractionBytes = getFractionBytes(scale);
+    int fractionBytes = ColumnLayout.getFractionBytes(scale);
     int micros = convertToMicros(value.readBigEndian(fractionBytes), fractionBytes);
     if (epochSeconds == 0) {
       formatPackedDateTime(0, scale, text);
@@ -99,7 +95,7 @@ final class TemporalFormatter {
     int byteCount = value.getRemaining();
     long signed = value.readBigEndian(byteCount) - (1L << (byteCount * Byte.SIZE - 1));
     long magnitude = signed < 0 ? -signed : signed;
-    int fractionBytes = getFractionBytes(scale);
+    int fractionBytes = ColumnLayout.getFractionBytes(scale);
     int fractionBits = fractionBytes * Byte.SIZE;
     int micros = convertToMicros(magnitude & ((1L << fractionBits) - 1), fractionBytes);
     long packed = ((magnitude >> fractionBits) << FRACTION_BITS) | micros;

@@ -1,6 +1,7 @@
 package io.tidemark.mysql.decode;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.row.TableMapCache;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.protocol.HeapLimit;
 

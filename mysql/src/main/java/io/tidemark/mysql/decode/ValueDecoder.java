@@ -1,5 +1,10 @@
 package io.tidemark.mysql.decode;
 
+import io.tidemark.mysql.binlog.row.ByteCursor;
+import io.tidemark.mysql.binlog.row.ColumnFormat;
+import io.tidemark.mysql.binlog.row.ColumnLayout;
+import io.tidemark.mysql.binlog.row.RowImage;
+import io.tidemark.mysql.binlog.row.TableMap;
 import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.row.ColumnType;

@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.binlog.row;
 
 import io.tidemark.protocol.row.ColumnType;
 import java.util.Arrays;
@@ -9,7 +9,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The location of each value of one before or after image in a rows event. Not thread-safe. */
-final class RowImage {
+public final class RowImage {
   private static final int NULL_LENGTH = -1;
   private static final int PARTIAL_JSON_OPTION = 1;
 
@@ -22,7 +22,7 @@ final class RowImage {
   /** The values of a streamed image, each in an array of its own. */
   private @Nullable ByteCursor @Nullable [] streamedValues;
 
-  RowImage(ColumnFormat[] columns, ByteCursor body) {
+  public RowImage(ColumnFormat[] columns, ByteCursor body) {
     this.columns = columns;
     this.body = body;
     this.offsets = new int[columns.length];
@@ -30,7 +30,7 @@ final class RowImage {
   }
 
   /** Consumes the next image of the event body. */
-  void readImage() {
+  public void readImage() {
     int nullBitmap = body.skipBitmap(columns.length);
     for (int index = 0; index < columns.length; index++) {
       if (body.isBitSet(nullBitmap, index)) {
@@ -47,7 +47,7 @@ final class RowImage {
    * Consumes the next image of {@code input} and returns the size of its values. Beyond {@code
    * maxBytes}, the large objects outside {@code keyIndexes} are skipped and read as NULL.
    */
-  long readImage(StreamedBody input, long maxBytes, List<Integer> keyIndexes) {
+  public long readImage(StreamedBody input, long maxBytes, List<Integer> keyIndexes) {
     streamedValues = new ByteCursor[columns.length];
     ByteCursor nullBitmap = input.readSlice((columns.length + 7L) / Byte.SIZE);
     long imageBytes = 0;
@@ -70,7 +70,7 @@ final class RowImage {
   }
 
   /** Makes the large objects outside {@code keyIndexes} NULL. No foreign key can reference them. */
-  void omitLargeObjects(List<Integer> keyIndexes) {
+  public void omitLargeObjects(List<Integer> keyIndexes) {
     for (int index = 0; index < columns.length; index++) {
       if (isOmittable(index, keyIndexes)) {
         lengths[index] = NULL_LENGTH;
@@ -85,7 +85,7 @@ final class RowImage {
    * Consumes the options that precede the after image of a partial update: a bitmap with one bit
    * for each JSON column, set where the value is a list of modifications of the before image.
    */
-  void readValueOptions(IntSupplier nextByte) {
+  public void readValueOptions(IntSupplier nextByte) {
     int options = nextByte.getAsInt();
     jsonDiffColumns = new BitSet();
     if (options == 0) {
@@ -103,23 +103,23 @@ final class RowImage {
     }
   }
 
-  boolean isNull(int index) {
+  public boolean isNull(int index) {
     return lengths[index] == NULL_LENGTH;
   }
 
-  boolean isJsonDiff(int index) {
+  public boolean isJsonDiff(int index) {
     return jsonDiffColumns != null && jsonDiffColumns.get(index);
   }
 
   /** Returns the bytes of a value that is not NULL, without its length prefix. */
-  ByteCursor getValue(int index) {
+  public ByteCursor getValue(int index) {
     return streamedValues == null
         ? new ByteCursor(body.getArray(), offsets[index], lengths[index])
         : Objects.requireNonNull(streamedValues[index], "the value is released").sliceFrom(0);
   }
 
   /** Compares the stored bytes of column {@code index} with another image of the same event. */
-  boolean hasEqualValue(int index, RowImage other) {
+  public boolean hasEqualValue(int index, RowImage other) {
     int length = lengths[index];
     if (length != other.lengths[index] || length == NULL_LENGTH) {
       return length == other.lengths[index];

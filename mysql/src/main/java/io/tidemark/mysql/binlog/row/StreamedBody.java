@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.binlog.row;
 
 import io.tidemark.mysql.binlog.EventStream;
 import io.tidemark.mysql.binlog.StreamEventReader;
@@ -9,23 +9,23 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 
 /** The rows of an event that is too large to read into one array. Not thread-safe. */
-final class StreamedBody {
+public final class StreamedBody {
   private final InputStream input;
   private long remainingBytes;
 
   /** Continues at the position of {@code prefix}, which ends where {@code event} continues. */
-  StreamedBody(ByteCursor prefix, EventStream event) {
+  public StreamedBody(ByteCursor prefix, EventStream event) {
     input =
         new SequenceInputStream(new ByteArrayInputStream(prefix.toByteArray()), event.getBody());
     remainingBytes = (long) prefix.getRemaining() + event.getRemainingBytes();
   }
 
-  boolean hasRemaining() {
+  public boolean hasRemaining() {
     return remainingBytes > 0;
   }
 
   /** Returns a cursor over a new array with the next {@code byteCount} bytes. */
-  ByteCursor readSlice(long byteCount) {
+  public ByteCursor readSlice(long byteCount) {
     consumeBytes(byteCount);
     HeapLimit.ROW.checkAllocation(byteCount, 1);
     byte[] bytes = new byte[(int) byteCount];
@@ -37,7 +37,7 @@ final class StreamedBody {
     }
   }
 
-  void skipBytes(long byteCount) {
+  public void skipBytes(long byteCount) {
     consumeBytes(byteCount);
     try {
       input.skipNBytes(byteCount);

@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.binlog.row;
 
 import io.tidemark.protocol.row.ColumnType;
 
@@ -11,9 +11,33 @@ import io.tidemark.protocol.row.ColumnType;
  * @param precision the digit count of a DECIMAL or the bit count of a BIT
  * @param scale the number of fractional digits
  */
-record ColumnLayout(ColumnType type, int prefixBytes, int valueBytes, int precision, int scale) {
+public record ColumnLayout(
+    ColumnType type, int prefixBytes, int valueBytes, int precision, int scale) {
+  public static final int MAX_TEMPORAL_SCALE = 6;
+
+  /** A DECIMAL is stored in groups of this many digits. */
+  public static final int DECIMAL_GROUP_DIGITS = 9;
+
+  private static final int[] BYTES_BY_DIGIT_COUNT = {0, 1, 1, 2, 2, 3, 3, 4, 4, 4};
+
+  /** Returns the size of a temporal value's fraction of {@code scale} digits. */
+  public static int getFractionBytes(int scale) {
+    return (scale + 1) / 2;
+  }
+
+  /** Returns the size of a DECIMAL value. */
+  public static int getDecimalBytes(int precision, int scale) {
+    return getDigitBytes(precision - scale) + getDigitBytes(scale);
+  }
+
+  /** Returns the size of {@code digitCount} digits on one side of a DECIMAL's point. */
+  public static int getDigitBytes(int digitCount) {
+    return digitCount / DECIMAL_GROUP_DIGITS * Integer.BYTES
+        + BYTES_BY_DIGIT_COUNT[digitCount % DECIMAL_GROUP_DIGITS];
+  }
+
   /** Consumes the column's part of a table map's {@code metadata} block. */
-  static ColumnLayout readLayout(int fieldType, ByteCursor metadata) {
+  public static ColumnLayout readLayout(int fieldType, ByteCursor metadata) {
     return switch (fieldType) {
       case FieldType.TINY -> createFixed(ColumnType.TINYINT, 1);
       case FieldType.SHORT -> createFixed(ColumnType.SMALLINT, 2);
@@ -40,7 +64,7 @@ record ColumnLayout(ColumnType type, int prefixBytes, int valueBytes, int precis
       case FieldType.NEWDECIMAL -> {
         int precision = readBounded(metadata, 1, 65);
         int scale = readBounded(metadata, 0, precision);
-        int valueBytes = DecimalFormatter.getByteCount(precision, scale);
+        int valueBytes = getDecimalBytes(precision, scale);
         yield new ColumnLayout(ColumnType.DECIMAL, 0, valueBytes, precision, scale);
       }
       default -> throw new IllegalArgumentException("unsupported column type code " + fieldType);
@@ -48,7 +72,7 @@ record ColumnLayout(ColumnType type, int prefixBytes, int valueBytes, int precis
   }
 
   /** Returns whether a value can exceed 65,535 bytes. */
-  boolean isLargeObject() {
+  public boolean isLargeObject() {
     return type == ColumnType.TEXT || type == ColumnType.JSON || type == ColumnType.GEOMETRY;
   }
 
@@ -68,9 +92,8 @@ record ColumnLayout(ColumnType type, int prefixBytes, int valueBytes, int precis
   }
 
   private static ColumnLayout readTemporal(ColumnType type, int wholeBytes, ByteCursor metadata) {
-    int scale = readBounded(metadata, 0, TemporalFormatter.MAX_SCALE);
-    return new ColumnLayout(
-        type, 0, wholeBytes + TemporalFormatter.getFractionBytes(scale), 0, scale);
+    int scale = readBounded(metadata, 0, MAX_TEMPORAL_SCALE);
+    return new ColumnLayout(type, 0, wholeBytes + getFractionBytes(scale), 0, scale);
   }
 
   private static ColumnLayout readBlob(ColumnType type, ByteCursor metadata) {

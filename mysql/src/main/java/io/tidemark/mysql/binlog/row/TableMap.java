@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.binlog.row;
 
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.row.TableSchema;
@@ -10,11 +10,11 @@ import io.tidemark.protocol.row.TableSchema;
  * @param keyCachePolicy the policy that the primary key permits; the catalog can restrict it
  * @param isSystemTable whether the table is in one of MySQL's own databases
  */
-record TableMap(
+public record TableMap(
     long id,
     TableSchema schema,
     ColumnFormat[] columns,
     CachePolicy keyCachePolicy,
     boolean isSystemTable) {
-  static final int ID_BYTES = 6;
+  public static final int ID_BYTES = 6;
 }

@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.binlog.row;
 
 import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.protocol.row.Column;
@@ -10,5 +10,5 @@ import java.util.List;
  * @param characterSet the encoding of text values; BINARY for other types
  * @param labels the members of an ENUM or SET, in UTF-8
  */
-record ColumnFormat(
+public record ColumnFormat(
     Column column, ColumnLayout layout, CharacterSet characterSet, List<byte[]> labels) {}

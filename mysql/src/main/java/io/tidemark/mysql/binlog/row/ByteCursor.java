@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.binlog.row;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,59 +12,59 @@ import java.util.Arrays;
  * Reads integers of 1 to 8 bytes in both byte orders from an array range. Reading past the range
  * throws {@link IllegalArgumentException}. Not thread-safe.
  */
-final class ByteCursor {
+public final class ByteCursor {
   private final byte[] array;
   private final int limit;
   private int position;
 
-  ByteCursor(byte[] array, int offset, int length) {
+  public ByteCursor(byte[] array, int offset, int length) {
     this.array = array;
     this.position = offset;
     this.limit = offset + length;
   }
 
   /** Creates a cursor over the body of {@code event}. */
-  ByteCursor(BinlogEvent event) {
+  public ByteCursor(BinlogEvent event) {
     this(event.getArray(), event.getBodyOffset(), event.getBodyLength());
   }
 
-  byte[] getArray() {
+  public byte[] getArray() {
     return array;
   }
 
   /** Returns the array index of the next byte. */
-  int getPosition() {
+  public int getPosition() {
     return position;
   }
 
-  int getRemaining() {
+  public int getRemaining() {
     return limit - position;
   }
 
-  boolean hasRemaining() {
+  public boolean hasRemaining() {
     return position < limit;
   }
 
   /** Advances by {@code byteCount} and returns the array index of the first skipped byte. */
-  int skipBytes(long byteCount) {
+  public int skipBytes(long byteCount) {
     checkFieldLength(byteCount, getRemaining());
     int offset = position;
     position += (int) byteCount;
     return offset;
   }
 
-  static void checkFieldLength(long byteCount, long remainingBytes) {
+  public static void checkFieldLength(long byteCount, long remainingBytes) {
     if (byteCount < 0 || byteCount > remainingBytes) {
       throw new IllegalArgumentException(
           "a field of " + byteCount + " bytes exceeds the remaining " + remainingBytes);
     }
   }
 
-  int readByte() {
+  public int readByte() {
     return array[skipBytes(1)] & 0xFF;
   }
 
-  long readLittleEndian(int byteCount) {
+  public long readLittleEndian(int byteCount) {
     int offset = skipBytes(byteCount);
     long value = 0;
     for (int index = byteCount - 1; index >= 0; index--) {
@@ -73,12 +73,12 @@ final class ByteCursor {
     return value;
   }
 
-  long readSignedLittleEndian(int byteCount) {
+  public long readSignedLittleEndian(int byteCount) {
     int unusedBitCount = Long.SIZE - byteCount * Byte.SIZE;
     return (readLittleEndian(byteCount) << unusedBitCount) >> unusedBitCount;
   }
 
-  long readBigEndian(int byteCount) {
+  public long readBigEndian(int byteCount) {
     int offset = skipBytes(byteCount);
     long value = 0;
     for (int index = 0; index < byteCount; index++) {
@@ -88,7 +88,7 @@ final class ByteCursor {
   }
 
   /** Reads a length-encoded integer from 0 to {@link Integer#MAX_VALUE}. */
-  int readPackedInteger() {
+  public int readPackedInteger() {
     ByteBuffer buffer = ByteBuffer.wrap(array, position, getRemaining());
     long value;
     try {
@@ -104,39 +104,39 @@ final class ByteCursor {
   }
 
   /** Returns a cursor over the next {@code byteCount} bytes, and advances past them. */
-  ByteCursor readSlice(long byteCount) {
+  public ByteCursor readSlice(long byteCount) {
     return new ByteCursor(array, skipBytes(byteCount), (int) byteCount);
   }
 
   /** Reads a length-encoded integer and that many bytes. */
-  ByteCursor readPackedSlice() {
+  public ByteCursor readPackedSlice() {
     return readSlice(readPackedInteger());
   }
 
   /** Returns an independent cursor that starts {@code offset} bytes after this one. */
-  ByteCursor sliceFrom(long offset) {
+  public ByteCursor sliceFrom(long offset) {
     ByteCursor slice = new ByteCursor(array, position, getRemaining());
     slice.skipBytes(offset);
     return slice;
   }
 
   /** Returns a copy of the remaining bytes. */
-  byte[] toByteArray() {
+  public byte[] toByteArray() {
     return Arrays.copyOfRange(array, position, limit);
   }
 
   /** Returns the remaining bytes as UTF-8 text. */
-  String decodeUtf8() {
+  public String decodeUtf8() {
     return new String(array, position, getRemaining(), UTF_8);
   }
 
   /** Skips a bitmap of {@code bitCount} bits and returns its array index. */
-  int skipBitmap(int bitCount) {
+  public int skipBitmap(int bitCount) {
     return skipBytes((bitCount + 7L) / Byte.SIZE);
   }
 
   /** Tests a bit of the bitmap at {@code bitmapOffset}, least significant bit first. */
-  boolean isBitSet(int bitmapOffset, int bitIndex) {
+  public boolean isBitSet(int bitmapOffset, int bitIndex) {
     return (array[bitmapOffset + (bitIndex >>> 3)] & (1 << (bitIndex & 7))) != 0;
   }
 }

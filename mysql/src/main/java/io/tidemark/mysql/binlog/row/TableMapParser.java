@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.binlog.row;
 
 import static io.tidemark.protocol.row.ColumnType.BIGINT;
 import static io.tidemark.protocol.row.ColumnType.CHAR;
@@ -28,7 +28,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a table map event that was written with {@code binlog_row_metadata=FULL}. */
-final class TableMapParser {
+public final class TableMapParser {
   // The types of the optional metadata fields.
   private static final int SIGNEDNESS = 1;
   private static final int DEFAULT_CHARSET = 2;
@@ -55,7 +55,7 @@ final class TableMapParser {
 
   private TableMapParser() {}
 
-  static TableMap parseTableMap(ByteCursor body) {
+  public static TableMap parseTableMap(ByteCursor body) {
     long id = body.sliceFrom(0).readLittleEndian(TableMap.ID_BYTES);
     TableName table = parseTableName(body);
     try {
@@ -71,7 +71,7 @@ final class TableMapParser {
   }
 
   /** Consumes the start of {@code body}, up to the table's name. */
-  static TableName parseTableName(ByteCursor body) {
+  public static TableName parseTableName(ByteCursor body) {
     body.skipBytes(TableMap.ID_BYTES + Short.BYTES); // The id and the flags.
     return new TableName(readName(body), readName(body));
   }

@@ -1,4 +1,4 @@
-package io.tidemark.mysql.decode;
+package io.tidemark.mysql.binlog.row;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import java.util.Arrays;
@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
  * A direct-mapped cache of parsed table maps. MySQL reuses table ids after a restart and on other
  * servers, so a hit requires that the whole event body is equal. Not thread-safe.
  */
-final class TableMapCache {
+public final class TableMapCache {
   private static final int SLOT_COUNT = 1024;
 
   private record Entry(byte[] body, TableMap tableMap) {}
 
   private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
 
-  TableMap getTableMap(BinlogEvent event) {
+  public TableMap getTableMap(BinlogEvent event) {
     byte[] array = event.getArray();
     int offset = event.getBodyOffset();
     int limit = offset + event.getBodyLength();
