@@ -37,6 +37,9 @@ public final class ReplicaFeed extends ReplicationTask {
     this.log = log;
     this.watermarks = watermarks;
     pacer = new ReplicationPacer(this, watermarks);
+    Runnable gateListener = this::wakeThread;
+    watermarks.getFeedGate().addListener(gateListener);
+    addResource(() -> watermarks.getFeedGate().removeListener(gateListener));
   }
 
   /**
@@ -95,7 +98,7 @@ public final class ReplicaFeed extends ReplicationTask {
     long heartbeatTimeNs = System.nanoTime();
     while (session.equals(currentSession.get())) {
       if (cursor.getPosition() < watermarks.durable().get()) {
-        sendCommitted(translator, cursor);
+        sendCommitted(session, translator, cursor);
         session.flush();
         pacer.awaitBatch();
       } else if (System.nanoTime() - heartbeatTimeNs >= 0) {
@@ -117,10 +120,16 @@ public final class ReplicaFeed extends ReplicationTask {
     }
   }
 
-  private void sendCommitted(XaTranslator translator, LogCursor cursor)
+  private void sendCommitted(SourceSession session, XaTranslator translator, LogCursor cursor)
       throws IOException, SQLException {
     for (LoggedTransaction next = cursor.poll(); next != null; next = cursor.poll()) {
-      watermarks.fed().advance(next.getPosition());
+      while (!watermarks.getFeedGate().tryAdvance(next.getPosition())) {
+        session.flush();
+        if (!isRunning()) {
+          throw new IOException("The replica feed has stopped");
+        }
+        parkThread(HEARTBEAT_INTERVAL);
+      }
       translator.sendTransaction(next);
     }
   }

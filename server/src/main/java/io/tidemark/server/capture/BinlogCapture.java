@@ -106,7 +106,8 @@ public final class BinlogCapture extends ReplicationTask {
       close();
       throw e;
     }
-    acknowledger = addResource(new Acknowledger(dump, watermarks.fed()));
+    acknowledger =
+        addResource(new Acknowledger(dump, watermarks.getFeedGate(), this::reportFailure));
     batchEnd = dump.getOffset();
   }
 

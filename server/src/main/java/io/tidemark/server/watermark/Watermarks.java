@@ -12,6 +12,7 @@ public final class Watermarks {
   private final Watermark primaryVisible = new Watermark(0);
   private final Watermark emittable = new Watermark(0);
   private final Watermark fed = new Watermark(0);
+  private final FeedGate feedGate = new FeedGate(fed);
   private final Watermark visible = new Watermark(Watermark.VOID);
   private final Watermark expedited = new Watermark(0);
   private final List<VisibilityObserver> observers = new CopyOnWriteArrayList<>();
@@ -43,6 +44,11 @@ public final class Watermarks {
    */
   public Watermark fed() {
     return fed;
+  }
+
+  /** Returns the gate through which the feed and the acknowledger advance {@link #fed}. */
+  public FeedGate getFeedGate() {
+    return feedGate;
   }
 
   /**
