@@ -7,7 +7,7 @@ import io.tidemark.server.node.NodeSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -25,19 +25,19 @@ class DocumentationTest {
         .isEmpty();
   }
 
+  /** With {@code -Ddocs.update=true}, rewrites the table from the declarations first. */
   @Test
-  void listsExactlyTheExistingSettings() throws IOException {
-    String page = Files.readString(DOCS_DIRECTORY.resolve("configuration.md"));
-    List<String> documentedKeys =
-        Pattern.compile("(?m)^\\| `([a-z_]+(\\.[a-z_]+)+)` \\|")
-            .matcher(page)
-            .results()
-            .map(match -> match.group(1))
-            .toList();
+  void listsTheDeclaredSettings() throws IOException {
+    Path file = DOCS_DIRECTORY.resolve("configuration.md");
+    String table = SettingsBinder.formatReference(NodeSettings.class);
+    if (Boolean.getBoolean("docs.update")) {
+      Matcher oldTable =
+          Pattern.compile("(?s)\\| Setting \\|.*?\n(?=\n)").matcher(Files.readString(file));
+      Files.writeString(file, oldTable.replaceFirst(Matcher.quoteReplacement(table)));
+    }
 
-    assertThat(documentedKeys)
-        .as("settings in docs/configuration.md")
-        .containsExactlyInAnyOrderElementsOf(
-            SettingsBinder.flatten(NodeSettings.DEFAULTS).keySet());
+    assertThat(Files.readString(file))
+        .as("docs/configuration.md; run this test with -Ddocs.update=true to update it")
+        .contains("\n\n" + table + "\n");
   }
 }

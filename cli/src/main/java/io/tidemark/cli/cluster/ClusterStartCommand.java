@@ -45,7 +45,7 @@ final class ClusterStartCommand extends LocalClusterCommand {
       ClusterConfig config = directory.loadConfig();
       checkOptionsMatch(config);
       // Reports an invalid setting here, before each node would report it in its log.
-      SettingsBinder.bind(config.settings(), NodeSettings.DEFAULTS);
+      SettingsBinder.bind(config.settings(), NodeSettings.class);
     } else {
       initializeCluster();
     }

@@ -22,8 +22,9 @@ public final class CheckConfigCommand extends BaseCommand {
   @Override
   protected void run() {
     NodeSettings settings =
-        SettingsBinder.bind(ClusterConfig.load(configFile).settings(), NodeSettings.DEFAULTS);
-    Map<String, Object> defaults = SettingsBinder.flatten(NodeSettings.DEFAULTS);
+        SettingsBinder.bind(ClusterConfig.load(configFile).settings(), NodeSettings.class);
+    Map<String, Object> defaults =
+        SettingsBinder.flatten(SettingsBinder.createDefaults(NodeSettings.class));
     TextTable table = new TextTable("SETTING", "VALUE", "DEFAULT");
     SettingsBinder.flatten(settings)
         .forEach((key, value) -> table.addRow(key, value, defaults.get(key)));

@@ -1,60 +1,49 @@
 package io.tidemark.server.binary;
 
-import static io.tidemark.server.config.Quantities.checkPositive;
-
+import io.tidemark.server.config.Setting;
+import io.tidemark.server.config.SettingsBinder;
 import io.tidemark.server.stream.Subscription;
 import java.time.Duration;
 
 /**
- * The settings of the binary protocol listener. Immutable.
- *
- * @param threadCount the number of I/O threads
- * @param maxConnections the most connections; one API key gets at most half
- * @param maxSubscriptions the most subscriptions; one API key gets at most half
- * @param maxBufferedBytes the memory for partly received requests and unsent responses
- * @param eventSendCores the CPU cores for sending live events, beyond which the interval between
- *     batches exceeds {@code targetFlushInterval}
- * @param targetFlushInterval the interval between a connection's batches of live events on a busy
- *     listener. A shorter one lowers latency and costs CPU; see journal/flush-pacing.md
- * @param maxFlushInterval the longest time for which pacing delays an event
+ * The settings of the binary protocol listener. One API key gets at most half of the connections
+ * and subscriptions. journal/flush-pacing.md explains the intervals. Immutable.
  */
 public record ListenerSettings(
-    int threadCount,
-    int maxConnections,
-    int maxSubscriptions,
-    long maxBufferedBytes,
-    double eventSendCores,
-    Duration targetFlushInterval,
-    Duration maxFlushInterval) {
-  private static final int DEFAULT_THREAD_COUNT =
-      Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
-
-  /** The defaults, which depend on the number of cores and the maximum heap. */
+    @Setting(
+            defaultValue = "cores / 2",
+            defaultMin = "1",
+            defaultMax = "4",
+            description = "I/O threads of the binary protocol")
+        int threadCount,
+    @Setting(defaultValue = "8192", description = "Connections") int maxConnections,
+    @Setting(defaultValue = "16384", description = "Subscriptions") int maxSubscriptions,
+    @Setting(
+            defaultValue = "heap / 4",
+            description = "Memory for partly received requests and unsent responses")
+        long maxBufferedBytes,
+    @Setting(
+            defaultValue = "cores / 8",
+            defaultMin = "0.25",
+            defaultMax = "1",
+            description =
+                "CPU cores for sending live events, beyond which the interval between"
+                    + " batches exceeds its target")
+        double eventSendCores,
+    @Setting(
+            defaultValue = "5ms",
+            min = "0ms",
+            max = Subscription.MAX_POLL_INTERVAL_MS + "ms",
+            description =
+                "The interval between a consumer's batches of live events on a busy node;"
+                    + " shorter lowers latency and [costs CPU](performance.md)")
+        Duration targetFlushInterval,
+    @Setting(
+            defaultValue = "10ms",
+            min = "0ms",
+            max = Subscription.MAX_POLL_INTERVAL_MS + "ms",
+            description = "The longest time for which pacing delays an event")
+        Duration maxFlushInterval) {
   public static final ListenerSettings DEFAULTS =
-      new ListenerSettings(
-          DEFAULT_THREAD_COUNT,
-          8_192,
-          16_384,
-          Runtime.getRuntime().maxMemory() / 4,
-          0.25 * DEFAULT_THREAD_COUNT,
-          Duration.ofMillis(5),
-          Duration.ofMillis(10));
-
-  /** Rejects a value out of range with {@link IllegalArgumentException}. */
-  public ListenerSettings {
-    checkPositive("thread_count", threadCount);
-    checkPositive("max_connections", maxConnections);
-    checkPositive("max_subscriptions", maxSubscriptions);
-    checkPositive("max_buffered_bytes", maxBufferedBytes);
-    checkPositive("event_send_cores", eventSendCores);
-    checkInterval("target_flush_interval", targetFlushInterval);
-    checkInterval("max_flush_interval", maxFlushInterval);
-  }
-
-  private static void checkInterval(String name, Duration interval) {
-    if (interval.isNegative() || interval.toMillis() > Subscription.MAX_POLL_INTERVAL_MS) {
-      throw new IllegalArgumentException(
-          name + " must be from 0 to " + Subscription.MAX_POLL_INTERVAL_MS + " ms");
-    }
-  }
+      SettingsBinder.createDefaults(ListenerSettings.class);
 }

@@ -113,7 +113,7 @@ final class ClusterConfigFile {
         bindHost.isPresent()
             ? bindHost.parse(NodeSpec::checkHost)
             : NodeSpec.getDefaultBindHost(host),
-        SettingsBinder.bind(value.get("ports"), Ports.DEFAULTS),
+        SettingsBinder.bind(value.get("ports"), Ports.class),
         readPath(value.get("data_directory")),
         raftAddresses,
         generation.isPresent() ? generation.asInt() : NodeSpec.FIRST_GENERATION);

@@ -34,6 +34,7 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
  * into {@code false} or {@code 010} into 8. Accessors throw {@link ConfigException}.
  */
 public final class ConfigValue {
+  static final ConfigValue ABSENT = new ConfigValue("configuration", "", 1, null);
   private static final int MAX_DEPTH = 16;
 
   private final String source;

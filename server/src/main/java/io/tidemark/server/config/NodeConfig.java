@@ -48,12 +48,12 @@ public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Creden
   }
 
   /**
-   * Returns {@code defaults} overridden by the file's {@code settings} section.
+   * Returns the defaults of {@code type}, overridden by the file's {@code settings} section.
    *
    * @throws ConfigException for an unknown key or an invalid value
    * @see SettingsBinder
    */
-  public <T extends Record> T bindSettings(T defaults) {
-    return SettingsBinder.bind(cluster.settings(), defaults);
+  public <T> T bindSettings(Class<T> type) {
+    return SettingsBinder.bind(cluster.settings(), type);
   }
 }

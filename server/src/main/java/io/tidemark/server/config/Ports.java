@@ -3,17 +3,19 @@ package io.tidemark.server.config;
 import io.tidemark.protocol.HostPort;
 import java.util.List;
 
-/**
- * The TCP ports of one node. Immutable.
- *
- * @param mysql the supervised MySQL server
- * @param http the HTTP API and the console
- * @param binary the Java client's protocol
- * @param raft traffic between the nodes of a shard
- * @param feed the loopback listener from which the local MySQL server replicates
- */
-public record Ports(int mysql, int http, int binary, int raft, int feed) {
-  public static final Ports DEFAULTS = new Ports(3306, 7101, 7102, 7103, 7104);
+/** The TCP ports of one node. Immutable. */
+public record Ports(
+    @Setting(defaultValue = "3306", max = Ports.MAX_PORT, description = "The MySQL server")
+        int mysql,
+    @Setting(defaultValue = "7101", max = Ports.MAX_PORT, description = "HTTP and the console")
+        int http,
+    @Setting(defaultValue = "7102", max = Ports.MAX_PORT, description = "Java clients") int binary,
+    @Setting(defaultValue = "7103", max = Ports.MAX_PORT, description = "The shard's nodes")
+        int raft,
+    @Setting(defaultValue = "7104", max = Ports.MAX_PORT, description = "The replica feed")
+        int feed) {
+  static final String MAX_PORT = "65535";
+  public static final Ports DEFAULTS = SettingsBinder.createDefaults(Ports.class);
 
   public Ports {
     List.of(mysql, http, binary, raft, feed).forEach(HostPort::checkPort);

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 public final class Quantities {
   private static final Pattern QUANTITY =
       Pattern.compile("([0-9]{1,19}(?:\\.[0-9]{1,9})?) ?([a-z]*)");
+  private static final Pattern MINUTES_OR_MONTHS = Pattern.compile("[0-9.]+ ?M");
   private static final Map<String, Long> NANOS_BY_UNIT =
       Map.of(
           "ns", 1L,
@@ -30,15 +31,14 @@ public final class Quantities {
 
   private Quantities() {}
 
-  /** Throws {@link IllegalArgumentException} unless the setting {@code name} is positive. */
-  public static void checkPositive(String name, Number value) {
-    if (!(value.doubleValue() > 0)) {
-      throw new IllegalArgumentException(name + " must be positive, but is " + value);
-    }
-  }
-
   /** Parses text such as {@code 250ms}, {@code 1.5s} or {@code 7d}. The unit is required. */
   public static Duration parseDuration(String text) {
+    if (MINUTES_OR_MONTHS.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          "the unit of '"
+              + text
+              + "' is ambiguous; write min for minutes, or give months in days, such as 90d");
+    }
     return Duration.ofNanos(
         parseQuantity(text, NANOS_BY_UNIT, "a duration such as 250ms, 15s, 5m, 2h or 7d"));
   }

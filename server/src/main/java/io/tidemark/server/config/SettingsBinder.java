@@ -5,44 +5,56 @@ import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 
 /**
- * Overrides the components of a public record with the values of a YAML mapping. Thread-safe.
- *
- * <p>A key is the component's name in snake case. A component is an {@code int}, {@code long},
- * {@code double}, {@code boolean}, {@code String}, {@code Duration}, enum or another such record.
- * Integers whose name contains {@code Bytes} accept units. A record validates itself by throwing
- * {@link IllegalArgumentException} from its constructor.
+ * Creates a public record from a YAML mapping. Each component is a {@link Setting}, or a section:
+ * another such record. Thread-safe.
  */
 public final class SettingsBinder {
   private SettingsBinder() {}
 
+  /** Returns the defaults of {@code type} on this machine. */
+  public static <T> T createDefaults(Class<T> type) {
+    return bind(ConfigValue.ABSENT, type);
+  }
+
+  /** Returns the defaults of {@code type} with {@code overrides}, as a file would have them. */
+  public static <T> T bind(Map<String, ?> overrides, Class<T> type) {
+    return bind(ConfigValue.of(overrides), type);
+  }
+
   /**
-   * Returns {@code defaults} overridden by {@code section}.
+   * Returns the defaults of {@code type}, overridden by {@code section}.
    *
    * @throws ConfigException for an unknown key or an invalid value
    */
-  @SuppressWarnings("unchecked") // The result is constructed from the class of defaults.
-  public static <T extends Record> T bind(ConfigValue section, T defaults) {
-    RecordComponent[] components = defaults.getClass().getRecordComponents();
+  public static <T> T bind(ConfigValue section, Class<T> type) {
+    RecordComponent[] components = type.getRecordComponents();
     section.checkKeys(Arrays.stream(components).map(SettingsBinder::getKey).toList());
+    Map<String, BigDecimal> variables = new HashMap<>();
+    variables.put("heap", BigDecimal.valueOf(Runtime.getRuntime().maxMemory()));
+    variables.put("cores", BigDecimal.valueOf(Runtime.getRuntime().availableProcessors()));
     Class<?>[] types = new Class<?>[components.length];
     Object[] arguments = new Object[components.length];
     for (int index = 0; index < components.length; index++) {
       RecordComponent component = components[index];
+      ConfigValue value = section.get(getKey(component));
       types[index] = component.getType();
       arguments[index] =
-          bindComponent(section.get(getKey(component)), component, getValue(component, defaults));
+          types[index].isRecord()
+              ? bind(value, types[index])
+              : bindSetting(value, component, variables);
     }
     try {
-      return (T) defaults.getClass().getConstructor(types).newInstance(arguments);
+      return type.getConstructor(types).newInstance(arguments);
     } catch (InvocationTargetException e) {
-      throw describeRejection(section, components, e.getTargetException());
+      throw section.createError(String.valueOf(e.getTargetException().getMessage()));
     } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(defaults.getClass() + " must be a public record", e);
+      throw new IllegalStateException(type + " must be a public record", e);
     }
   }
 
@@ -58,73 +70,57 @@ public final class SettingsBinder {
       if (value instanceof Record nested) {
         flatten(nested).forEach((childKey, child) -> values.put(key + "." + childKey, child));
       } else {
-        values.put(
-            key, value instanceof Duration duration ? Quantities.formatDuration(duration) : value);
+        values.put(key, toPlainValue(value));
       }
     }
     return values;
   }
 
-  /** Attributes a constructor's rejection to a key that its message names, else to the section. */
-  private static ConfigException describeRejection(
-      ConfigValue section, RecordComponent[] components, Throwable rejection) {
-    String problem = String.valueOf(rejection.getMessage());
-    ConfigValue location = section;
-    for (RecordComponent component : components) {
-      String key = getKey(component);
-      problem = problem.replaceAll("\\b" + component.getName() + "\\b", key);
-      if (section.get(key).isPresent() && (problem.contains(key) || section.asMap().size() == 1)) {
-        location = section.get(key);
+  /** Returns the Markdown table of the settings of {@code type}. */
+  public static String formatReference(Class<?> type) {
+    return "| Setting | Default | Valid values | Meaning |\n| --- | --- | --- | --- |\n"
+        + formatRows("", type);
+  }
+
+  private static String formatRows(String keyPrefix, Class<?> type) {
+    StringBuilder rows = new StringBuilder();
+    for (RecordComponent component : type.getRecordComponents()) {
+      String key = keyPrefix + getKey(component);
+      if (component.getType().isRecord()) {
+        rows.append(formatRows(key + ".", component.getType()));
+      } else {
+        SettingDefinition definition = new SettingDefinition(component);
+        rows.append(
+            "| `%s` | %s | %s | %s |\n"
+                .formatted(
+                    key,
+                    definition.describeDefault(),
+                    definition.describeValidValues(),
+                    definition.declaration().description()));
       }
     }
-    return location.createError(problem);
+    return rows.toString();
   }
 
-  private static Object bindComponent(
-      ConfigValue value, RecordComponent component, Object defaultValue) {
-    if (!value.isPresent()) {
-      return defaultValue;
+  private static Object bindSetting(
+      ConfigValue value, RecordComponent component, Map<String, BigDecimal> variables) {
+    SettingDefinition definition = new SettingDefinition(component);
+    BigDecimal number =
+        value.isPresent()
+            ? value.parse(definition::parseValue)
+            : definition.computeDefault(variables);
+    Object argument = definition.toArgument(number);
+    if (!definition.isValid(number, variables)) {
+      throw value.createError(
+          "must be %s, but is %s"
+              .formatted(definition.describeValidValues(), toPlainValue(argument)));
     }
-    if (defaultValue instanceof Record nested) {
-      return bind(value, nested);
-    }
-    return value.parse(text -> parseScalar(text, component));
+    variables.put(getKey(component), number);
+    return argument;
   }
 
-  private static Object parseScalar(String text, RecordComponent component) {
-    Class<?> type = component.getType();
-    if (type == long.class) {
-      return parseInteger(text, component);
-    } else if (type == int.class) {
-      return Math.toIntExact(parseInteger(text, component));
-    } else if (type == double.class) {
-      return new BigDecimal(text).doubleValue();
-    } else if (type == boolean.class) {
-      return selectByName(text, new Boolean[] {true, false});
-    } else if (type == Duration.class) {
-      return Quantities.parseDuration(text);
-    } else if (type.isEnum()) {
-      return selectByName(text, type.getEnumConstants());
-    } else if (type == String.class) {
-      return text;
-    }
-    throw new IllegalStateException("unsupported type of setting " + component);
-  }
-
-  private static long parseInteger(String text, RecordComponent component) {
-    return component.getName().contains("Bytes")
-        ? Quantities.parseBytes(text)
-        : Long.parseLong(text.replace("_", ""));
-  }
-
-  private static Object selectByName(String text, Object[] choices) {
-    for (Object choice : choices) {
-      if (choice.toString().equalsIgnoreCase(text)) {
-        return choice;
-      }
-    }
-    String names = Arrays.toString(choices).toLowerCase(Locale.ROOT);
-    throw new IllegalArgumentException("expected one of " + names + ", found '" + text + "'");
+  private static Object toPlainValue(Object value) {
+    return value instanceof Duration duration ? Quantities.formatDuration(duration) : value;
   }
 
   private static String getKey(RecordComponent component) {

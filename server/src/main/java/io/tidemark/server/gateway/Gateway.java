@@ -17,6 +17,7 @@ import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.binary.ServedShard;
+import io.tidemark.server.config.SettingsBinder;
 import io.tidemark.server.http.HttpListener;
 import io.tidemark.server.http.HttpSettings;
 import io.tidemark.server.http.MonitoringEndpoints;
@@ -32,6 +33,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.IntFunction;
@@ -162,7 +164,8 @@ public final class Gateway implements AutoCloseable {
     // Decoded events take about three times their encoded size.
     FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * RelayReader.UPSTREAM_BUFFER_BYTES));
     FairLimit waitLimit = new FairLimit(MAX_FORWARDED_WAITS);
-    ReadSettings settings = ReadSettings.DEFAULTS.withCacheBytes(heapBytes / 8 / shardCount);
+    ReadSettings settings =
+        SettingsBinder.bind(Map.of("cache_bytes", heapBytes / 8 / shardCount), ReadSettings.class);
     StreamMetrics streamMetrics = StreamMetrics.register(registry);
     List<ServedShard> shards = new ArrayList<>();
     for (int number = 0; number < shardCount; number++) {

@@ -65,7 +65,7 @@ public final class Node implements AutoCloseable {
 
   private Node(NodeConfig config) throws IOException {
     this.config = config;
-    settings = config.bindSettings(NodeSettings.DEFAULTS);
+    settings = config.bindSettings(NodeSettings.class);
     tls = NodeTls.load(CertificateFiles.of(config));
     admin = addComponent(new AdminServices(config, tls, registry));
   }

@@ -16,14 +16,4 @@ public record NodeSettings(
     SnapshotSettings snapshot,
     ReadSettings read,
     ListenerSettings binary,
-    HttpSettings http) {
-  public static final NodeSettings DEFAULTS =
-      new NodeSettings(
-          RoleSettings.DEFAULTS,
-          ConsensusSettings.DEFAULTS,
-          StreamSettings.DEFAULTS,
-          SnapshotSettings.DEFAULTS,
-          ReadSettings.DEFAULTS,
-          ListenerSettings.DEFAULTS,
-          HttpSettings.DEFAULTS);
-}
+    HttpSettings http) {}

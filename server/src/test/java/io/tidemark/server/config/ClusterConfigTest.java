@@ -100,7 +100,7 @@ class ClusterConfigTest {
       /data/c           | ``               | :15: shards[0].nodes[2].data_directory: a value is required
       /data/c           | ~/data           | :15: shards[0].nodes[2].data_directory: expected an absolute path
       /data/c           | /dev/shm         | :15: shards[0].nodes[2].data_directory: must not contain
-      mysql: 3307       | mysql: 70000     | :16: shards[0].nodes[2].ports.mysql: port 70000
+      mysql: 3307       | mysql: 70000     | :16: shards[0].nodes[2].ports.mysql: must be positive and at most 65535, but is 70000
       mysql: 3307       | mysql: abc       | :16: shards[0].nodes[2].ports.mysql: 'abc' is not a valid number
       127.0.0.1:9000    | 127.0.0.1        | :17: shards[0].nodes[2].raft_addresses.s0-a: expected HOST:PORT
       seed: s0-a        | seed: s0-a: x    | :9: invalid YAML
