@@ -6,6 +6,9 @@ import io.tidemark.mysql.adoption.Adoption;
 import io.tidemark.mysql.adoption.Obstacle;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.MysqlInstallation;
+import io.tidemark.mysql.control.MysqlLocator;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.supervisor.MysqlConfigs;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -23,7 +27,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "adopt",
     description = {
-      "Take over a running MySQL 8.4 primary with its data, accounts and GTID history.",
+      "Take over a running MySQL primary with its data, accounts and GTID history.",
       "Run it on the seed node's machine before the shard's first start. The source ends read-only."
     })
 public final class AdoptCommand extends BaseCommand {
@@ -70,7 +74,10 @@ public final class AdoptCommand extends BaseCommand {
         isCheckOnly ? Path.of(System.getProperty("java.io.tmpdir")) : seed.self().dataDirectory();
     try (Adoption adoption =
         Adoption.open(
-            source, MysqlConfigs.createServerConfig(seed), workDirectory, revokesPrivileges)) {
+            source,
+            MysqlConfigs.createServerConfig(seed, locateInstallation(source)),
+            workDirectory,
+            revokesPrivileges)) {
       List<Obstacle> obstacles = adoption.findObstacles();
       obstacles.forEach(obstacle -> printResult(obstacle.toString()));
       if (!obstacles.isEmpty()) {
@@ -85,6 +92,18 @@ public final class AdoptCommand extends BaseCommand {
       printResult("Node " + seed.self().id() + " has the data of GTID set '" + executed + "'.");
       printProgress("Writes are stopped. Stop the source and start the shard's three nodes.");
     }
+  }
+
+  private static MysqlInstallation locateInstallation(MysqlEndpoint source)
+      throws IOException, SQLException {
+    MysqlVersion version;
+    try (Connection connection = source.openConnection()) {
+      version = MysqlVersion.readServerVersion(connection);
+    }
+    // Any installation can report an unsupported version as an obstacle.
+    return version.isSupported()
+        ? MysqlLocator.SYSTEM.locateForSource(version)
+        : MysqlLocator.SYSTEM.locateDefault();
   }
 
   private MysqlEndpoint readSourceEndpoint() throws IOException {

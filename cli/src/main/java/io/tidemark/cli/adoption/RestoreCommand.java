@@ -2,6 +2,8 @@ package io.tidemark.cli.adoption;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.mysql.adoption.Backups;
+import io.tidemark.mysql.control.MysqlInstallation;
+import io.tidemark.mysql.control.MysqlLocator;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.supervisor.MysqlConfigs;
@@ -32,10 +34,12 @@ public final class RestoreCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException, SQLException {
     NodeConfig seed = seedOptions.loadSeed();
+    MysqlInstallation installation =
+        MysqlLocator.SYSTEM.locateForSource(Backups.readVersion(backupDirectory));
     GtidSet executed =
         Backups.restoreBackup(
             backupDirectory,
-            MysqlConfigs.createServerConfig(seed),
+            MysqlConfigs.createServerConfig(seed, installation),
             SeedOptions.prepareMysqlDirectory(seed),
             this::printProgress);
     printResult("Node " + seed.self().id() + " has the data of GTID set '" + executed + "'.");

@@ -5,6 +5,8 @@ import io.tidemark.cli.support.Polling;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlInstallation;
+import io.tidemark.mysql.control.MysqlLocator;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.control.PortReservation;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
@@ -13,6 +15,7 @@ import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
 import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.supervisor.MysqlDataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -22,10 +25,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -284,6 +290,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private synchronized List<LocalNode> startProcesses(List<NodeSpec> nodes)
       throws IOException, InterruptedException {
+    installMysql(nodes);
     Map<String, String> environment = createNodeEnvironment();
     try (FileChannel lockFile =
         FileChannel.open(
@@ -311,12 +318,35 @@ public final class LocalCluster implements AutoCloseable {
         new ArrayList<>(LocalSizing.forThisMachine(getNodeIds().size()).getJavaOptions());
     options.add(System.getenv().getOrDefault(NODE_OPTIONS_VARIABLE, ""));
     options.addAll(nodeJavaOptions);
-    return Map.of(
-        NODE_OPTIONS_VARIABLE,
-        String.join(" ", options),
-        // Located here, so that an installation runs once and reports to the terminal.
-        MysqlInstallation.HOME_VARIABLE,
-        MysqlInstallation.locate().getHomeDirectory().toAbsolutePath().toString());
+    Map<String, String> environment = new HashMap<>();
+    environment.put(NODE_OPTIONS_VARIABLE, String.join(" ", options));
+    // The variable may be relative to this process's working directory.
+    MysqlLocator.SYSTEM
+        .findConfigured()
+        .map(installation -> installation.getHomeDirectory().toString())
+        .ifPresent(home -> environment.put(MysqlInstallation.HOME_VARIABLE, home));
+    return environment;
+  }
+
+  /** Runs before the nodes start, so that an installation or its failure reaches the terminal. */
+  private void installMysql(List<NodeSpec> nodes) throws IOException {
+    for (MysqlVersion version : readDataVersions(nodes)) {
+      MysqlLocator.SYSTEM.locateForData(version);
+    }
+    List<NodeSpec> allNodes =
+        directory.loadConfig().shards().stream().flatMap(shard -> shard.nodes().stream()).toList();
+    if (readDataVersions(allNodes).isEmpty()) {
+      MysqlLocator.SYSTEM.locateDefault();
+    }
+  }
+
+  private static Set<MysqlVersion> readDataVersions(List<NodeSpec> nodes) throws IOException {
+    Set<MysqlVersion> versions = new HashSet<>();
+    for (NodeSpec node : nodes) {
+      MysqlVersion.readDataVersion(new MysqlDataDirectory(node.dataDirectory()).getPath())
+          .ifPresent(versions::add);
+    }
+    return versions;
   }
 
   private void stopProcesses(List<String> nodeIds, String signalName)

@@ -5,7 +5,7 @@ import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.mysql.control.MysqlInstallation;
+import io.tidemark.mysql.control.MysqlLocator;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.admin.AdminClient;
@@ -85,7 +85,7 @@ public final class SqlCommand extends BaseCommand {
     checkUsage(statements == null || optionStatements == null, "pass the SQL only once");
     ClientConfig config = clientConfig.load();
     HostPort address = HostPort.parse(findMysqlAddress(config));
-    Path executable = MysqlInstallation.locate().getProgram("mysql");
+    Path executable = MysqlLocator.SYSTEM.locateClient();
     // The password goes through a file of mode 0600, because command lines are public.
     List<String> command = new ArrayList<>();
     command.add(executable.toString());

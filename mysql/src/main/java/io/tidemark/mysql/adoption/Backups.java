@@ -4,6 +4,7 @@ import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import java.io.IOException;
@@ -40,6 +41,19 @@ public final class Backups {
         ("Completed at " + Instant.now() + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Returns the MySQL version of the data in {@code backupDirectory}. */
+  public static MysqlVersion readVersion(Path backupDirectory) throws IOException {
+    checkComplete(backupDirectory);
+    return MysqlVersion.readDataVersion(backupDirectory)
+        .orElseThrow(() -> new IOException(backupDirectory + " has no valid mysql.ibd"));
+  }
+
+  private static void checkComplete(Path backupDirectory) throws IOException {
+    if (!Files.exists(backupDirectory.resolve(MARKER_FILE_NAME))) {
+      throw new IOException(backupDirectory + " is not a complete backup: no " + MARKER_FILE_NAME);
+    }
+  }
+
   /**
    * Makes a copy of {@code backupDirectory}, with the accounts of {@code nodeConfig}, the base of a
    * new history in {@code dataDirectory}. Returns its GTID set.
@@ -50,9 +64,7 @@ public final class Backups {
       Path dataDirectory,
       Consumer<String> progress)
       throws IOException, InterruptedException, SQLException {
-    if (!Files.exists(backupDirectory.resolve(MARKER_FILE_NAME))) {
-      throw new IOException(backupDirectory + " is not a complete backup: no " + MARKER_FILE_NAME);
-    }
+    checkComplete(backupDirectory);
     try (StagingServer staging = new StagingServer(nodeConfig, dataDirectory.resolveSibling(""))) {
       progress.accept("Copying " + backupDirectory + " ...");
       copyRecursively(backupDirectory.toRealPath(), staging.getCopyDirectory());

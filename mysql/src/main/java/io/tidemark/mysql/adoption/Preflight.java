@@ -5,6 +5,7 @@ import static io.tidemark.protocol.row.TableName.quoteIdentifier;
 
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.expression.DependentExpression;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -44,8 +45,11 @@ final class Preflight {
   List<Obstacle> findObstacles(String applicationUser, boolean revokesPrivileges)
       throws SQLException {
     String version = source.readVariable("version");
-    if (!version.startsWith("8.4.")) {
-      return List.of(new Obstacle("The server's version is " + version, "upgrade to MySQL 8.4"));
+    if (!MysqlVersion.parse(version).isSupported()) {
+      return List.of(
+          new Obstacle(
+              "The server's version is " + version,
+              "upgrade to MySQL " + MysqlVersion.SUPPORTED_SERIES));
     }
     checkReplication();
     checkSettings();

@@ -82,7 +82,7 @@ public final class MysqlAdmin {
     session.execute(
         TIMEOUT,
         "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_AUTO_POSITION = 1,"
-            + " SOURCE_CONNECT_RETRY = 1, SOURCE_RETRY_COUNT = 10",
+            + " SOURCE_CONNECT_RETRY = 1, SOURCE_RETRY_COUNT = 10, SOURCE_SSL = 0",
         source.host(),
         source.port());
     session.execute(

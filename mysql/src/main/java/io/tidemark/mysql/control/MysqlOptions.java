@@ -57,6 +57,9 @@ public final class MysqlOptions {
           entry("plugin_load", "semisync_source.so;mysql_clone.so"),
           entry("disabled_storage_engines", "MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE"),
           entry("loose_mysqlx", "OFF"),
+          // From 9.6 the default implementation leaves orphans and deletes a kept parent's
+          // children.
+          entry("loose_innodb_native_foreign_keys", "ON"),
           entry("socket", ""),
           entry("pid_file", "mysqld.pid"));
 
@@ -87,7 +90,7 @@ public final class MysqlOptions {
           entry("innodb_max_dirty_pages_pct_lwm", "50"),
           entry("innodb_log_writer_threads", "0"),
           entry("sync_source_info", "0"),
-          // The node starts workers while disk reads limit the applier.
+          // The node starts workers while disk reads limit the applier. From 9.3, 0 means 1.
           entry("replica_parallel_workers", "0"));
 
   /** Options that bypass a safety setting, or that move files or listeners that the node owns. */
@@ -100,7 +103,7 @@ public final class MysqlOptions {
               + "|innodb_(data_home_dir|log_group_home_dir|undo_directory)|(log_bin|relay_log)_index"
               + "|datadir|basedir|port|bind_address|server_id|user|daemonize|log_error|chroot"
               + "|ssl_(ca|cert|key)|require_secure_transport|defaults_.*|mysqlx"
-              + "|tc_heuristic_recover");
+              + "|tc_heuristic_recover|innodb_native_foreign_keys");
 
   private static final int RESERVED_CONNECTION_COUNT = 32;
   private static final Pattern OPTION_NAME = Pattern.compile("[a-z][a-z0-9_.]*");

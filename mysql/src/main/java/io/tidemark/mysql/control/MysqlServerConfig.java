@@ -27,8 +27,13 @@ public record MysqlServerConfig(
 
   /** Returns the endpoint of the node's administrative account. */
   public MysqlEndpoint getNodeEndpoint() {
+    return createNodeEndpoint(port, accounts.nodePassword());
+  }
+
+  /** Returns the endpoint of the node's administrative account on the local {@code port}. */
+  public static MysqlEndpoint createNodeEndpoint(int port, String nodePassword) {
     return new MysqlEndpoint(
-        MysqlAccounts.LOOPBACK_HOST, port, MysqlAccounts.NODE_USER, accounts.nodePassword());
+        MysqlAccounts.LOOPBACK_HOST, port, MysqlAccounts.NODE_USER, nodePassword);
   }
 
   /** Returns whether a primary runs scheduled events. Other roles never do. */
@@ -59,6 +64,9 @@ public record MysqlServerConfig(
     options.putAll(MysqlOptions.SAFETY_SETTINGS);
     options.putAll(MysqlOptions.REPLICA_SETTINGS);
     options.putAll(MysqlOptions.STARTUP_OPTIONS);
+    if (installation.version().hasInPlaceRebuildBug()) {
+      options.putIfAbsent("old_alter_table", "ON");
+    }
     options.put("event_scheduler", "OFF");
     options.put("port", Integer.toString(port));
     options.put("server_id", Long.toString(serverId));

@@ -96,7 +96,7 @@ class MysqlOptionsTest {
   void startsServerFenced() {
     MysqlServerConfig config =
         new MysqlServerConfig(
-            new MysqlInstallation(Path.of("mysql/bin/mysqld")),
+            new MysqlInstallation(Path.of("mysql/bin/mysqld"), MysqlPackageCache.DEFAULT_VERSION),
             "127.0.0.1",
             3306,
             1,

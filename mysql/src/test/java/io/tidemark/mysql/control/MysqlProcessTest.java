@@ -51,6 +51,9 @@ class MysqlProcessTest {
   private static MysqlProcess startScript(Path directory, String script) throws Exception {
     Path program = Files.writeString(directory.resolve("mysqld"), "#!/bin/sh\n" + script);
     Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
-    return MysqlProcess.start(new MysqlInstallation(program), directory.resolve("mysql"), Map.of());
+    return MysqlProcess.start(
+        new MysqlInstallation(program, MysqlPackageCache.DEFAULT_VERSION),
+        directory.resolve("mysql"),
+        Map.of());
   }
 }

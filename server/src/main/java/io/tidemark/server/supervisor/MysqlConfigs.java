@@ -1,12 +1,15 @@
 package io.tidemark.server.supervisor;
 
 import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlInstallation;
+import io.tidemark.mysql.control.MysqlLocator;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.security.CertificateFiles;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -16,8 +19,21 @@ public final class MysqlConfigs {
 
   private MysqlConfigs() {}
 
-  /** Derives the MySQL configuration of {@code node}, and installs MySQL if that is needed. */
+  /** Returns the endpoint of the administrative account on the server of {@code node}. */
+  public static MysqlEndpoint createNodeEndpoint(NodeConfig node) {
+    return MysqlServerConfig.createNodeEndpoint(
+        node.self().ports().mysql(), node.credentials().nodePassword());
+  }
+
+  /** Derives the configuration for the data of {@code node}, and installs MySQL if needed. */
   public static MysqlServerConfig createServerConfig(NodeConfig node) throws IOException {
+    Path dataDirectory = new MysqlDataDirectory(node.self().dataDirectory()).getPath();
+    return createServerConfig(node, MysqlLocator.SYSTEM.locateForData(dataDirectory));
+  }
+
+  /** Derives the configuration with which {@code node} runs {@code installation}. */
+  public static MysqlServerConfig createServerConfig(
+      NodeConfig node, MysqlInstallation installation) {
     Credentials credentials = node.credentials();
     CertificateFiles files = CertificateFiles.of(node);
     Map<String, String> options = new LinkedHashMap<>();
@@ -27,7 +43,7 @@ public final class MysqlConfigs {
         Long.toString(Math.min(Runtime.getRuntime().maxMemory(), MAX_DEFAULT_BUFFER_POOL_BYTES)));
     options.putAll(node.getMysqlOptions());
     return new MysqlServerConfig(
-        MysqlInstallation.locate(),
+        installation,
         node.self().bindHost(),
         node.self().ports().mysql(),
         node.self().shard() * 10L + node.getShardSpec().nodes().indexOf(node.self()) + 1,
