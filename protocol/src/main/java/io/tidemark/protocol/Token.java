@@ -7,7 +7,8 @@ import java.nio.ByteBuffer;
  * on every copy and after every failover. Within a shard, {@link #compareTo} and the string order
  * of {@link #toString()} are both commit order. Immutable and thread-safe.
  *
- * @param historyId the random id chosen at the shard's genesis
+ * @param historyId changes when the shard is restored or its log forks; later ones are greater as
+ *     unsigned numbers
  * @param shard the shard number, from 0 to {@link #MAX_SHARD}
  * @param position the transaction's number in the log; 0 precedes the first transaction
  * @param index the event's zero-based index in its transaction, or {@link #END_INDEX}
@@ -52,8 +53,16 @@ public record Token(long historyId, int shard, long position, int index)
     return index == END_INDEX;
   }
 
-  /** Returns whether this token follows {@code other}, a token of the same shard and history. */
+  /**
+   * Returns whether this token follows {@code other}. A later history follows an earlier one.
+   *
+   * @throws IllegalArgumentException if the shards differ, because shards have no common order
+   */
   public boolean isAfter(Token other) {
+    if (shard != other.shard) {
+      throw new IllegalArgumentException(
+          "tokens of shards %d and %d have no order".formatted(shard, other.shard));
+    }
     return compareTo(other) > 0;
   }
 

@@ -16,6 +16,7 @@ final class AppliedLog implements CommittedLog {
   private final LogTail tail;
   private final SeekIndex seekIndex;
   private final EntryReader entryReader;
+  private final ForkStore forkStore = new ForkStore(this);
   private LogReplayer replayer;
   private volatile LogState state = LogState.INITIAL;
 
@@ -28,6 +29,15 @@ final class AppliedLog implements CommittedLog {
 
   LogState getState() {
     return state;
+  }
+
+  ForkStore getForkStore() {
+    return forkStore;
+  }
+
+  @Override
+  public List<Lineage.Fork> getForks() {
+    return forkStore.getForks();
   }
 
   /** Moves the committed end forward to a checkpoint. */

@@ -3,6 +3,8 @@ package io.tidemark.server.log;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,20 @@ public interface CommittedLog {
 
   /** Returns the genesis, or null if none is known to be committed. */
   @Nullable Genesis getGenesis();
+
+  /** Returns the committed forks, oldest first. */
+  default List<Lineage.Fork> getForks() {
+    return List.of();
+  }
+
+  /** Returns the log's histories, or throws {@code UNAVAILABLE} before the genesis. */
+  default Lineage getLineage() {
+    Genesis genesis = getGenesis();
+    if (genesis == null) {
+      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node has no committed log yet");
+    }
+    return new Lineage(genesis.historyId(), getForks());
+  }
 
   /** Returns the most recently logged catalog, or null before the genesis. */
   @Nullable Catalog getCatalog();

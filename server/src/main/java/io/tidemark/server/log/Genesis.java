@@ -6,7 +6,7 @@ import io.tidemark.mysql.gtid.GtidSet;
 /**
  * The first entry of a shard's log, which defines position 0. Immutable.
  *
- * @param historyId random identifier of this history, carried by every token
+ * @param historyId the id of the first history in the {@link Lineage}
  * @param baseGtidSet the seed server's {@code gtid_executed} at position 0
  * @param hasBaseData whether the seed server held data at position 0, so that other nodes must
  *     clone

@@ -36,7 +36,8 @@ final class LogApplier {
       LogSettings settings,
       InstantSource clock) {
     this.log = log;
-    this.states = Map.copyOf(states);
+    this.states = new HashMap<>(states);
+    this.states.put(ForkStore.STATE_NAME, log.getForkStore());
     this.settings = settings;
     this.clock = clock;
     this.lastCheckpointMillis = clock.millis();
@@ -117,6 +118,8 @@ final class LogApplier {
     }
     Map<String, byte[]> snapshots = new HashMap<>();
     states.forEach((name, replicated) -> snapshots.put(name, replicated.saveSnapshot()));
+    // A peer of an older version can install a checkpoint that omits the unused states.
+    snapshots.values().removeIf(snapshot -> snapshot.length == 0);
     lastCheckpointMillis = clock.millis();
     bytesSinceCheckpoint = 0;
     unsavedCheckpoints.add(new Checkpoint(state, lastCheckpointMillis, snapshots));

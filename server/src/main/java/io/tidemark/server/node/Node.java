@@ -22,6 +22,7 @@ import io.tidemark.server.http.GroupEndpoints;
 import io.tidemark.server.http.HttpBackend;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.read.LocalReadService;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.role.RoleContext;
@@ -40,7 +41,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -110,7 +110,7 @@ public final class Node implements AutoCloseable {
             mysql,
             watermarks,
             System::nanoTime,
-            () -> new SecureRandom().nextLong(1, Long.MAX_VALUE));
+            HistoryIds::createInitial);
     RoleThread roles = new RoleThread(roleContext, servingState);
     mysql.setChangeListener(roles::wakeUp);
     LocalNodeControl control =

@@ -9,7 +9,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.log.CommittedLog;
-import io.tidemark.server.log.Genesis;
+import io.tidemark.server.log.Lineage;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
@@ -99,7 +99,7 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     tail.initializeStart(getLatestPosition());
     var logReader =
         new LogEventReader(
-            tail, replayCache, watermarks.emittable(), request, startToken, onReadable);
+            log, tail, replayCache, watermarks.emittable(), request, startToken, onReadable);
     EventReader reader =
         SubscriptionRequest.isSnapshot(from)
             ? snapshots.openSnapshot(
@@ -138,20 +138,19 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
   }
 
   private Token resolveStart(StartPosition from) {
-    Genesis genesis = log.getGenesis();
-    if (genesis == null) {
-      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node has no committed log yet");
-    }
+    Lineage lineage = log.getLineage();
     long firstPosition = log.getFirstPosition();
     Token token = from.getLogToken();
     if (token == null) {
       long position = from == StartPosition.Named.EARLIEST ? 0 : getLatestPosition();
-      return Token.endOf(genesis.historyId(), shard, Math.max(position, firstPosition - 1));
+      position = Math.max(position, firstPosition - 1);
+      return Token.endOf(lineage.getHistoryId(position), shard, position);
     }
-    if (token.shard() != shard || token.historyId() != genesis.historyId()) {
+    if (token.shard() != shard) {
       throw TidemarkException.of(
           ErrorCode.INVALID_TOKEN, "the token is not from shard " + shard + " of this cluster");
     }
+    lineage.checkToken(token.historyId(), token.position());
     if (LogEventReader.getNextPosition(token) < firstPosition) {
       throw TidemarkException.of(
           ErrorCode.POSITION_EXPIRED,

@@ -156,7 +156,7 @@ final class EventTail implements DecodedTransactionSource {
     if (changes == null) {
       return;
     }
-    long historyId = Objects.requireNonNull(log.getGenesis()).historyId();
+    long historyId = log.getLineage().getHistoryId(entry.position - 1);
     Token afterToken = Token.endOf(historyId, shard, entry.position - 1);
     var reader = TransactionEventReader.wrap(transaction, afterToken, changes);
     List<ChangeEvent> events = new ArrayList<>(changes.size());

@@ -2,6 +2,8 @@ package io.tidemark.server.stream;
 
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.Lineage;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermark;
 import java.lang.ref.SoftReference;
@@ -17,6 +19,7 @@ public final class LogEventReader implements EventReader {
   /** Bounds the duration of one call when the filter rejects most events. */
   private static final int MAX_EXAMINED_BYTES = 1 << 20;
 
+  private final CommittedLog log;
   private final EventTail tail;
   private final ReplayCache replayCache;
   private final Watermark emittable;
@@ -32,12 +35,14 @@ public final class LogEventReader implements EventReader {
   private @Nullable SoftReference<EncodedBatch> partlyReadBatch;
 
   LogEventReader(
+      CommittedLog log,
       EventTail tail,
       ReplayCache replayCache,
       Watermark emittable,
       SubscriptionRequest request,
       Token afterToken,
       Runnable onReadable) {
+    this.log = log;
     this.tail = tail;
     this.replayCache = replayCache;
     this.emittable = emittable;
@@ -75,7 +80,8 @@ public final class LogEventReader implements EventReader {
 
   @Override
   public void readEvents(Delivery delivery, int maxBytes) {
-    long lastPosition = Math.min(limitPosition, emittable.get());
+    long gatePosition = Math.min(limitPosition, emittable.get());
+    long lastPosition = limitToHistory(gatePosition);
     long examinedBytes = 0;
     while (getNextPosition(resumeToken) <= lastPosition) {
       if (delivery.getByteCount() >= maxBytes || examinedBytes >= MAX_EXAMINED_BYTES) {
@@ -89,7 +95,28 @@ public final class LogEventReader implements EventReader {
       readBatch(batch, delivery, lastPosition, maxBytes);
       examinedBytes += batch.getRetainedBytes();
     }
+    if (lastPosition < gatePosition && getNextPosition(resumeToken) > lastPosition) {
+      delivery.setHasMore(true);
+    }
     delivery.setResumeToken(resumeToken);
+  }
+
+  /**
+   * Moves to the next history at a fork, and returns the last position up to {@code lastPosition}
+   * in the resulting one: the events of a delivery share the history of its resume token.
+   */
+  private long limitToHistory(long lastPosition) {
+    Lineage lineage = log.getLineage();
+    // A subscription can start beyond the log's end, and the log can then fork before its start.
+    lineage.checkToken(resumeToken.historyId(), resumeToken.position());
+    long endPosition = lineage.getEndPosition(resumeToken.historyId());
+    if (getNextPosition(resumeToken) > endPosition) {
+      resumeToken =
+          Token.endOf(lineage.getHistoryId(endPosition), resumeToken.shard(), endPosition);
+      partlyReadBatch = null;
+      endPosition = lineage.getEndPosition(resumeToken.historyId());
+    }
+    return Math.min(lastPosition, endPosition);
   }
 
   private @Nullable EncodedBatch findNextBatch(Delivery delivery) {
