@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * A directory with a cluster's configuration, credentials and {@code client.json}. Immutable; only
- * one process at a time may change the files.
+ * A directory with a cluster's configuration, credentials and {@code client.json}. Immutable.
+ * Concurrent changes of the files run one at a time.
  */
 public record ClusterDirectory(Path path) {
   private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
@@ -82,6 +82,13 @@ public record ClusterDirectory(Path path) {
   public void initialize(
       List<NodeSpec> nodes, Map<String, String> mysqlOptions, Map<String, ?> settings)
       throws IOException {
+    PrivateFiles.createDirectories(path);
+    changeFiles(() -> generateFiles(nodes, mysqlOptions, settings));
+  }
+
+  private void generateFiles(
+      List<NodeSpec> nodes, Map<String, String> mysqlOptions, Map<String, ?> settings)
+      throws IOException {
     if (isInitialized()) {
       throw new CommandException(getConfigFile() + " already exists");
     }
@@ -104,7 +111,6 @@ public record ClusterDirectory(Path path) {
             ConfigValue.of(settings),
             shards)
         .save(getConfigFile());
-    writeDerivedFiles();
   }
 
   /**
@@ -112,17 +118,44 @@ public record ClusterDirectory(Path path) {
    * previous configuration, with its comments, is kept as {@code cluster.yaml.previous}.
    */
   public void replaceNode(NodeSpec replacement) throws IOException {
+    changeFiles(() -> writeReplacement(replacement));
+  }
+
+  private void writeReplacement(NodeSpec replacement) throws IOException {
+    if (loadConfig().getNode(replacement.id()).generation() >= replacement.generation()) {
+      throw new CommandException("a concurrent command has replaced node " + replacement.id());
+    }
     ClusterConfig config =
         loadConfig().mapNodes(node -> node.id().equals(replacement.id()) ? replacement : node);
     CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
     PrivateFiles.write(Path.of(getConfigFile() + ".previous"), Files.readString(getConfigFile()));
     config.save(getConfigFile());
     authority.issueCertificate(replacement, CertificateAuthority.DEFAULT_NODE_VALIDITY);
-    writeDerivedFiles();
   }
 
   /** Rewrites {@code client.json} and the bundles from the configuration and the credentials. */
   public void writeDerivedFiles() throws IOException {
+    changeFiles(() -> {});
+  }
+
+  /**
+   * Runs {@code change}, and then rewrites {@code client.json} and the bundles, all under the
+   * directory's lock.
+   */
+  public void changeFiles(DirectoryLock.Action change) throws IOException {
+    runLocked(
+        () -> {
+          change.run();
+          writeClientConfigAndBundles();
+        });
+  }
+
+  /** Runs {@code action} while no other command changes the directory. */
+  public void runLocked(DirectoryLock.Action action) throws IOException {
+    DirectoryLock.runLocked(path, action);
+  }
+
+  private void writeClientConfigAndBundles() throws IOException {
     ClusterConfig config = loadConfig();
     PrivateFiles.write(getClientConfigFile(), config.createClientConfig().toJson());
     if (hasBundles()) {

@@ -1,22 +1,16 @@
 package io.tidemark.cli.operator;
 
-import io.tidemark.cli.cluster.ClusterDirectory;
-import io.tidemark.cli.support.BaseCommand;
-import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.TextTable;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
-import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.server.security.CertificateFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -35,22 +29,6 @@ import picocli.CommandLine.Option;
       CertificatesCommand.RemoveOldAuthoritiesCommand.class,
     })
 public final class CertificatesCommand {
-  abstract static class DirectoryCommand extends BaseCommand {
-    @Mixin private ClientConfigOption clientConfig;
-
-    final ClusterConfig loadConfig() {
-      return ClusterDirectory.fromClientConfigFile(clientConfig.getFile()).loadConfig();
-    }
-
-    final void publishChanges() throws IOException {
-      ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
-      directory.writeDerivedFiles();
-      if (directory.hasBundles()) {
-        printProgress("Copy each bundle in " + directory.getBundlesDirectory() + " to its host.");
-      }
-    }
-  }
-
   @Command(name = "list", description = "Show the issuer and expiry of each stored certificate.")
   static final class ListCommand extends DirectoryCommand {
     @Override
@@ -75,20 +53,27 @@ public final class CertificatesCommand {
     @Override
     protected void run() throws IOException {
       checkUsage(validity.toHours() >= 1, "--validity must be at least 1h");
+      changeFiles(this::renewCertificates);
+    }
+
+    private void renewCertificates() throws IOException {
       ClusterConfig config = loadConfig();
       CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
+      if (!authority.hasKeyIdentifier()) {
+        authority = authority.reissueAuthority();
+        printProgress(
+            "Added a key identifier to the authority. Give strict clients, such as Python 3.13, the"
+                + " new ca.pem; all others can keep the previous one.");
+      }
       for (NodeSpec node : config.getNodes()) {
         authority.issueCertificate(node, validity);
       }
       printResult("Renewed " + config.getNodes().size() + " certificates");
-      publishChanges();
     }
   }
 
   @Command(name = "issue-gateway", description = "Issue a key and certificate for a gateway.")
   static final class IssueGatewayCommand extends DirectoryCommand {
-    /** It is not a valid node id, so no node accepts the certificate as a peer's. */
-    private static final String CERTIFICATE_NAME = "tidemark.gateway";
 
     @Option(
         names = "--host",
@@ -111,16 +96,13 @@ public final class CertificatesCommand {
       } catch (IllegalArgumentException e) {
         checkUsage(false, "--host: " + e.getMessage());
       }
-      CertificateFiles issued =
-          CertificateAuthority.load(loadConfig().credentialsDirectory())
-              .issueCertificate(CERTIFICATE_NAME, host);
       CertificateFiles output = GatewayCommand.getFiles(outputDirectory);
-      try {
-        PrivateFiles.write(output.authorityFile(), Files.readString(issued.authorityFile()));
-        PrivateFiles.write(output.identityFile(), Files.readString(issued.identityFile()));
-      } finally {
-        Files.delete(issued.identityFile());
-      }
+      Path credentialsDirectory = loadConfig().credentialsDirectory();
+      openDirectory()
+          .runLocked(
+              () ->
+                  CertificateAuthority.load(credentialsDirectory)
+                      .issueGatewayCertificate(host, output));
       printResult("Wrote " + output.identityFile() + " and " + output.authorityFile());
     }
   }
@@ -131,9 +113,8 @@ public final class CertificatesCommand {
   static final class AddAuthorityCommand extends DirectoryCommand {
     @Override
     protected void run() throws IOException {
-      CertificateAuthority.create(loadConfig().credentialsDirectory());
+      changeFiles(() -> CertificateAuthority.create(loadConfig().credentialsDirectory()));
       printResult("Added an authority");
-      publishChanges();
       printProgress(
           "Give every client the new ca_certificate of client.json, then run 'certificates renew'.");
     }
@@ -143,6 +124,11 @@ public final class CertificatesCommand {
   static final class RemoveOldAuthoritiesCommand extends DirectoryCommand {
     @Override
     protected void run() throws IOException {
+      changeFiles(this::removeOldAuthorities);
+      printResult("Removed the old authorities");
+    }
+
+    private void removeOldAuthorities() throws IOException {
       ClusterConfig config = loadConfig();
       CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
       for (NodeSpec node : config.getNodes()) {
@@ -154,8 +140,6 @@ public final class CertificatesCommand {
         }
       }
       authority.removeOtherAuthorities();
-      printResult("Removed the old authorities");
-      publishChanges();
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.cli.operator;
 
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.admin.AdminClient;
@@ -49,6 +50,12 @@ final class ClusterKeys {
         keyClient.createKey(client.getPrimary(shard).id(), key);
         waitForServingNodes(shard, key.name(), true);
       } catch (IOException | TidemarkException e) {
+        if (shard == 0
+            && e instanceof TidemarkException error
+            && error.getCode() == ErrorCode.INVALID_REQUEST) {
+          // Shard 0 decides between concurrent commands. A revocation would remove the other's key.
+          throw error;
+        }
         throw new CommandException(
             "shard %d failed: %s; revoke '%s' and create it again"
                 .formatted(shard, e.getMessage(), key.name()),

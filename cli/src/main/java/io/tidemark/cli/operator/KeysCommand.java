@@ -58,7 +58,19 @@ public final class KeysCommand {
       ApiKeyRecord record =
           parseArgument(() -> new ApiKeyRecord(name, ApiKeys.hashKey(key), tables));
       ClientConfig config = clientConfig.load();
-      new ClusterKeys(new AdminClient(config)).createKey(record);
+      if (outputFile != null) {
+        // Fails before the key exists if the file is unwritable, or a concurrent command has it.
+        PrivateFiles.createDirectories(PrivateFiles.getDirectory(outputFile));
+        Files.createFile(outputFile, PrivateFiles.OWNER_ONLY);
+      }
+      try {
+        new ClusterKeys(new AdminClient(config)).createKey(record);
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        if (outputFile != null) {
+          Files.deleteIfExists(outputFile);
+        }
+        throw e;
+      }
       printResult(key);
       if (outputFile != null) {
         PrivateFiles.write(

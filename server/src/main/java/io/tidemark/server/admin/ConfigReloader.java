@@ -9,9 +9,11 @@ import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ConfigReloader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigReloader.class);
+  private static final Duration MYSQL_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeTls tls;
   private final FileReloader fileReloader;
@@ -67,14 +70,19 @@ final class ConfigReloader implements AutoCloseable {
     updateClientConfig();
   }
 
-  private void reloadMysqlCertificate(MysqlEndpoint mysql) {
-    if (isMysqlReloadPending) {
-      try (AdminSession session = new AdminSession(mysql)) {
-        session.execute(Duration.ofSeconds(5), "ALTER INSTANCE RELOAD TLS");
-        isMysqlReloadPending = false;
-      } catch (SQLException e) {
-        LOGGER.debug("MySQL has not reloaded its certificate yet", e);
-      }
+  private void reloadMysqlCertificate(MysqlEndpoint mysql) throws IOException {
+    if (!isMysqlReloadPending) {
+      return;
+    }
+    // A reload verifies the certificate with ssl_ca alone, without the chain in ssl_cert.
+    Path authorityFile = config.self().dataDirectory().resolve("mysql-ca.pem").toAbsolutePath();
+    PrivateFiles.write(authorityFile, tls.getAuthorityChainPem());
+    try (AdminSession session = new AdminSession(mysql)) {
+      session.execute(MYSQL_TIMEOUT, "SET GLOBAL ssl_ca = ?", authorityFile.toString());
+      session.execute(MYSQL_TIMEOUT, "ALTER INSTANCE RELOAD TLS");
+      isMysqlReloadPending = false;
+    } catch (SQLException e) {
+      throw new IOException("MySQL has not loaded the changed certificate: " + e.getMessage(), e);
     }
   }
 

@@ -17,6 +17,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,11 +31,15 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** A cluster's own certificate authority, stored in its credentials directory. Thread-safe. */
+/**
+ * A cluster's own certificate authority, stored in its credentials directory. Immutable. Callers
+ * exclude concurrent changes of that directory.
+ */
 public final class CertificateAuthority {
   public static final Duration DEFAULT_NODE_VALIDITY = Duration.ofDays(825);
 
@@ -42,6 +47,9 @@ public final class CertificateAuthority {
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
   private static final String KEY_FILE_NAME = "ca-key.pem";
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** It is not a valid node id, so no node accepts a gateway's certificate as a peer's. */
+  private static final String GATEWAY_NAME = "tidemark.gateway";
 
   private final Path credentialsDirectory;
   private final X509Certificate certificate;
@@ -61,18 +69,45 @@ public final class CertificateAuthority {
   public static CertificateAuthority create(Path credentialsDirectory) throws IOException {
     KeyPair keyPair = generateKeyPair();
     X500Principal name = new X500Principal("CN=Tidemark CA " + Long.toHexString(RANDOM.nextLong()));
+    return storeAuthority(credentialsDirectory, name, keyPair);
+  }
+
+  /** Signs the authority's certificate, which replaces any trusted one of the same key. */
+  private static CertificateAuthority storeAuthority(
+      Path credentialsDirectory, X500Principal name, KeyPair keyPair) throws IOException {
     X509v3CertificateBuilder builder =
-        createBuilder(name, name, keyPair.getPublic(), AUTHORITY_VALIDITY)
+        createBuilder(name, keyPair.getPublic(), name, keyPair.getPublic(), AUTHORITY_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     X509Certificate certificate = signCertificate(builder, keyPair.getPrivate());
     Path authorityFile = CertificateFiles.getAuthorityFile(credentialsDirectory);
-    String previousAuthorities = Files.exists(authorityFile) ? Files.readString(authorityFile) : "";
-    PrivateFiles.write(authorityFile, Pem.format(List.of(certificate)) + previousAuthorities);
+    List<X509Certificate> authorities = new ArrayList<>(List.of(certificate));
+    if (Files.exists(authorityFile)) {
+      Pem.parseCertificates(Files.readString(authorityFile)).stream()
+          .filter(other -> !other.getPublicKey().equals(certificate.getPublicKey()))
+          .forEach(authorities::add);
+    }
+    PrivateFiles.write(authorityFile, Pem.format(authorities));
     PrivateFiles.write(
         credentialsDirectory.resolve(KEY_FILE_NAME),
         Pem.format(List.of(certificate, keyPair.getPrivate())));
     return new CertificateAuthority(credentialsDirectory, certificate, keyPair.getPrivate());
+  }
+
+  /** Returns whether the authority's certificate has the key identifier that RFC 5280 requires. */
+  public boolean hasKeyIdentifier() {
+    return certificate.getExtensionValue(Extension.subjectKeyIdentifier.getId()) != null;
+  }
+
+  /**
+   * Signs the authority's certificate again with the same name and key, so that the previous and
+   * the new one verify the same certificates.
+   */
+  public CertificateAuthority reissueAuthority() throws IOException {
+    return storeAuthority(
+        credentialsDirectory,
+        certificate.getSubjectX500Principal(),
+        new KeyPair(certificate.getPublicKey(), privateKey));
   }
 
   /** Loads the issuing authority of {@code credentialsDirectory}. */
@@ -97,6 +132,25 @@ public final class CertificateAuthority {
 
   private CertificateFiles issueCertificate(PeerIdentity identity, String host, Duration validity)
       throws IOException {
+    CertificateFiles files = CertificateFiles.of(credentialsDirectory, identity.nodeId());
+    PrivateFiles.write(files.identityFile(), createIdentityPem(identity, host, validity));
+    return files;
+  }
+
+  /**
+   * Writes the trusted authorities, and a new key and certificate for a gateway on {@code host}.
+   */
+  public void issueGatewayCertificate(String host, CertificateFiles output) throws IOException {
+    PeerIdentity identity = new PeerIdentity(GATEWAY_NAME, NodeSpec.FIRST_GENERATION);
+    PrivateFiles.write(
+        output.authorityFile(),
+        Files.readString(CertificateFiles.getAuthorityFile(credentialsDirectory)));
+    PrivateFiles.write(
+        output.identityFile(), createIdentityPem(identity, host, DEFAULT_NODE_VALIDITY));
+  }
+
+  private String createIdentityPem(PeerIdentity identity, String host, Duration validity)
+      throws IOException {
     KeyPair keyPair = generateKeyPair();
     String nodeId = identity.nodeId();
     GeneralName[] names =
@@ -112,16 +166,17 @@ public final class CertificateAuthority {
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X500Principal subject = new X500Principal("CN=" + nodeId);
     X509v3CertificateBuilder builder =
-        createBuilder(certificate.getSubjectX500Principal(), subject, keyPair.getPublic(), validity)
+        createBuilder(
+                certificate.getSubjectX500Principal(),
+                certificate.getPublicKey(),
+                subject,
+                keyPair.getPublic(),
+                validity)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-    CertificateFiles files = CertificateFiles.of(credentialsDirectory, nodeId);
-    PrivateFiles.write(
-        files.identityFile(),
-        Pem.format(List.of(signCertificate(builder, privateKey), keyPair.getPrivate())));
-    return files;
+    return Pem.format(List.of(signCertificate(builder, privateKey), keyPair.getPrivate()));
   }
 
   /** Returns whether this authority issued the stored certificate of {@code nodeId}. */
@@ -145,15 +200,32 @@ public final class CertificateAuthority {
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Principal issuer, X500Principal subject, PublicKey publicKey, Duration validity) {
+      X500Principal issuer,
+      PublicKey issuerKey,
+      X500Principal subject,
+      PublicKey publicKey,
+      Duration validity)
+      throws IOException {
+    JcaX509ExtensionUtils extensions;
+    try {
+      extensions = new JcaX509ExtensionUtils();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JVM cannot compute key identifiers with SHA-1", e);
+    }
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
-        issuer,
-        new BigInteger(127, RANDOM),
-        Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
-        Date.from(now.plus(validity)),
-        subject,
-        publicKey);
+            issuer,
+            new BigInteger(127, RANDOM),
+            Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
+            Date.from(now.plus(validity)),
+            subject,
+            publicKey)
+        .addExtension(
+            Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(publicKey))
+        .addExtension(
+            Extension.authorityKeyIdentifier,
+            false,
+            extensions.createAuthorityKeyIdentifier(issuerKey));
   }
 
   private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey key) {

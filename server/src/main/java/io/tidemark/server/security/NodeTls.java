@@ -94,6 +94,15 @@ public final class NodeTls {
     return contexts.authorityPem;
   }
 
+  /**
+   * Returns {@link #getAuthorityPem} with the intermediate authorities of the certificate in use.
+   */
+  public String getAuthorityChainPem() throws IOException {
+    Contexts current = contexts;
+    List<X509Certificate> chain = Pem.parseCertificates(current.identityPem);
+    return Pem.format(chain.subList(1, chain.size())) + current.authorityPem;
+  }
+
   /** Returns when the certificate in use expires. */
   public Instant getExpiryTime() {
     return contexts.expiryTime;

@@ -1,0 +1,36 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.server.config.PrivateFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+
+/** Serializes the changes of a cluster directory among threads and processes. Thread-safe. */
+public final class DirectoryLock {
+  private static final String FILE_NAME = ".credentials.lock";
+
+  /** Reads and writes files of the locked directory. */
+  @FunctionalInterface
+  public interface Action {
+    void run() throws IOException;
+  }
+
+  private DirectoryLock() {}
+
+  /**
+   * Waits for the lock of {@code directory} and runs {@code action}, which must not lock it again.
+   * Synchronized, because a file lock does not exclude the threads of one process.
+   */
+  static synchronized void runLocked(Path directory, Action action) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(
+            directory.resolve(FILE_NAME),
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+            PrivateFiles.OWNER_ONLY)) {
+      channel.lock();
+      action.run();
+    }
+  }
+}
