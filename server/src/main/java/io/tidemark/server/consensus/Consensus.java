@@ -3,6 +3,7 @@ package io.tidemark.server.consensus;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,4 +55,24 @@ public interface Consensus {
    * future means that the outcome is unknown. Callbacks must not block.
    */
   CompletableFuture<byte[]> submitCommand(String stateName, byte[] command);
+
+  /**
+   * Returns whether all nodes of the shard support {@code capability}. Once true, it stays true,
+   * also after a restart while a peer is down. Listeners run when it becomes true.
+   */
+  boolean isEnabled(Capability capability);
+
+  /** Sets a small value that peers receive in {@link PeerStatus#attributes()}. */
+  void setLocalAttribute(String name, String value);
+
+  /** Serves the peers' requests to {@code serviceName} from now on. */
+  void registerService(String serviceName, PeerService service);
+
+  /**
+   * Sends a request to a peer's service, on a connection that Raft does not use. The future fails
+   * with an {@code IOException} if the peer is unreachable, lacks the service or fails, or after
+   * {@code timeout}. Callbacks must not block.
+   */
+  CompletableFuture<byte[]> sendRequest(
+      String peerId, String serviceName, byte[] request, Duration timeout);
 }

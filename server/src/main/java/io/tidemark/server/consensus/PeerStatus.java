@@ -1,6 +1,7 @@
 package io.tidemark.server.consensus;
 
 import io.tidemark.protocol.NodeRole;
+import java.util.Map;
 
 /**
  * What a peer last reported about itself. Immutable.
@@ -10,6 +11,12 @@ import io.tidemark.protocol.NodeRole;
  * @param hasBase whether its MySQL server holds the data of this history
  * @param visiblePosition its {@code visible} watermark, negative while void
  * @param ageMillis the time since the report arrived; a reachable peer reports every 100 ms
+ * @param attributes the values that it passed to {@link Consensus#setLocalAttribute}
  */
 public record PeerStatus(
-    String nodeId, NodeRole role, boolean hasBase, long visiblePosition, long ageMillis) {}
+    String nodeId,
+    NodeRole role,
+    boolean hasBase,
+    long visiblePosition,
+    long ageMillis,
+    Map<String, String> attributes) {}

@@ -1,8 +1,10 @@
 package io.tidemark.server.simulation;
 
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.PeerService;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
@@ -11,7 +13,9 @@ import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.simulation.Machine.Link;
 import io.tidemark.server.watermark.Watermarks;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,6 +43,7 @@ final class SimulatedConsensus implements Consensus {
   private NodeRole role = NodeRole.RECOVERING;
   private long writerTerm;
   private boolean hasBase;
+  private final Map<String, String> attributes = new HashMap<>();
   private boolean isApplyScheduled;
 
   SimulatedConsensus(Machine machine, SimulatedProcess process, Watermarks watermarks) {
@@ -144,6 +149,27 @@ final class SimulatedConsensus implements Consensus {
     throw new AssertionError("commands are not modelled");
   }
 
+  @Override
+  public boolean isEnabled(Capability capability) {
+    return true;
+  }
+
+  @Override
+  public void setLocalAttribute(String name, String value) {
+    attributes.put(name, value);
+  }
+
+  @Override
+  public void registerService(String serviceName, PeerService service) {
+    throw new AssertionError("peer services are not modelled");
+  }
+
+  @Override
+  public CompletableFuture<byte[]> sendRequest(
+      String peerId, String serviceName, byte[] request, Duration timeout) {
+    throw new AssertionError("peer services are not modelled");
+  }
+
   private EntryId getAppliedId() {
     return RaftDisk.getId(storage.entries, log.getAppliedIndex());
   }
@@ -237,10 +263,12 @@ final class SimulatedConsensus implements Consensus {
 
   private LongFunction<PeerStatus> captureStatus() {
     NodeRole currentRole = role;
+    Map<String, String> currentAttributes = Map.copyOf(attributes);
     boolean currentHasBase = hasBase;
     long visiblePosition = watermarks.visible().get();
 
     return ageMillis ->
-        new PeerStatus(machine.id, currentRole, currentHasBase, visiblePosition, ageMillis);
+        new PeerStatus(
+            machine.id, currentRole, currentHasBase, visiblePosition, ageMillis, currentAttributes);
   }
 }

@@ -11,6 +11,7 @@ final class MessageType {
   static final byte COMMIT_NOTICE = 7;
   static final byte COMMAND = 8;
   static final byte QUORUM_LOSS_NOTICE = 9;
+  static final byte SERVICE_REQUEST = 10;
 
   private MessageType() {}
 }

@@ -5,9 +5,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.PeerService;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.transport.PeerTransport;
@@ -41,6 +43,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private final RaftSupervisor supervisor;
   private final StatusExchange statusExchange;
   private final CommitNotifier commitNotifier;
+  private final PeerServices services;
   private final LeaderWatchdog watchdog;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -48,6 +51,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     this.context = context;
     this.supervisor = new RaftSupervisor(context);
     this.statusExchange = new StatusExchange(context, supervisor);
+    this.services = new PeerServices(context.transport());
     ConsensusConfig config = context.config();
     this.watchdog =
         new LeaderWatchdog(config.nodeId(), config.peerIds(), config.settings().electionTimeout());
@@ -67,6 +71,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       Map<String, ReplicatedState> states,
       MeterRegistry registry)
       throws IOException {
+    var capabilities = new CapabilityNegotiator(config.logDirectory(), config.peerIds().size());
     PersistentLog log =
         new PersistentLog(
             config.logDirectory(),
@@ -78,10 +83,11 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     var pauses = new PauseDetector(config.settings().electionTimeout(), System::nanoTime);
     RaftConsensus consensus =
         new RaftConsensus(
-            new RaftContext(config, log, transport, tracker, pauses, watermarks, registry));
+            new RaftContext(
+                config, log, transport, tracker, capabilities, pauses, watermarks, registry));
     try {
       // Binding first keeps a second process of this node away from the log.
-      transport.start((peerId, type, body) -> consensus.handleMessage(type, body));
+      transport.start(consensus::handleMessage);
       consensus.statusExchange.start();
       consensus.commitNotifier.start();
       transport.scheduleTask(consensus::checkLeader, LeaderWatchdog.CHECK_INTERVAL);
@@ -174,6 +180,27 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
             });
   }
 
+  @Override
+  public boolean isEnabled(Capability capability) {
+    return context.capabilities().getEnabledNames().contains(capability.name());
+  }
+
+  @Override
+  public void setLocalAttribute(String name, String value) {
+    statusExchange.setLocalAttribute(name, value);
+  }
+
+  @Override
+  public void registerService(String serviceName, PeerService service) {
+    services.registerService(serviceName, service);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> sendRequest(
+      String peerId, String serviceName, byte[] request, Duration timeout) {
+    return services.sendRequest(peerId, serviceName, request, timeout);
+  }
+
   /** Leaves the group. A leader first asks its most current follower to take over. */
   @Override
   public void close() {
@@ -190,10 +217,11 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     }
   }
 
-  private CompletableFuture<byte[]> handleMessage(byte type, byte[] body) {
+  private CompletableFuture<byte[]> handleMessage(String peerId, byte type, byte[] body) {
     return switch (type) {
       case MessageType.STATUS ->
-          CompletableFuture.completedFuture(statusExchange.encodeLocalStatus());
+          CompletableFuture.completedFuture(statusExchange.encodeLocalStatus(body));
+      case MessageType.SERVICE_REQUEST -> services.handleRequest(peerId, body);
       case MessageType.COMMIT_NOTICE -> {
         commitNotifier.handleNotice(body);
         yield NO_RESPONSE;

@@ -15,6 +15,7 @@ record RaftContext(
     PersistentLog log,
     PeerTransport transport,
     StateTracker tracker,
+    CapabilityNegotiator capabilities,
     PauseDetector pauses,
     Watermarks watermarks,
     MeterRegistry registry) {

@@ -117,10 +117,15 @@ final class RaftSupervisor {
         }
       } else if (failure != null) {
         handleFailure(failure);
-      } else if (current.node() == null) {
-        startNodeIfPermitted(current);
       } else {
-        maintainSession(current, current.node());
+        if (context.capabilities().enableAgreedCapabilities()) {
+          tracker.notifyListeners();
+        }
+        if (current.node() == null) {
+          startNodeIfPermitted(current);
+        } else {
+          maintainSession(current, current.node());
+        }
       }
     } catch (IOException e) {
       handleFailure(e.toString());

@@ -109,6 +109,10 @@ final class StateTracker {
       }
       state = newState;
     }
+    notifyListeners();
+  }
+
+  void notifyListeners() {
     listeners.forEach(Runnable::run);
   }
 

@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
@@ -13,30 +15,43 @@ import io.tidemark.server.log.store.EntryId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Polls the peers for their roles and their recovery reports, which also keeps the connections
- * alive. Thread-safe.
+ * Polls the peers for their roles, capabilities and recovery reports, which also keeps the
+ * connections alive. Thread-safe.
  */
 final class StatusExchange {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * A request of format 1 is empty, and its server ignores any body. Its response begins with 0 or
+   * 1. Format 2 prefixes both with this byte, and the response also with a {@link NodeDescription}.
+   */
+  private static final byte FORMAT_VERSION = 2;
+
   private record LocalStatus(NodeRole role, boolean hasBase) {}
 
-  private record ReceivedStatus(long visiblePosition, boolean hasBase, NodeRole role, long timeNs) {
+  private record ReceivedStatus(
+      long visiblePosition,
+      boolean hasBase,
+      NodeRole role,
+      Map<String, String> attributes,
+      long timeNs) {
     PeerStatus toPeerStatus(String peerId) {
       long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timeNs);
-      return new PeerStatus(peerId, role, hasBase, visiblePosition, ageMillis);
+      return new PeerStatus(peerId, role, hasBase, visiblePosition, ageMillis, attributes);
     }
   }
 
   private final RaftContext context;
   private final RaftSupervisor supervisor;
   private final Map<String, ReceivedStatus> statusesByPeer = new ConcurrentSkipListMap<>();
+  private final Map<String, String> localAttributes = new ConcurrentHashMap<>();
   private volatile LocalStatus localStatus = new LocalStatus(NodeRole.RECOVERING, false);
 
   StatusExchange(RaftContext context, RaftSupervisor supervisor) {
@@ -54,21 +69,36 @@ final class StatusExchange {
     localStatus = new LocalStatus(role, hasBase);
   }
 
+  void setLocalAttribute(String name, String value) {
+    localAttributes.put(name, value);
+  }
+
   List<PeerStatus> getPeers() {
     return statusesByPeer.entrySet().stream()
         .map(entry -> entry.getValue().toPeerStatus(entry.getKey()))
         .toList();
   }
 
-  byte[] encodeLocalStatus() {
+  byte[] encodeLocalStatus(byte[] request) {
     LocalStatus status = localStatus;
-    PeerReport report = supervisor.getReport();
-    ByteBuf output = Unpooled.buffer().writeBoolean(report != null);
+    // Read before the attributes, which are thus at least as new as this position.
+long visiblePosition = context.watermarks().visible().get(); PeerReport report = supervisor.getReport();
+    ByteBuf output = Unpooled.buffer();
+    if (request.length > 0) {
+      byte[] description =
+          Json.toBytes(
+              new NodeDescription(
+                  CapabilityNegotiator.SUPPORTED_NAMES,
+                  context.capabilities().getEnabledNames(),
+                  Map.copyOf(localAttributes)));
+      output.writeByte(FORMAT_VERSION).writeInt(description.length).writeBytes(description);
+    }
+    output.writeBoolean(report != null);
     if (report != null) {
       output.writeLong(report.term());
       output.writeLong(report.lastId().term()).writeLong(report.lastId().index());
     }
-    output.writeLong(context.watermarks().visible().get());
+    output.writeLong(visiblePosition);
 
     output.writeBoolean(status.hasBase()).writeCharSequence(status.role().name(), UTF_8);
     return ByteBufUtil.getBytes(output);
@@ -79,16 +109,29 @@ final class StatusExchange {
     long round = recovery == null ? 0 : recovery.getRound();
     context
         .transport()
-        .sendRequest(peerId, MessageType.STATUS, new byte[0], POLL_TIMEOUT)
+        .sendRequest(peerId, MessageType.STATUS, new byte[] {FORMAT_VERSION}, POLL_TIMEOUT)
         .thenAccept(
             body -> {
               ByteBuf input = Unpooled.wrappedBuffer(body);
+              NodeDescription description = decodeDescription(input);
               PeerReport report = decodeReport(input);
-              statusesByPeer.put(peerId, decodeStatus(input));
+              statusesByPeer.put(peerId, decodeStatus(input, description.attributes()));
+              context.capabilities().recordDescription(peerId, description);
+              if (description.supported().contains(Capability.PEER_SERVICES.name())) {
+                context.transport().openServiceLink(peerId);
+              }
               if (recovery != null && report != null) {
                 recovery.recordReport(round, peerId, report);
               }
             });
+  }
+
+  private static NodeDescription decodeDescription(ByteBuf input) {
+    if (input.getByte(0) != FORMAT_VERSION) {
+      return NodeDescription.EMPTY;
+    }
+    int length = input.skipBytes(1).readInt();
+    return Json.fromBytes(ByteBufUtil.getBytes(input.readSlice(length)), NodeDescription.class);
   }
 
   private static @Nullable PeerReport decodeReport(ByteBuf input) {
@@ -97,11 +140,12 @@ final class StatusExchange {
         : null;
   }
 
-  private static ReceivedStatus decodeStatus(ByteBuf input) {
+  private static ReceivedStatus decodeStatus(ByteBuf input, Map<String, String> attributes) {
     return new ReceivedStatus(
         input.readLong(),
         input.readBoolean(),
         NodeRole.valueOf(input.toString(UTF_8)),
+        attributes,
         System.nanoTime());
   }
 }

@@ -22,7 +22,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -42,13 +44,15 @@ public final class PeerTransport implements AutoCloseable {
   /** After a partition, a new connection works sooner than TCP's retransmission backoff ends. */
   private static final int IDLE_ELECTION_TIMEOUTS = 3;
 
-  /** Two peers have two connections each, and may reopen them before the old ones time out. */
-  private static final int INBOUND_LOOP_COUNT = 8;
+  /** Two peers have three connections each, and may reopen them before the old ones time out. */
+  private static final int INBOUND_LOOP_COUNT = 12;
 
   private final ConsensusConfig config;
   private final NodeTls tls;
   private final Map<String, PeerLink> controlLinks = new LinkedHashMap<>();
   private final Map<String, PeerLink> entryLinks = new LinkedHashMap<>();
+  private final Map<String, PeerLink> serviceLinks = new LinkedHashMap<>();
+  private final Set<String> servicePeerIds = ConcurrentHashMap.newKeySet();
   private final EventLoopGroup inboundGroup =
       NettyTransport.createEventLoopGroup(INBOUND_LOOP_COUNT, "raft-inbound");
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "raft-io");
@@ -65,6 +69,7 @@ public final class PeerTransport implements AutoCloseable {
     for (String peerId : config.peerIds()) {
       controlLinks.put(peerId, new PeerLink(peerId));
       entryLinks.put(peerId, new PeerLink(peerId + " (log entries)"));
+      serviceLinks.put(peerId, new PeerLink(peerId + " (services)"));
     }
   }
 
@@ -111,15 +116,18 @@ public final class PeerTransport implements AutoCloseable {
       byte[] body,
       Duration timeout,
       CompletableFuture<byte[]> response) {
-    PeerLink link =
-        Objects.requireNonNull(
-            (linkType == LinkType.CONTROL ? controlLinks : entryLinks).get(peerId), peerId);
+    PeerLink link = getLink(peerId, linkType);
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     // Queued even on the main event loop, so that it cannot overtake another thread's earlier
     // request.
     if (!submitTask(() -> link.sendRequest(type, body, deadlineNs, response))) {
       response.completeExceptionally(new IOException("the peer transport is closed"));
     }
+  }
+
+  /** Keeps a {@link LinkType#SERVICES} connection to {@code peerId} open from now on. */
+  public void openServiceLink(String peerId) {
+    servicePeerIds.add(peerId);
   }
 
   /** Sends a notice to each connected peer. Must be called on the main event loop. */
@@ -184,9 +192,20 @@ public final class PeerTransport implements AutoCloseable {
     }
   }
 
+  private PeerLink getLink(String peerId, LinkType linkType) {
+    Map<String, PeerLink> links =
+        switch (linkType) {
+          case CONTROL -> controlLinks;
+          case ENTRIES -> entryLinks;
+          case SERVICES -> serviceLinks;
+        };
+    return Objects.requireNonNull(links.get(peerId), peerId);
+  }
+
   private void maintainLinks() {
     controlLinks.forEach(this::maintainLink);
     entryLinks.forEach(this::maintainLink);
+    servicePeerIds.forEach(peerId -> maintainLink(peerId, getLink(peerId, LinkType.SERVICES)));
   }
 
   private void maintainLink(String peerId, PeerLink link) {
@@ -201,16 +220,14 @@ public final class PeerTransport implements AutoCloseable {
   }
 
   private void sendKeepalives() {
+    config.peerIds().forEach(peerId -> sendKeepalive(peerId, LinkType.ENTRIES));
+    servicePeerIds.forEach(peerId -> sendKeepalive(peerId, LinkType.SERVICES));
+  }
+
+  private void sendKeepalive(String peerId, LinkType linkType) {
     Duration timeout = config.settings().electionTimeout();
-    for (String peerId : config.peerIds()) {
-      sendRequest(
-          peerId,
-          LinkType.ENTRIES,
-          Frame.KEEPALIVE_TYPE,
-          new byte[0],
-          timeout,
-          new CompletableFuture<>());
-    }
+    sendRequest(
+        peerId, linkType, Frame.KEEPALIVE_TYPE, new byte[0], timeout, new CompletableFuture<>());
   }
 
   private void connectLink(String peerId, PeerLink link) {

@@ -1,0 +1,10 @@
+package io.tidemark.server.consensus;
+
+/**
+ * A feature that a node may use only once every node of its shard supports it. A release supports
+ * all of its constants. Peers exchange and store the names, so a constant is never renamed.
+ */
+public enum Capability {
+  /** Requests to a {@link PeerService}. */
+  PEER_SERVICES,
+}
