@@ -15,6 +15,7 @@ public final class Watermarks {
   private final FeedGate feedGate = new FeedGate(fed);
   private final Watermark visible = new Watermark(Watermark.VOID);
   private final Watermark expedited = new Watermark(0);
+  private final QuarantineSet quarantine = new QuarantineSet();
   private final List<VisibilityObserver> observers = new CopyOnWriteArrayList<>();
   private volatile boolean isPrimary;
 
@@ -57,6 +58,11 @@ public final class Watermarks {
    */
   public Watermark visible() {
     return visible;
+  }
+
+  /** The tables for which {@link #visible} does not imply the primary's rows. */
+  public QuarantineSet quarantine() {
+    return quarantine;
   }
 
   /** The position up to which a replica applies and tracks transactions without batching. */

@@ -82,7 +82,8 @@ final class StatusExchange {
   byte[] encodeLocalStatus(byte[] request) {
     LocalStatus status = localStatus;
     // Read before the attributes, which are thus at least as new as this position.
-long visiblePosition = context.watermarks().visible().get(); PeerReport report = supervisor.getReport();
+    long visiblePosition = context.watermarks().visible().get();
+    PeerReport report = supervisor.getReport();
     ByteBuf output = Unpooled.buffer();
     if (request.length > 0) {
       byte[] description =

@@ -1,0 +1,29 @@
+package io.tidemark.server.watermark;
+
+import io.tidemark.protocol.row.Key;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The quarantine of one table on one copy. Immutable.
+ *
+ * @param reasons all reasons since the quarantine began
+ * @param position an upper bound of the position of the latest cause
+ * @param keys the only keys whose rows may differ, or null if any row may
+ * @param isStrict whether the applier treats the table as an ordinary one again
+ */
+public record QuarantineMark(
+    Set<QuarantineReason> reasons, long position, @Nullable Set<Key> keys, boolean isStrict) {
+  public QuarantineMark {
+    reasons = Set.copyOf(reasons);
+    keys = keys == null ? null : Set.copyOf(keys);
+  }
+
+  /** Returns a mark of the whole table that covers this mark and {@code other}. */
+  QuarantineMark merge(QuarantineMark other) {
+    Set<QuarantineReason> allReasons = new HashSet<>(reasons);
+    allReasons.addAll(other.reasons);
+    return new QuarantineMark(allReasons, Math.max(position, other.position), null, false);
+  }
+}

@@ -1,0 +1,21 @@
+package io.tidemark.server.watermark;
+
+/** Why a copy's table may differ from the primary's. The names are stored. */
+public enum QuarantineReason {
+  /** The log has a row transaction that an applier cannot reproduce exactly. */
+  INEXACT_TRANSACTION,
+
+  /** The log has a DDL statement whose result can differ between copies. */
+  INEXACT_DDL,
+
+  /** The applier failed or crashed on a transaction. */
+  APPLIER_FAILURE,
+
+  /** Only a comparison found the difference, so the primary may be the wrong copy. */
+  COMPARISON;
+
+  /** Returns whether the tables that foreign keys connect to the table are quarantined with it. */
+  public boolean includesConnectedTables() {
+    return this == INEXACT_TRANSACTION || this == APPLIER_FAILURE;
+  }
+}
