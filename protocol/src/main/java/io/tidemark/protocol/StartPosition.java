@@ -23,6 +23,14 @@ public sealed interface StartPosition {
     return Named.SNAPSHOT;
   }
 
+  /**
+   * Delivers the existing rows and every event after {@code token}. Unlike {@link #snapshot()}, it
+   * includes the deletes that a sink at {@code token} lacks.
+   */
+  static StartPosition snapshotAfter(Token token) {
+    return after(new SnapshotCursor(token, new byte[0]));
+  }
+
   /** Resumes after the event of {@code token}. */
   static StartPosition after(Token token) {
     return new AfterToken(token);

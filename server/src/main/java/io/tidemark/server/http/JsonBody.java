@@ -45,6 +45,11 @@ public final class JsonBody {
     }
   }
 
+  /** Returns whether the field {@code name} is present. */
+  public boolean hasField(String name) {
+    return root.hasNonNull(name);
+  }
+
   /** Returns the string field {@code name}, or null if it is absent. */
   public @Nullable String findString(String name) {
     if (root.hasNonNull(name) && !root.path(name).isTextual()) {

@@ -151,6 +151,9 @@ record ScanState(
 
   /** Decodes the state of {@code cursor}, or throws {@link ErrorCode#INVALID_TOKEN}. */
   static ScanState fromCursor(SnapshotCursor cursor) {
+    if (cursor.getScanState().length == 0) {
+      return createInitial(cursor.getLogToken().position());
+    }
     try {
       ValueReader reader = new ValueReader(cursor.getScanState());
       reader.checkFormatVersion("cursor", FORMAT_VERSION);
