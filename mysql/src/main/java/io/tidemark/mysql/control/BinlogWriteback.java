@@ -3,10 +3,8 @@ package io.tidemark.mysql.control;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,17 +91,11 @@ final class BinlogWriteback {
     }
   }
 
-  /** Uses msync, Java's only ranged fsync. Linux ignores it unless the file is open for writing. */
   private static void syncRange(Path file, long offset) throws IOException {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
       // RESET REPLICA may have replaced the file since its size was read.
       if (channel.size() >= offset + RANGE_BYTES) {
-        MappedByteBuffer range = channel.map(FileChannel.MapMode.READ_WRITE, offset, RANGE_BYTES);
-        try {
-          range.force();
-        } finally {
-          PlatformDependent.freeDirectBuffer(range);
-        }
+        MappedRanges.syncRange(channel, offset, RANGE_BYTES);
       }
     }
   }
