@@ -1,11 +1,12 @@
 package io.tidemark.server.capture;
 
+import io.tidemark.mysql.binlog.AtomicDdl;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.EventStream;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.QueryEvent;
-import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.StreamEventReader;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -114,8 +115,11 @@ public final class BinlogRewinder {
    * without an InnoDB commit, such as {@code DROP TABLE IF EXISTS} of a missing table, has its GTID
    * only in the binlog, and applying it after later transactions could destroy their data.
    *
+   * <p>Only a later InnoDB commit proves that a statement has run. Parallel workers record the
+   * other statements out of order, so a gap that only those follow is left to the applier.
+   *
    * @param log a log that contains all of the server's GTIDs
-   * @throws RebuildRequiredException if another kind of transaction is missing
+   * @throws RebuildRequiredException if an InnoDB commit is missing before another one
    */
   public static void restoreLostGtids(MysqlAdmin admin, CommittedLog log)
       throws SQLException, RebuildRequiredException {
@@ -124,22 +128,46 @@ public final class BinlogRewinder {
     long prefixCount =
         Objects.requireNonNull(log.getGenesis()).baseGtidSet().countGtids() + cursor.getPosition();
     GtidSet lost = GtidSet.EMPTY;
+    GtidSet gap = GtidSet.EMPTY;
+    boolean hasGapWithCommit = false;
     for (long laterCount = executed.countGtids() - prefixCount; laterCount > 0; ) {
       LoggedTransaction transaction = cursor.poll();
       if (transaction == null) {
         throw new RebuildRequiredException("MySQL has transactions outside the log: " + executed);
-      } else if (executed.contains(transaction.getGtid())) {
-        laterCount--;
-      } else if (transaction.getKind() == TransactionKind.DDL) {
-        lost = lost.with(transaction.getGtid());
-      } else {
-        throw new RebuildRequiredException(
-            "MySQL lacks transaction " + transaction.getGtid() + " but has later ones");
+      }
+      if (!executed.contains(transaction.getGtid())) {
+        gap = gap.with(transaction.getGtid());
+        hasGapWithCommit |= hasInnodbCommit(transaction);
+        continue;
+      }
+      laterCount--;
+      if (hasInnodbCommit(transaction)) {
+        if (hasGapWithCommit) {
+          throw new RebuildRequiredException(
+              "MySQL lacks transactions " + gap + " but has later ones");
+        }
+        lost = gap;
       }
     }
     if (!lost.isEmpty()) {
       LOGGER.info("Restoring the GTIDs of statements without an InnoDB commit: {}", lost);
       admin.addExecutedGtids(lost);
+    }
+  }
+
+  /** Returns whether {@code transaction} commits changes in InnoDB on every copy. */
+  private static boolean hasInnodbCommit(LoggedTransaction transaction) {
+    return switch (transaction.getKind()) {
+      case ROWS, XA_COMMIT -> true;
+      case XA_PREPARE, XA_ROLLBACK -> false;
+      case DDL -> hasXid(transaction);
+    };
+  }
+
+  private static boolean hasXid(LoggedTransaction ddl) {
+    try (StreamEventReader events = new StreamEventReader(ddl.openStream())) {
+      // In CREATE TABLE ... SELECT, the rows and an XID event follow the statement.
+      return AtomicDdl.hasXid(events.readNextQuery()) || events.nextPrefix() != null;
     }
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.watermark.Watermark;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BinlogRewinderIT extends ReplicationFixture {
   @Test
@@ -112,6 +116,8 @@ class BinlogRewinderIT extends ReplicationFixture {
         "ANALYZE TABLE shop.recreated",
         "OPTIMIZE TABLE shop.recreated",
         "FLUSH PRIVILEGES",
+        "ALTER TABLE shop.recreated DISABLE KEYS",
+        "DROP USER IF EXISTS missing_user",
         "INSERT INTO shop.recreated VALUES (1)",
         "SET gtid_next = 'AUTOMATIC:tagged'",
         "INSERT INTO shop.recreated VALUES (2)",
@@ -119,6 +125,35 @@ class BinlogRewinderIT extends ReplicationFixture {
     failOver();
     assertCopiesEqual();
     assertThat(replica.queryValue("SELECT SUM(id) FROM shop.recreated")).isEqualTo("3");
+  }
+
+  @Test
+  void doesNotRepeatAStatementThatOnlyDdlFollows() throws Exception {
+    write(
+        "DROP VIEW IF EXISTS shop.recreated_view",
+        "CREATE VIEW shop.recreated_view AS SELECT 7",
+        "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS");
+    failOver();
+    assertCopiesEqual();
+    assertThat(replica.queryValue("TABLE shop.recreated_view")).isEqualTo("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TRIGGER IF EXISTS shop.missing", "FLUSH PRIVILEGES"})
+  void appliesAnAlterThatAParallelWorkerOvertook(String laterSql) throws Exception {
+    write("DROP TABLE IF EXISTS shop.overtaken", "CREATE TABLE shop.overtaken (id INT)");
+    replica.awaitCaughtUp();
+    replica.mysql.getAdmin().stopReplica();
+    write("ALTER TABLE shop.overtaken ADD extra INT", laterSql);
+    // The state after a crash in which only the worker of laterSql had finished.
+    Gtid laterGtid = readLogAfter(getLastPosition() - 1).get(0).getGtid();
+    replica.mysql.getAdmin().addExecutedGtids(GtidSet.EMPTY.with(laterGtid));
+    replica.query("FLUSH LOCAL ENGINE LOGS");
+
+    replica.rewindAndRestart();
+    replica.startReplica();
+
+    assertCopiesEqual();
   }
 
   /** The table has no key, so a commit that is lost or applied twice changes its checksum. */
