@@ -12,6 +12,7 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.protocol.DumpClient;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.capture.BinlogRewinder;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import java.io.IOException;
@@ -77,18 +78,86 @@ class RoleRecoveryIT {
         .doesNotContain("cloning");
   }
 
-  @Test
-  void confirmsNothingWhenMysqlShutsDownWhileItsNodeIsFrozen() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsNothingWhenMysqlShutsDownWhileItsNodeIsFrozen(boolean signalsProcessTree)
+      throws Exception {
     NodeStatus primary = cluster.waitForPrimary(0);
     Future<Boolean> commit =
-        startUnacknowledgedCommit(primary, "INSERT INTO shop.orders VALUES (2, 'b')");
+        startUnacknowledgedCommit(primary, "REPLACE INTO shop.orders VALUES (2, UUID())");
     try {
-      ProcessHandle.of(primary.mysqlPid()).orElseThrow().destroy();
+      ProcessHandle.of(primary.pid())
+          .orElseThrow()
+          .descendants()
+          .filter(process -> signalsProcessTree && process.pid() != primary.mysqlPid())
+          .forEach(ProcessHandle::destroy);
+      ProcessHandle.of(primary.mysqlPid()).ifPresent(ProcessHandle::destroy);
       assertThatThrownBy(commit::get).hasCauseInstanceOf(SQLException.class);
     } finally {
       cluster.signalNode(primary.id(), "CONT");
     }
     waitUntilRestarted(primary);
+  }
+
+  @Test
+  void waitsForAcknowledgmentAfterBinlogNumberPasses999999() throws Exception {
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    cluster.stopNode(replica.id());
+    Path mysqlDirectory = Path.of(replica.dataDirectory(), "mysql");
+    BinlogRewinder.discardBinlog(mysqlDirectory);
+    Files.createFile(mysqlDirectory.resolve("binlog.999998"));
+    cluster.startNode(replica.id());
+    cluster.switchOver(replica.id());
+    NodeStatus primary = cluster.waitForPrimary(0);
+    String sql = "REPLACE INTO shop.orders VALUES (2, UUID())";
+    cluster.executeSql(0, sql);
+    executeAsAdministrator(primary, "FLUSH BINARY LOGS");
+
+    Future<Boolean> commit;
+    try {
+      commit = startUnacknowledgedCommit(primary, sql);
+    } finally {
+      cluster.killNode(primary.id());
+      cluster.startNode(primary.id());
+    }
+    assertThatThrownBy(commit::get).hasCauseInstanceOf(SQLException.class);
+  }
+
+  /** The writer runs {@code lateCount} statements as soon as the former primary stops waiting. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void confirmsNoXaStatementOnFormerPrimary(int lateCount) throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    List<String> statements =
+        List.of(
+            "XA START 'late'",
+            "REPLACE INTO shop.orders VALUES (8, 'xa " + lateCount + "')",
+            "XA END 'late'",
+            "XA PREPARE 'late'",
+            "XA COMMIT 'late'");
+    int earlyCount = statements.size() - lateCount;
+    try (Connection writer = cluster.openConnection(primary.mysqlAddress());
+        AdminSession observer = new AdminSession(getNodeEndpoint(primary))) {
+      for (String sql : statements.subList(0, earlyCount)) {
+        writer.createStatement().execute(sql);
+      }
+      FutureTask<NodeStatus> switchover = new FutureTask<>(RoleRecoveryIT::switchOver);
+      new Thread(switchover).start();
+      String query = "SELECT 1 FROM DUAL WHERE @@rpl_semi_sync_source_enabled";
+      while (!switchover.isDone() && !observer.execute(TestCluster.TIMEOUT, query).isEmpty()) {
+        Thread.onSpinWait();
+      }
+      assertThatThrownBy(() -> writer.createStatement().execute(statements.get(earlyCount)))
+          .isInstanceOf(SQLException.class);
+      switchover.get();
+    }
+    assertThat(executeAsAdministrator(primary, "XA RECOVER")).isEmpty();
+
+    if (lateCount == 1) {
+      cluster.executeSql(0, "XA COMMIT 'late'");
+      cluster.assertAllCopiesReturn("SELECT note FROM shop.orders WHERE id = 8", "xa 1");
+    }
+    assertThat(cluster.getStatus(primary.id()).mysqlPid()).isEqualTo(primary.mysqlPid());
   }
 
   /** A reader's ANALYZE TABLE could take the GTID of a commit that the peers may still complete. */
@@ -370,7 +439,10 @@ class RoleRecoveryIT {
     new Thread(commit).start();
     String query =
         "SELECT id FROM information_schema.processlist WHERE state LIKE '%semi-sync ACK%'";
-    cluster.waitUntil("the commit waits", () -> !executeAsAdministrator(primary, query).isEmpty());
+    cluster.waitUntil(
+        "the commit waits",
+        () -> commit.isDone() || !executeAsAdministrator(primary, query).isEmpty());
+    assertThat(commit).isNotDone();
     return commit;
   }
 

@@ -45,8 +45,13 @@ public record ProcessIdentity(long pid, String startMarker) {
 
   /** Returns the file name of the executable, or the empty string if the process has ended. */
   String getProgramName() {
-    String path = ProcessHandle.of(pid).flatMap(process -> process.info().command()).orElse("");
-    return path.substring(path.lastIndexOf('/') + 1);
+    try {
+      // Unlike /proc/PID/exe, this is readable if the executable has a file capability.
+      return Files.readString(Path.of("/proc/" + pid + "/comm"), StandardCharsets.ISO_8859_1)
+          .strip();
+    } catch (IOException e) {
+      return "";
+    }
   }
 
   public List<ProcessIdentity> findDescendants() {

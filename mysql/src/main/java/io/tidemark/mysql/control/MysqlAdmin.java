@@ -29,9 +29,17 @@ public final class MysqlAdmin {
     session.execute(timeout, "SET GLOBAL offline_mode = ?", isOffline);
   }
 
-  /** Returns once no commit is in progress and none can start. */
+  /**
+   * Returns once no commit is in progress and none can start. A server on which XA has been used is
+   * then also offline.
+   */
   public void refuseWrites(Duration timeout) throws SQLException {
     session.execute(timeout, "SET GLOBAL super_read_only = ON");
+    XaFence xaFence = new XaFence(session, timeout);
+    if (xaFence.hasXaWriters()) {
+      setOffline(true, timeout);
+      xaFence.awaitKilledSessions();
+    }
   }
 
   public void allowWrites() throws SQLException {
@@ -40,6 +48,7 @@ public final class MysqlAdmin {
 
   /** Makes all later commits wait for an acknowledgment. */
   public void enableSemiSync() throws SQLException {
+    BinlogNumbering.checkActiveFile(session, TIMEOUT);
     session.execute(TIMEOUT, "SET GLOBAL rpl_semi_sync_source_enabled = ON");
   }
 
@@ -75,8 +84,12 @@ public final class MysqlAdmin {
     session.execute(TIMEOUT, "SET GLOBAL gtid_purged = ?", "+" + gtids);
   }
 
-  /** Discards any relay log and inherited channel, and replicates from {@code source}. */
+  /**
+   * Discards any prepared XA transaction, relay log and inherited channel, and replicates from
+   * {@code source}. Call it before the server leaves offline mode.
+   */
   public void startReplica(MysqlEndpoint source) throws SQLException {
+    new XaFence(session, TIMEOUT).discardPreparedTransactions();
     session.execute(TIMEOUT, "RESET REPLICA ALL");
     // GTID_ONLY would force a coordinator thread, which spins while its workers are busy.
     session.execute(

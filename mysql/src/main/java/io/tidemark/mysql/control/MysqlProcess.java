@@ -93,12 +93,17 @@ public final class MysqlProcess {
     Path logFile = appendSuffix(dataDirectory, ".log");
     rotateIfFull(logFile);
     long logOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
+    // An initialization needs a missing or empty directory.
+    if (MysqlVersion.readDataVersion(dataDirectory).isPresent()) {
+      BinlogNumbering.createPlaceholder(dataDirectory);
+    }
     String program = installation.serverProgram().toString();
     ProcessBuilder builder =
         new ProcessBuilder(program, "--defaults-file=" + optionFile)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
-    return new MysqlProcess(ChildProcesses.start(builder), dataDirectory, logFile, logOffset);
+    return new MysqlProcess(
+        ChildProcesses.startGuarded(builder), dataDirectory, logFile, logOffset);
   }
 
   /**
@@ -111,6 +116,7 @@ public final class MysqlProcess {
     while (!process.waitFor(CONNECT_RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
       try (AdminSession session = new AdminSession(endpoint)) {
         checkIdentity(session, endpoint);
+        BinlogNumbering.deletePlaceholder(dataDirectory);
         return;
       } catch (SQLException e) {
         Duration cpuTime = process.info().totalCpuDuration().orElse(lastCpuTime);

@@ -11,14 +11,16 @@ import java.util.Map;
  *
  * <p>A clean shutdown closes ordinary connections at once, and some seconds later confirms the
  * commits that wait for an acknowledgment. The watchdog holds an ordinary connection and sends
- * SIGKILL when it ends. It is a separate process so that it also acts while the JVM is paused.
- * Thread-safe.
+ * SIGKILL when it ends. It is a separate process so that it also acts while the JVM is paused, and
+ * it ignores a SIGTERM that is sent to the whole process tree. Thread-safe.
  */
 public final class ShutdownWatchdog implements AutoCloseable {
   static final String STATEMENT = "DO SLEEP(2000000000)";
 
   private static final String SCRIPT =
-      "\"$1\" --defaults-file=/dev/stdin --no-login-paths --protocol=TCP --get-server-public-key"
+      ChildProcesses.IGNORE_STOP_SIGNALS
+          + "; echo; exec >/dev/null 2>&1;"
+          + " \"$1\" --defaults-file=/dev/stdin --no-login-paths --protocol=TCP --get-server-public-key"
           + " --skip-reconnect --execute '"
           + STATEMENT
           + "'; kill -KILL \"$2\"";
@@ -36,8 +38,11 @@ public final class ShutdownWatchdog implements AutoCloseable {
         ChildProcesses.start(
             new ProcessBuilder(
                     "sh", "-c", SCRIPT, "watchdog", client, Long.toString(server.getPid()))
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD));
+                .redirectErrorStream(true));
+    // The shell prints a line once it ignores the signals.
+    if (shell.getInputStream().read() != '\n') {
+      throw new IOException("the shutdown watchdog's shell did not start");
+    }
     MysqlEndpoint endpoint = config.getNodeEndpoint();
     Map<String, String> options =
         Map.of(

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,41 @@ class MysqlProcessTest {
 
     assertThat(process.hasCrashed()).isFalse();
     assertThat(process.hasLoggedPageCorruption()).isFalse();
+  }
+
+  /** The kernel clears the signal in the same way when it executes a file with a capability. */
+  @Test
+  void endsWithItsJvmAfterTheParentDeathSignalIsCleared(@TempDir Path directory) throws Exception {
+    Process jvm =
+        ChildProcesses.start(
+            new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                ParentJvm.class.getName(),
+                directory.toString()));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Files.exists(directory.resolve("mysqld.ready")));
+    ProcessHandle server = jvm.children().findAny().orElseThrow();
+    try {
+      jvm.destroyForcibly();
+      // A zombie has no command.
+      await().until(() -> server.info().command().isEmpty());
+    } finally {
+      server.destroyForcibly();
+    }
+  }
+
+  static final class ParentJvm {
+    private ParentJvm() {}
+
+    public static void main(String[] arguments) throws Exception {
+      startScript(
+          Path.of(arguments[0]),
+          "exec setpriv --pdeathsig clear sh -c ': >\"$0.ready\"; exec sleep 600' \"$0\"");
+      Thread.sleep(Long.MAX_VALUE);
+    }
   }
 
   private static MysqlProcess startScript(Path directory, String script) throws Exception {
