@@ -9,8 +9,10 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -61,6 +63,9 @@ record ColumnMapping(Supplier<SchemaBuilder> schemaFactory, ValueConverter conve
                   .field("wkb", Schema.BYTES_SCHEMA)
                   .field("srid", Schema.OPTIONAL_INT32_SCHEMA),
           ColumnMapping::convertGeometry);
+  private static final ColumnMapping VECTOR =
+      new ColumnMapping(
+          () -> SchemaBuilder.array(Schema.FLOAT32_SCHEMA), ColumnMapping::convertVector);
 
   static ColumnMapping of(Column column, boolean isTemporalAsString) {
     if (isTemporalAsString && column.type().isTemporal()) {
@@ -86,7 +91,8 @@ record ColumnMapping(Supplier<SchemaBuilder> schemaFactory, ValueConverter conve
               ? mapDateTime(TimeUnit.MILLISECONDS).withName("io.debezium.time.Timestamp")
               : mapDateTime(TimeUnit.MICROSECONDS).withName("io.debezium.time.MicroTimestamp");
       case TIMESTAMP -> TIMESTAMP.withName("io.debezium.time.ZonedTimestamp");
-      case BINARY, VARBINARY, BLOB -> BYTES;
+      case BINARY, VARBINARY -> BYTES;
+      case BLOB -> column.isVector() ? VECTOR.withName("io.debezium.data.FloatVector") : BYTES;
       case GEOMETRY -> GEOMETRY.withName("io.debezium.data.geometry.Geometry");
     };
   }
@@ -133,6 +139,13 @@ record ColumnMapping(Supplier<SchemaBuilder> schemaFactory, ValueConverter conve
     return new Struct(schema)
         .put("wkb", Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length))
         .put("srid", srid == 0 ? null : srid);
+  }
+
+  private static List<Float> convertVector(Row row, int index, Schema schema) {
+    float[] elements = requireNonNull(row.getVector(index));
+    return IntStream.range(0, elements.length)
+        .mapToObj(elementIndex -> elements[elementIndex])
+        .toList();
   }
 
   private static ByteBuffer wrapLittleEndian(byte[] bytes) {

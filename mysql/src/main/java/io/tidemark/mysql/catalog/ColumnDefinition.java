@@ -46,7 +46,7 @@ public record ColumnDefinition(
   private static final String COLUMNS_SQL =
       """
       SELECT TABLE_NAME, COLUMN_NAME, DATA_TYPE, COLUMN_TYPE, IS_NULLABLE,
-             NUMERIC_PRECISION, NUMERIC_SCALE, DATETIME_PRECISION,
+             NUMERIC_PRECISION, NUMERIC_SCALE, DATETIME_PRECISION, CHARACTER_MAXIMUM_LENGTH,
              CHARACTER_SET_NAME, COLLATION_NAME, EXTRA, COLUMN_KEY
       FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME IN (%s)
       ORDER BY ORDINAL_POSITION
@@ -114,20 +114,25 @@ public record ColumnDefinition(
   private static Column readColumn(ResultSet result) throws SQLException {
     String dataType = result.getString("DATA_TYPE");
     ColumnType type = parseType(dataType);
-    boolean hasPrecision = type == ColumnType.DECIMAL || type == ColumnType.BIT;
+    int precision =
+        switch (dataType) {
+          case "decimal", "bit" -> result.getInt("NUMERIC_PRECISION");
+          case "vector" -> result.getInt("CHARACTER_MAXIMUM_LENGTH") / Float.BYTES;
+          default -> 0;
+        };
     return new Column(
         result.getString("COLUMN_NAME"),
         type,
         dataType.endsWith("int") && result.getString("COLUMN_TYPE").contains(" unsigned"),
         result.getString("IS_NULLABLE").equals("YES"),
-        hasPrecision ? result.getInt("NUMERIC_PRECISION") : 0,
+        precision,
         result.getInt(type == ColumnType.DECIMAL ? "NUMERIC_SCALE" : "DATETIME_PRECISION"));
   }
 
   private static ColumnType parseType(String dataType) throws SQLException {
     return switch (dataType) {
       case "tinytext", "mediumtext", "longtext" -> ColumnType.TEXT;
-      case "tinyblob", "mediumblob", "longblob" -> ColumnType.BLOB;
+      case "tinyblob", "mediumblob", "longblob", "vector" -> ColumnType.BLOB;
       case "point",
           "linestring",
           "polygon",

@@ -25,14 +25,13 @@ public final class TestMysqlServer implements AutoCloseable {
   private final AdminSession session;
   private MysqlProcess process;
 
-  private TestMysqlServer(Map<String, String> optionOverrides) throws IOException {
+  private TestMysqlServer(MysqlInstallation installation, Map<String, String> optionOverrides)
+      throws IOException {
     this.optionOverrides = optionOverrides;
     int port = TestPorts.reservePort();
     MysqlAccounts accounts =
         new MysqlAccounts(UUID.randomUUID().toString(), "app", UUID.randomUUID().toString());
-    config =
-        new MysqlServerConfig(
-            MysqlInstallation.locate(), "127.0.0.1", port, port, accounts, null, Map.of());
+    config = new MysqlServerConfig(installation, "127.0.0.1", port, port, accounts, null, Map.of());
     session = new AdminSession(getEndpoint());
   }
 
@@ -43,7 +42,13 @@ public final class TestMysqlServer implements AutoCloseable {
 
   /** Like {@link #start()}; {@code optionOverrides} may also replace options that a node owns. */
   public static TestMysqlServer start(Map<String, String> optionOverrides) throws Exception {
-    TestMysqlServer server = new TestMysqlServer(optionOverrides);
+    return start(MysqlInstallation.locate(), optionOverrides);
+  }
+
+  /** Like {@link #start(Map)}, for a test that needs one specific {@code installation}. */
+  public static TestMysqlServer start(
+      MysqlInstallation installation, Map<String, String> optionOverrides) throws Exception {
+    TestMysqlServer server = new TestMysqlServer(installation, optionOverrides);
     MysqlProcess.initialize(server.config, server.getDataDirectory());
     server.restartFenced();
     server.getAdmin().allowWrites();

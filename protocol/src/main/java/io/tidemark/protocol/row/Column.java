@@ -7,7 +7,8 @@ package io.tidemark.protocol.row;
  * @param type the MySQL type
  * @param unsigned whether an integer column, TINYINT to BIGINT, is UNSIGNED; false for other types
  * @param nullable whether the column accepts NULL
- * @param precision the digit count of a DECIMAL or the bit count of a BIT; 0 for other types
+ * @param precision the digit count of a DECIMAL, the bit count of a BIT or the maximum element
+ *     count of a VECTOR; 0 for other types
  * @param scale the fractional digit count of a DECIMAL, TIME, DATETIME or TIMESTAMP; otherwise 0
  */
 public record Column(
@@ -16,5 +17,13 @@ public record Column(
   /** Returns a signed, nullable column with precision and scale 0. */
   public static Column of(String name, ColumnType type) {
     return new Column(name, type, false, true, 0, 0);
+  }
+
+  /**
+   * Returns whether this is a VECTOR. Its type is {@link ColumnType#BLOB}, and its bytes are
+   * little-endian 32-bit floats, as {@code SELECT} returns them.
+   */
+  public boolean isVector() {
+    return type == ColumnType.BLOB && precision > 0;
   }
 }

@@ -1,6 +1,8 @@
 package io.tidemark.protocol.row;
 
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -148,6 +150,27 @@ public final class Row extends EncodedValues {
   /** Returns a copy of the bytes of column {@code name}. */
   public byte @Nullable [] getBytes(String name) {
     return getBytes(schema.getColumnIndex(name));
+  }
+
+  /** Returns the elements of the VECTOR in column {@code index}. */
+  public float @Nullable [] getVector(int index) {
+    return convertValue(
+        index,
+        reader -> {
+          if (!schema.getColumn(index).isVector()) {
+            throw new IllegalArgumentException(
+                "column " + schema.getColumn(index).name() + " is not a VECTOR");
+          }
+          ByteBuffer bytes = ByteBuffer.wrap(reader.getBytes()).order(ByteOrder.LITTLE_ENDIAN);
+          float[] elements = new float[bytes.remaining() / Float.BYTES];
+          bytes.asFloatBuffer().get(elements);
+          return elements;
+        });
+  }
+
+  /** Returns the elements of the VECTOR in column {@code name}. */
+  public float @Nullable [] getVector(String name) {
+    return getVector(schema.getColumnIndex(name));
   }
 
   /** Returns the DATE in column {@code index}. */

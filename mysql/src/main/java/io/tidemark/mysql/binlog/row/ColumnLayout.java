@@ -51,7 +51,7 @@ public record ColumnLayout(
       case FieldType.TIME2 -> readTemporal(ColumnType.TIME, 3, metadata);
       case FieldType.TIMESTAMP2 -> readTemporal(ColumnType.TIMESTAMP, 4, metadata);
       case FieldType.DATETIME2 -> readTemporal(ColumnType.DATETIME, 5, metadata);
-      case FieldType.BLOB -> readBlob(ColumnType.TEXT, metadata);
+      case FieldType.BLOB, FieldType.VECTOR -> readBlob(ColumnType.TEXT, metadata);
       case FieldType.JSON -> readBlob(ColumnType.JSON, metadata);
       case FieldType.GEOMETRY -> readBlob(ColumnType.GEOMETRY, metadata);
       case FieldType.VARCHAR ->

@@ -19,6 +19,7 @@ public final class FieldType {
   public static final int TIMESTAMP2 = 17;
   public static final int DATETIME2 = 18;
   public static final int TIME2 = 19;
+  public static final int VECTOR = 242;
   public static final int JSON = 245;
   public static final int NEWDECIMAL = 246;
   public static final int ENUM = 247;

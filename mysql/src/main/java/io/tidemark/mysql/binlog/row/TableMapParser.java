@@ -42,6 +42,7 @@ public final class TableMapParser {
   private static final int LABEL_DEFAULT_CHARSET = 10;
   private static final int LABEL_COLUMN_CHARSET = 11;
   private static final int COLUMN_VISIBILITY = 12;
+  private static final int VECTOR_DIMENSIONS = 13;
 
   private static final Set<ColumnType> INTEGER_TYPES =
       Set.of(TINYINT, SMALLINT, MEDIUMINT, INT, BIGINT);
@@ -51,6 +52,7 @@ public final class TableMapParser {
   private static final Set<ColumnType> LABEL_TYPES = Set.of(ENUM, SET);
 
   private final List<ColumnBuilder> columns = new ArrayList<>();
+  private final List<ColumnBuilder> vectorColumns = new ArrayList<>();
   private final List<Integer> primaryKeyIndexes = new ArrayList<>();
 
   private TableMapParser() {}
@@ -87,8 +89,13 @@ public final class TableMapParser {
     ByteCursor metadata = body.readPackedSlice();
     int nullableBitmap = body.skipBitmap(fieldTypes.getRemaining());
     while (fieldTypes.hasRemaining()) {
-      ColumnLayout layout = ColumnLayout.readLayout(fieldTypes.readByte(), metadata);
-      columns.add(new ColumnBuilder(layout, body.isBitSet(nullableBitmap, columns.size())));
+      int fieldType = fieldTypes.readByte();
+      ColumnLayout layout = ColumnLayout.readLayout(fieldType, metadata);
+      var column = new ColumnBuilder(layout, body.isBitSet(nullableBitmap, columns.size()));
+      columns.add(column);
+      if (fieldType == FieldType.VECTOR) {
+        vectorColumns.add(column);
+      }
     }
     checkConsumed(metadata);
     if (columns.isEmpty()) {
@@ -115,6 +122,8 @@ public final class TableMapParser {
           }
         }
       }
+      case VECTOR_DIMENSIONS ->
+          vectorColumns.forEach(column -> column.precision = field.readPackedInteger());
       case GEOMETRY_TYPE, COLUMN_VISIBILITY -> field.skipBytes(field.getRemaining());
       default -> throw new IllegalArgumentException("unknown metadata field type " + fieldType);
     }
@@ -186,6 +195,7 @@ public final class TableMapParser {
     final ColumnLayout layout;
     final boolean isNullable;
     final List<byte[]> labels = new ArrayList<>();
+    int precision;
     @Nullable String name;
     @Nullable Boolean isUnsigned;
     @Nullable CharacterSet characterSet;
@@ -193,6 +203,7 @@ public final class TableMapParser {
     ColumnBuilder(ColumnLayout layout, boolean isNullable) {
       this.layout = layout;
       this.isNullable = isNullable;
+      precision = layout.precision();
     }
 
     ColumnFormat buildFormat() {
@@ -205,7 +216,7 @@ public final class TableMapParser {
               encoding == CharacterSet.BINARY ? getBinaryVariant(type) : type,
               INTEGER_TYPES.contains(type) && requireField(isUnsigned, "signedness flags"),
               isNullable,
-              layout.precision(),
+              precision,
               layout.scale());
       List<byte[]> utf8Labels =
           labels.stream().map(label -> encoding.convertToUtf8(label, 0, label.length)).toList();
