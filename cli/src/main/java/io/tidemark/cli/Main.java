@@ -20,6 +20,7 @@ import io.tidemark.cli.operator.GatewayCommand;
 import io.tidemark.cli.operator.HaproxyConfigCommand;
 import io.tidemark.cli.operator.KeysCommand;
 import io.tidemark.cli.operator.NodeCommand;
+import io.tidemark.cli.operator.PasswordsCommand;
 import io.tidemark.cli.operator.PrometheusConfigCommand;
 import io.tidemark.cli.operator.ReplaceNodeCommand;
 import io.tidemark.cli.operator.RollingRestartCommand;
@@ -72,6 +73,7 @@ public final class Main {
           RestoreCommand.class,
           KeysCommand.class,
           CertificatesCommand.class,
+          PasswordsCommand.class,
           CheckConfigCommand.class,
           HaproxyConfigCommand.class,
           PrometheusConfigCommand.class,

@@ -26,12 +26,11 @@ final class MysqlConnector implements AutoCloseable {
   MysqlConnector(Supplier<ClientConfig> configs, Map<String, String> driverProperties) {
     checkDriver();
     this.configs = configs;
-    ClientConfig config = configs.get();
-    usesTls = config.usesTls();
+    usesTls = configs.get().usesTls();
     if (usesTls) {
       properties.put("sslMode", "VERIFY_IDENTITY");
     }
-    setAccount(properties, config.mysql());
+
     properties.put("connectTimeout", HANDSHAKE_TIMEOUT_MS);
     properties.putAll(driverProperties);
     socketTimeoutMs = Integer.parseInt(properties.getProperty("socketTimeout", "0"));
@@ -41,7 +40,10 @@ final class MysqlConnector implements AutoCloseable {
   Connection openConnection(String address, @Nullable MysqlAccount account) throws SQLException {
     // The check keeps URL parameters out of an address that a node reported.
     ClientConfig.parseAddress(address, "mysql_address");
-    Properties connectionProperties = (Properties) properties.clone();
+    ClientConfig config = configs.get();
+    Properties connectionProperties = new Properties();
+    setAccount(connectionProperties, config.mysql());
+    connectionProperties.putAll(properties);
     setAccount(connectionProperties, account);
     if (!connectionProperties.containsKey("user")) {
       throw new SQLInvalidAuthorizationSpecException(
@@ -49,7 +51,7 @@ final class MysqlConnector implements AutoCloseable {
     }
     if (usesTls) {
       try {
-        trustStoreFile.storeAuthorities(configs.get()).forEach(connectionProperties::putIfAbsent);
+        trustStoreFile.storeAuthorities(config).forEach(connectionProperties::putIfAbsent);
       } catch (IOException | GeneralSecurityException e) {
         throw new SQLException("cannot write the trust store for Connector/J: " + e, e);
       }

@@ -142,7 +142,8 @@ public record ClusterDirectory(Path path) {
    * Runs {@code change}, and then rewrites {@code client.json} and the bundles, all under the
    * directory's lock.
    */
-  public void changeFiles(DirectoryLock.Action change) throws IOException {
+  public <E extends Exception> void changeFiles(DirectoryLock.Action<E> change)
+      throws IOException, E {
     runLocked(
         () -> {
           change.run();
@@ -151,7 +152,8 @@ public record ClusterDirectory(Path path) {
   }
 
   /** Runs {@code action} while no other command changes the directory. */
-  public void runLocked(DirectoryLock.Action action) throws IOException {
+  public <E extends Exception> void runLocked(DirectoryLock.Action<E> action)
+      throws IOException, E {
     DirectoryLock.runLocked(path, action);
   }
 

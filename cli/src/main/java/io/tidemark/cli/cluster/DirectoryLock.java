@@ -13,8 +13,8 @@ public final class DirectoryLock {
 
   /** Reads and writes files of the locked directory. */
   @FunctionalInterface
-  public interface Action {
-    void run() throws IOException;
+  public interface Action<E extends Exception> {
+    void run() throws IOException, E;
   }
 
   private DirectoryLock() {}
@@ -23,7 +23,8 @@ public final class DirectoryLock {
    * Waits for the lock of {@code directory} and runs {@code action}, which must not lock it again.
    * Synchronized, because a file lock does not exclude the threads of one process.
    */
-  static synchronized void runLocked(Path directory, Action action) throws IOException {
+  static synchronized <E extends Exception> void runLocked(Path directory, Action<E> action)
+      throws IOException, E {
     try (FileChannel channel =
         FileChannel.open(
             directory.resolve(FILE_NAME),

@@ -26,7 +26,8 @@ abstract class DirectoryCommand extends BaseCommand {
   }
 
   /** Calls {@link ClusterDirectory#changeFiles}, and says which files the hosts need. */
-  final void changeFiles(DirectoryLock.Action change) throws IOException {
+  final <E extends Exception> void changeFiles(DirectoryLock.Action<E> change)
+      throws IOException, E {
     ClusterDirectory directory = openDirectory();
     directory.changeFiles(change);
     if (directory.hasBundles()) {

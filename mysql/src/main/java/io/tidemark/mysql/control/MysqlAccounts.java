@@ -2,6 +2,9 @@ package io.tidemark.mysql.control;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The accounts that Tidemark creates on a server. Immutable. */
 public record MysqlAccounts(
@@ -14,6 +17,8 @@ public record MysqlAccounts(
 
   public static final String LOOPBACK_HOST = "127.0.0.1";
 
+  private static final String NODE_ACCOUNT = quote(NODE_USER) + "@" + quote(LOOPBACK_HOST);
+  private static final String CLONE_ACCOUNT = quote(CLONE_USER) + "@'%'";
   private static final String SCHEMA_PRIVILEGES =
       "INSERT, UPDATE, DELETE, CREATE, DROP, ALTER, INDEX, REFERENCES, TRIGGER, EVENT, EXECUTE,"
           + " CREATE VIEW, SHOW VIEW, CREATE ROUTINE, ALTER ROUTINE, CREATE TEMPORARY TABLES,"
@@ -21,14 +26,12 @@ public record MysqlAccounts(
 
   /** Returns the statements that create the accounts. They need {@code partial_revokes=ON}. */
   public List<String> getCreationStatements() {
-    String node = quote(NODE_USER) + "@" + quote(LOOPBACK_HOST);
-    String clone = quote(CLONE_USER) + "@'%'";
-    String application = quote(applicationUser) + "@'%'";
+    String application = formatApplicationAccount();
     List<String> statements = new ArrayList<>();
-    statements.add(formatCreateUser(node, nodePassword, ""));
-    statements.add("GRANT ALL ON *.* TO " + node + " WITH GRANT OPTION");
-    statements.add(formatCreateUser(clone, nodePassword, " REQUIRE SSL"));
-    statements.add("GRANT BACKUP_ADMIN ON *.* TO " + clone);
+    statements.add(formatCreateUser(NODE_ACCOUNT, nodePassword, ""));
+    statements.add("GRANT ALL ON *.* TO " + NODE_ACCOUNT + " WITH GRANT OPTION");
+    statements.add(formatCreateUser(CLONE_ACCOUNT, nodePassword, " REQUIRE SSL"));
+    statements.add("GRANT BACKUP_ADMIN ON *.* TO " + CLONE_ACCOUNT);
     statements.add(formatCreateUser(application, applicationPassword, ""));
     statements.add("GRANT " + SCHEMA_PRIVILEGES + " ON *.* TO " + application);
     statements.add("GRANT SELECT, REPLICATION CLIENT, XA_RECOVER_ADMIN ON *.* TO " + application);
@@ -44,6 +47,37 @@ public record MysqlAccounts(
     return "DROP USER IF EXISTS %s@%s, %s, %s"
         .formatted(
             quote(NODE_USER), quote(LOOPBACK_HOST), quote(CLONE_USER), quote(applicationUser));
+  }
+
+  /**
+   * Returns the statement that sets this object's passwords, and keeps the current ones valid.
+   *
+   * @param includesNodeAccounts false to change the application's password only
+   */
+  String getRotationStatement(boolean includesNodeAccounts) {
+    String format = "%s IDENTIFIED BY %s RETAIN CURRENT PASSWORD";
+    StringJoiner statement = new StringJoiner(", ", "ALTER USER IF EXISTS ", "");
+    statement.add(String.format(format, formatApplicationAccount(), quote(applicationPassword)));
+    if (includesNodeAccounts) {
+      statement.add(String.format(format, NODE_ACCOUNT, quote(nodePassword)));
+      statement.add(String.format(format, CLONE_ACCOUNT, quote(nodePassword)));
+    }
+    return statement.toString();
+  }
+
+  /** Returns the statement that ends the validity of the passwords that a rotation replaced. */
+  String getDiscardStatement() {
+    return Stream.of(formatApplicationAccount(), NODE_ACCOUNT, CLONE_ACCOUNT)
+        .map(account -> account + " DISCARD OLD PASSWORD")
+        .collect(Collectors.joining(", ", "ALTER USER IF EXISTS ", ""));
+  }
+
+  String getNodePasswordStatement() {
+    return "ALTER USER IF EXISTS " + NODE_ACCOUNT + " IDENTIFIED BY " + quote(nodePassword);
+  }
+
+  private String formatApplicationAccount() {
+    return quote(applicationUser) + "@'%'";
   }
 
   private static String formatCreateUser(String account, String password, String tlsClause) {

@@ -8,9 +8,17 @@ import java.util.Properties;
 
 /**
  * The address of a MySQL server on this machine, and a {@code caching_sha2_password} account on it.
- * Connections use no TLS, so {@code host} must be a loopback address. Immutable.
+ * Connections do not verify the server, so {@code host} must be a loopback address. Immutable.
+ *
+ * @param prefersTls whether connections use TLS if the server offers it, which costs CPU time
  */
-public record MysqlEndpoint(String host, int port, String user, String password) {
+public record MysqlEndpoint(
+    String host, int port, String user, String password, boolean prefersTls) {
+  /** Creates an endpoint whose connections use no TLS. */
+  public MysqlEndpoint(String host, int port, String user, String password) {
+    this(host, port, user, password, false);
+  }
+
   public String getJdbcUrl() {
     return "jdbc:mysql://" + host + ":" + port + "/";
   }
@@ -20,7 +28,7 @@ public record MysqlEndpoint(String host, int port, String user, String password)
     Properties properties = new Properties();
     properties.setProperty("user", user);
     properties.setProperty("password", password);
-    properties.setProperty("sslMode", "DISABLED");
+    properties.setProperty("sslMode", prefersTls ? "PREFERRED" : "DISABLED");
     properties.setProperty("allowPublicKeyRetrieval", "true");
     properties.setProperty("connectTimeout", "5000");
     return properties;

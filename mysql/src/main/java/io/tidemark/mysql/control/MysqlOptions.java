@@ -102,7 +102,7 @@ public final class MysqlOptions {
               + "|init_(file|replica|slave)|initialize.*|innodb_(force_recovery|read_only)"
               + "|innodb_(data_home_dir|log_group_home_dir|undo_directory)|(log_bin|relay_log)_index"
               + "|datadir|basedir|port|bind_address|server_id|user|daemonize|log_error|chroot"
-              + "|ssl_(ca|cert|key)|require_secure_transport|defaults_.*|mysqlx"
+              + "|ssl_(ca|cert|key)|defaults_.*|mysqlx"
               + "|tc_heuristic_recover|innodb_native_foreign_keys");
 
   private static final int RESERVED_CONNECTION_COUNT = 32;
@@ -131,6 +131,15 @@ public final class MysqlOptions {
       throw new IllegalArgumentException(
           "MySQL option " + name + " is controlled by Tidemark or unsafe with it; remove it");
     }
+  }
+
+  /** Returns whether {@code userOptions} may make the server refuse connections without TLS. */
+  static boolean requiresSecureTransport(Map<String, String> userOptions) {
+    return userOptions.entrySet().stream()
+        .anyMatch(
+            option ->
+                normalizeName(option.getKey()).endsWith("require_secure_transport")
+                    && !option.getValue().matches("(?i)OFF|FALSE|0"));
   }
 
   /** Returns the tuning defaults overridden by the checked {@code userOptions}. */

@@ -27,13 +27,18 @@ public record MysqlServerConfig(
 
   /** Returns the endpoint of the node's administrative account. */
   public MysqlEndpoint getNodeEndpoint() {
-    return createNodeEndpoint(port, accounts.nodePassword());
+    return createNodeEndpoint(port, accounts.nodePassword(), userOptions);
   }
 
   /** Returns the endpoint of the node's administrative account on the local {@code port}. */
-  public static MysqlEndpoint createNodeEndpoint(int port, String nodePassword) {
+  public static MysqlEndpoint createNodeEndpoint(
+      int port, String nodePassword, Map<String, String> userOptions) {
     return new MysqlEndpoint(
-        MysqlAccounts.LOOPBACK_HOST, port, MysqlAccounts.NODE_USER, nodePassword);
+        MysqlAccounts.LOOPBACK_HOST,
+        port,
+        MysqlAccounts.NODE_USER,
+        nodePassword,
+        MysqlOptions.requiresSecureTransport(userOptions));
   }
 
   /** Returns whether a primary runs scheduled events. Other roles never do. */

@@ -3,6 +3,7 @@ package io.tidemark.server.admin;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.PasswordRotation;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
@@ -12,10 +13,14 @@ import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 
-/** One node's service keys, console and reloading of its configuration. Thread-safe. */
+/**
+ * One node's service keys, password rotation, console and reloading of its configuration.
+ * Thread-safe.
+ */
 public final class AdminServices implements AutoCloseable {
   private final ApiKeys apiKeys;
   private final ServiceKeyStore keyStore;
+  private final PasswordRoutes passwordRoutes;
   private final ConfigReloader reloader;
   private final OverviewCollector collector;
   private final MeterRegistry registry;
@@ -24,10 +29,11 @@ public final class AdminServices implements AutoCloseable {
   public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) {
     this.apiKeys = new ApiKeys(config.credentials());
     this.keyStore = new ServiceKeyStore(apiKeys);
+    this.passwordRoutes = new PasswordRoutes(config.credentials());
     this.reloader = new ConfigReloader(config, tls, registry);
     this.collector = new OverviewCollector(reloader::getClientConfig);
     this.registry = registry;
-    apiKeys.setLoadedCondition(() -> false);
+    apiKeys.setCurrentCondition(() -> false);
   }
 
   public ApiKeys getApiKeys() {
@@ -52,9 +58,9 @@ public final class AdminServices implements AutoCloseable {
   public void start(
       Consensus consensus, NodeControl control, MysqlEndpoint mysql, HttpRouter router)
       throws IOException {
-    apiKeys.setLoadedCondition(
-        () -> consensus.getState().isCaughtUp() || control.getStatus().role().isServing());
+    apiKeys.setCurrentCondition(() -> consensus.isCurrentWithin(ApiKeys.MAX_STALENESS));
     new ServiceKeyRoutes(keyStore, consensus).addTo(router);
+    passwordRoutes.addTo(router, new PasswordRotation(mysql));
     new ConsoleRoutes(control, registry, collector).addTo(router);
     reloader.start(mysql);
   }
@@ -62,6 +68,7 @@ public final class AdminServices implements AutoCloseable {
   @Override
   public void close() {
     reloader.close();
+    passwordRoutes.close();
     collector.close();
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.server.security.ApiKeys;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies the service keys from the nodes to a process that has no log of its own, such as a
  * gateway. A key is accepted only while every shard that has ever answered has it, so a revocation
- * that reached any shard takes effect. Thread-safe.
+ * that reached any shard takes effect. A completed revocation has reached all shards, so the keys
+ * are current while any primary answers. Thread-safe.
  */
 public final class ServiceKeyPoller implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyPoller.class);
@@ -28,49 +30,69 @@ public final class ServiceKeyPoller implements AutoCloseable {
   private final Supplier<ClientConfig> configs;
   private final ApiKeys apiKeys;
   private final Map<Integer, Set<ApiKeyRecord>> keysByShard = new HashMap<>();
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(
-          new DefaultThreadFactory("service-key-poller", true));
-  private volatile boolean isLoaded;
-  private AdminClient client;
+  private final ScheduledExecutorService executor;
+  private volatile long expiryTimeNs = System.nanoTime();
+  private volatile AdminClient client;
 
   private ServiceKeyPoller(Supplier<ClientConfig> configs, ApiKeys apiKeys) {
     this.configs = configs;
     this.client = new AdminClient(configs.get());
     this.apiKeys = apiKeys;
+    // One thread per shard, so that an unresponsive shard delays no other.
+    this.executor =
+        Executors.newScheduledThreadPool(
+            client.getConfig().shards().size(),
+            new DefaultThreadFactory("service-key-poller", true));
   }
 
   /** Keeps {@code apiKeys} up to date from now on. {@code configs} must have the admin key. */
   public static ServiceKeyPoller start(Supplier<ClientConfig> configs, ApiKeys apiKeys) {
     ServiceKeyPoller poller = new ServiceKeyPoller(configs, apiKeys);
-    apiKeys.setLoadedCondition(() -> poller.isLoaded);
-    poller.executor.scheduleWithFixedDelay(
-        poller::pollShards, 0, INTERVAL_SECONDS, TimeUnit.SECONDS);
+    apiKeys.setCurrentCondition(() -> System.nanoTime() - poller.expiryTimeNs < 0);
+    poller.scheduleTask(poller::reloadConfig);
+    poller
+        .client
+        .getConfig()
+        .shards()
+        .forEach(shard -> poller.scheduleTask(() -> poller.pollShard(shard.shard())));
     return poller;
   }
 
-  private void pollShards() {
+  private void scheduleTask(Runnable task) {
+    executor.scheduleWithFixedDelay(task, 0, INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void reloadConfig() {
     ClientConfig config = configs.get();
     if (!config.equals(client.getConfig())) {
       client = new AdminClient(config);
     }
-    for (int shard = 0; shard < config.shards().size(); shard++) {
-      try {
-        keysByShard.put(
-            shard,
-            Set.copyOf(new ServiceKeyClient(client).listKeys(client.getPrimary(shard).id())));
-      } catch (IOException | RuntimeException e) {
-        LOGGER.debug("Keeping the last known API keys of shard {}", shard, e);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        return;
-      }
+  }
+
+  private void pollShard(int shard) {
+    long requestTimeNs = System.nanoTime();
+    try {
+      applyKeys(
+          shard,
+          new ServiceKeyClient(client).listKeys(client.getPrimary(shard).id()),
+          requestTimeNs);
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("Keeping the last known API keys of shard {}", shard, e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
-    if (!keysByShard.isEmpty()) {
-      Set<ApiKeyRecord> commonKeys = new HashSet<>(keysByShard.values().iterator().next());
+  }
+
+  private synchronized void applyKeys(int shard, List<ApiKeyRecord> keys, long requestTimeNs) {
+    Set<ApiKeyRecord> shardKeys = Set.copyOf(keys);
+    if (!shardKeys.equals(keysByShard.put(shard, shardKeys))) {
+      Set<ApiKeyRecord> commonKeys = new HashSet<>(shardKeys);
       keysByShard.values().forEach(commonKeys::retainAll);
       apiKeys.setServiceKeys(commonKeys);
-      isLoaded = true;
+    }
+    long newExpiryTimeNs = requestTimeNs + ApiKeys.MAX_STALENESS.toNanos();
+    if (newExpiryTimeNs - expiryTimeNs > 0) {
+      expiryTimeNs = newExpiryTimeNs;
     }
   }
 

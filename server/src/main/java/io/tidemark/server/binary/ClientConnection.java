@@ -208,10 +208,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
       progressBytes = transferredBytes;
       progressTimeNs = nowNs;
     }
+    TidemarkException accessError = session == null ? null : session.principal.findAccessError();
     if (session == null && nowNs - openTimeNs > AUTHENTICATION_TIMEOUT_NS) {
       closeWithError(TidemarkException.of(ErrorCode.UNAVAILABLE, "no HELLO within the timeout"));
-    } else if (session != null && session.principal.isRevoked()) {
-      closeWithError(TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key was revoked"));
+    } else if (accessError != null) {
+      closeWithError(accessError);
     } else if (isStalledTooLong(nowNs - progressTimeNs)) {
       LOGGER.warn(
           "Closing the stalled connection from {} to free its buffers", channel.remoteAddress());

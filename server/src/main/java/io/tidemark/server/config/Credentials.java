@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import io.tidemark.mysql.control.MysqlAccounts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -32,16 +33,67 @@ public record Credentials(
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int SECRET_BYTES = 16;
   private static final int MIN_SECRET_LENGTH = 16;
+  private static final int PASSWORD_LENGTH = 32;
+  private static final List<String> PASSWORD_CHARACTER_CLASSES =
+      List.of("abcdefghijklmnopqrstuvwxyz", "ABCDEFGHIJKLMNOPQRSTUVWXYZ", "0123456789", "._");
 
   /** Generates the credentials of a new cluster. */
   public static Credentials generate() {
     return new Credentials(
-        generateSecret(),
-        generateSecret(),
+        generatePassword(),
+        generatePassword(),
         "tidemark_app",
-        generateSecret(),
+        generatePassword(),
         generateApiKey(),
         generateApiKey());
+  }
+
+  /** Returns a copy with a new application password, and optionally new passwords of the nodes. */
+  public Credentials withNewPasswords(boolean includesNodePasswords) {
+    return new Credentials(
+        includesNodePasswords ? generatePassword() : nodePassword,
+        includesNodePasswords ? generatePassword() : feedPassword,
+        applicationUser,
+        generatePassword(),
+        apiKey,
+        adminKey);
+  }
+
+  /** Returns a copy with the passwords of {@code other}. */
+  public Credentials withPasswordsOf(Credentials other) {
+    return new Credentials(
+        other.nodePassword,
+        other.feedPassword,
+        applicationUser,
+        other.applicationPassword,
+        apiKey,
+        adminKey);
+  }
+
+  public MysqlAccounts toMysqlAccounts() {
+    return new MysqlAccounts(nodePassword, applicationUser, applicationPassword);
+  }
+
+  /**
+   * Returns a password of about 190 random bits that needs no quoting in a shell or a URL. It has
+   * two characters of each class, so that the usual policies of {@code validate_password} accept
+   * it.
+   */
+  private static String generatePassword() {
+    String alphabet = String.join("", PASSWORD_CHARACTER_CLASSES);
+    while (true) {
+      StringBuilder password = new StringBuilder();
+      RANDOM
+          .ints(PASSWORD_LENGTH, 0, alphabet.length())
+          .forEach(index -> password.append(alphabet.charAt(index)));
+      if (PASSWORD_CHARACTER_CLASSES.stream()
+          .allMatch(
+              members ->
+                  password.chars().filter(character -> members.indexOf(character) >= 0).count()
+                      >= 2)) {
+        return password.toString();
+      }
+    }
   }
 
   /** Generates a key with a fixed prefix, by which secret scanners can recognize it. */

@@ -16,6 +16,12 @@ public interface Consensus {
   /** Returns the current state. */
   ConsensusState getState();
 
+  /**
+   * Returns whether this node has applied all that was committed more than {@code maxStaleness}
+   * ago.
+   */
+  boolean isCurrentWithin(Duration maxStaleness);
+
   /** Returns the committed log, the same object for the life of the process. */
   CommittedLog getLog();
 

@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Failures;
@@ -101,7 +100,7 @@ final class StreamSender {
       channel
           .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
           .addListener(ChannelFutureListener.CLOSE);
-    } else if (state == State.FAILED && isRevoked()) {
+    } else if (state == State.FAILED && findAccessError() != null) {
       channel.close();
     }
   }
@@ -118,8 +117,9 @@ final class StreamSender {
   }
 
   private void pollStream(ResponseStream source) {
-    if (state != State.FAILED && isRevoked()) {
-      throw TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key has been revoked");
+    TidemarkException accessError = findAccessError();
+    if (state != State.FAILED && accessError != null) {
+      throw accessError;
     }
     if (state == State.STARTING && source.isStarted()) {
       state = State.STREAMING;
@@ -130,8 +130,8 @@ final class StreamSender {
     }
   }
 
-  private boolean isRevoked() {
-    return principal != null && principal.isRevoked();
+  private @Nullable TidemarkException findAccessError() {
+    return principal == null ? null : principal.findAccessError();
   }
 
   private void handleFailure(RuntimeException failure) {

@@ -2,6 +2,7 @@ package io.tidemark.server.security;
 
 import io.tidemark.protocol.row.TableName;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -53,7 +54,7 @@ public record ApiKeyRecord(String name, String sha256, List<String> tables) {
     }
   }
 
-  Principal toPrincipal() {
-    return new Principal(name, tables, false);
+  Principal toPrincipal(BooleanSupplier isKeyCurrent) {
+    return new Principal(name, tables, false, isKeyCurrent);
   }
 }

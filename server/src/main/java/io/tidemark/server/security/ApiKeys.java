@@ -6,6 +6,7 @@ import io.tidemark.server.config.Credentials;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -23,12 +24,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Keys are looked up by their SHA-256 hash, so the time of a lookup reveals nothing about them.
  */
 public final class ApiKeys {
+  /** How long a process accepts service keys without being able to learn of a revocation. */
+  public static final Duration MAX_STALENESS = Duration.ofSeconds(30);
+
   private static final String DEFAULT_KEY_NAME = "default";
   private static final String ADMIN_KEY_NAME = "admin";
 
   private final Map<String, Principal> builtInPrincipals = new HashMap<>();
   private final Map<String, Principal> servicePrincipals = new ConcurrentHashMap<>();
-  private volatile BooleanSupplier areServiceKeysLoaded = () -> true;
+  private volatile BooleanSupplier areServiceKeysCurrent = () -> true;
   private Set<ApiKeyRecord> serviceKeys = Set.of();
 
   public ApiKeys(Credentials credentials) {
@@ -45,7 +49,7 @@ public final class ApiKeys {
    * Returns the principal of {@code key}, or null if the key is unknown or revoked.
    *
    * @throws TidemarkException with {@link ErrorCode#UNAVAILABLE} for any key but a built-in one,
-   *     until the service keys have been loaded
+   *     while the service keys are not current
    */
   public @Nullable Principal authenticate(String key) {
     String hash = hashKey(key);
@@ -53,16 +57,15 @@ public final class ApiKeys {
     if (builtIn != null) {
       return builtIn;
     }
-    if (!areServiceKeysLoaded.getAsBoolean()) {
-      throw TidemarkException.of(
-          ErrorCode.UNAVAILABLE, "this node has not loaded the API keys yet");
+    if (!areServiceKeysCurrent.getAsBoolean()) {
+      throw Principal.createUnconfirmedKeyError();
     }
     return servicePrincipals.get(hash);
   }
 
-  /** Sets the condition before which the service keys are incomplete or outdated. */
-  public void setLoadedCondition(BooleanSupplier condition) {
-    areServiceKeysLoaded = condition;
+  /** Sets the condition that the service keys are at most {@link #MAX_STALENESS} old. */
+  public void setCurrentCondition(BooleanSupplier condition) {
+    areServiceKeysCurrent = condition;
   }
 
   /** Replaces the services' keys, and revokes the principals of those that are no longer listed. */
@@ -76,7 +79,8 @@ public final class ApiKeys {
       }
     }
     for (ApiKeyRecord key : newKeys) {
-      servicePrincipals.computeIfAbsent(key.sha256(), hash -> key.toPrincipal());
+      servicePrincipals.computeIfAbsent(
+          key.sha256(), hash -> key.toPrincipal(() -> areServiceKeysCurrent.getAsBoolean()));
     }
     serviceKeys = newKeys;
   }

@@ -1,16 +1,20 @@
 package io.tidemark.server.security;
 
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity and permissions behind one API key. Thread-safe.
  *
  * <p>There is one instance per key, so it can index per-client quotas. Its permissions never
  * change, but it can be revoked: a connection or stream that outlives one request checks {@link
- * #isRevoked()} at least once a second, and closes with {@code UNAUTHENTICATED}.
+ * #findAccessError()} at least once a second, and closes with that error.
  */
 public final class Principal {
   /** The table pattern that matches every table. */
@@ -21,10 +25,18 @@ public final class Principal {
   private final boolean canReadAllTables;
   private final Set<String> databases = new HashSet<>();
   private final Set<TableName> tables = new HashSet<>();
+  private final BooleanSupplier isKeyCurrent;
   private volatile boolean isRevoked;
 
   /** Creates a principal; each table pattern is {@code *}, {@code db.*} or {@code db.table}. */
   public Principal(String name, List<String> tablePatterns, boolean isAdmin) {
+    this(name, tablePatterns, isAdmin, () -> true);
+  }
+
+  /** Creates a principal that is suspended while {@code isKeyCurrent} is false. */
+  Principal(
+      String name, List<String> tablePatterns, boolean isAdmin, BooleanSupplier isKeyCurrent) {
+    this.isKeyCurrent = isKeyCurrent;
     this.name = name;
     this.isAdmin = isAdmin;
     this.canReadAllTables = tablePatterns.contains(ALL_TABLES);
@@ -69,6 +81,20 @@ public final class Principal {
   /** Returns whether the key has been revoked. Costs one volatile read. */
   public boolean isRevoked() {
     return isRevoked;
+  }
+
+  /** Returns why the key cannot be used now, or null if it can. */
+  public @Nullable TidemarkException findAccessError() {
+    if (isRevoked) {
+      return TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key has been revoked");
+    }
+    return isKeyCurrent.getAsBoolean() ? null : createUnconfirmedKeyError();
+  }
+
+  static TidemarkException createUnconfirmedKeyError() {
+    return TidemarkException.of(
+        ErrorCode.UNAVAILABLE,
+        "this server cannot verify the API key without recent contact with a leader");
   }
 
   void revoke() {

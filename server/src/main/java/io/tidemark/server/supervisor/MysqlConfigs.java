@@ -1,11 +1,9 @@
 package io.tidemark.server.supervisor;
 
-import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlInstallation;
 import io.tidemark.mysql.control.MysqlLocator;
 import io.tidemark.mysql.control.MysqlServerConfig;
-import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.security.CertificateFiles;
 import java.io.IOException;
@@ -22,7 +20,7 @@ public final class MysqlConfigs {
   /** Returns the endpoint of the administrative account on the server of {@code node}. */
   public static MysqlEndpoint createNodeEndpoint(NodeConfig node) {
     return MysqlServerConfig.createNodeEndpoint(
-        node.self().ports().mysql(), node.credentials().nodePassword());
+        node.self().ports().mysql(), node.credentials().nodePassword(), node.getMysqlOptions());
   }
 
   /** Derives the configuration for the data of {@code node}, and installs MySQL if needed. */
@@ -34,7 +32,7 @@ public final class MysqlConfigs {
   /** Derives the configuration with which {@code node} runs {@code installation}. */
   public static MysqlServerConfig createServerConfig(
       NodeConfig node, MysqlInstallation installation) {
-    Credentials credentials = node.credentials();
+
     CertificateFiles files = CertificateFiles.of(node);
     Map<String, String> options = new LinkedHashMap<>();
     // MySQL's own default is 128 MiB. The default heap limit is a quarter of the memory.
@@ -47,10 +45,7 @@ public final class MysqlConfigs {
         node.self().bindHost(),
         node.self().ports().mysql(),
         node.self().shard() * 10L + node.getShardSpec().nodes().indexOf(node.self()) + 1,
-        new MysqlAccounts(
-            credentials.nodePassword(),
-            credentials.applicationUser(),
-            credentials.applicationPassword()),
+        node.credentials().toMysqlAccounts(),
         new MysqlServerConfig.TlsFiles(
             files.authorityFile(), files.identityFile(), files.identityFile()),
         options);

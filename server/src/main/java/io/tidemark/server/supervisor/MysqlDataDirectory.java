@@ -41,7 +41,8 @@ public final class MysqlDataDirectory {
     return path;
   }
 
-  @Nullable DatabaseState readState() throws IOException {
+  /** Returns the recorded state, or null if there is no data. */
+  public @Nullable DatabaseState readState() throws IOException {
     if (!Files.exists(path) || isEmpty(path)) {
       return null;
     }
@@ -64,7 +65,8 @@ public final class MysqlDataDirectory {
     }
   }
 
-  void writeState(DatabaseState state) throws IOException {
+  /** Records {@code state} durably. */
+  public void writeState(DatabaseState state) throws IOException {
     writeState(path, state);
   }
 

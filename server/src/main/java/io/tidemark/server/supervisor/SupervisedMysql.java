@@ -13,6 +13,7 @@ import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlProcess;
 import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.MysqlStartup;
 import io.tidemark.mysql.control.SafetySettingsCheck;
 import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
@@ -191,10 +192,7 @@ public final class SupervisedMysql implements Database {
   }
 
   private MysqlProcess startProcess(Path dataDirectory) throws IOException, InterruptedException {
-    MysqlProcess started = MysqlProcess.start(config, dataDirectory);
-    process = started;
-    started.awaitReady(getEndpoint());
-    return started;
+    return MysqlStartup.startServer(config, dataDirectory, started -> process = started);
   }
 
   private CompletableFuture<Void> runAsync(String name, DatabaseFailures.Action action) {

@@ -74,12 +74,17 @@ class ServiceKeyStoreTest {
   }
 
   @Test
-  void failsRetryablyUntilKeysAreLoaded() {
+  void failsRetryablyWhileKeysAreNotCurrent() {
     createKey("search", "first", "*");
-    apiKeys.setLoadedCondition(() -> false);
+    Principal connected = apiKeys.authenticate("first");
+    apiKeys.setCurrentCondition(() -> false);
 
     assertThatThrownBy(() -> apiKeys.authenticate("first")).isInstanceOf(RetryableException.class);
-    assertThat(apiKeys.authenticate(credentials.adminKey())).isNotNull();
+    assertThat(apiKeys.authenticate(credentials.adminKey()).findAccessError()).isNull();
+    assertThat(connected.findAccessError()).isInstanceOf(RetryableException.class);
+
+    apiKeys.setCurrentCondition(() -> true);
+    assertThat(connected.findAccessError()).isNull();
   }
 
   @ParameterizedTest

@@ -92,6 +92,11 @@ final class SimulatedConsensus implements Consensus {
   }
 
   @Override
+  public boolean isCurrentWithin(Duration maxStaleness) {
+    throw new UnsupportedOperationException("the simulation has no API keys");
+  }
+
+  @Override
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }

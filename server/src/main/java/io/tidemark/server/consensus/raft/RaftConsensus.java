@@ -107,6 +107,11 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
+  public boolean isCurrentWithin(Duration maxStaleness) {
+    return context.tracker().isCurrentWithin(maxStaleness);
+  }
+
+  @Override
   public CommittedLog getLog() {
     return context.log().getCommittedLog();
   }

@@ -2,6 +2,7 @@ package io.tidemark.server.consensus.raft;
 
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.log.store.EntryId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -13,14 +14,19 @@ import org.slf4j.LoggerFactory;
 final class StateTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTracker.class);
 
+  /** A leader's commit index, and when this node learned of it. */
+  private record LeaderCommit(EntryId id, long timeNs) {}
+
   private final String nodeId;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private long term;
   private @Nullable String leaderId;
-  private EntryId appliedId = EntryId.NONE;
+  private volatile EntryId appliedId = EntryId.NONE;
   private boolean isRecovering = true;
   private @Nullable String failure;
   private volatile @Nullable EntryId catchUpId;
+  private volatile @Nullable LeaderCommit pendingCommit;
+  private volatile @Nullable LeaderCommit appliedCommit;
   private volatile boolean hasDiverged;
   private volatile ConsensusState state;
 
@@ -53,6 +59,8 @@ final class StateTracker {
         () -> {
           // The next leader can still commit this one's last entries.
           if (nodeId.equals(leaderId)) {
+            appliedCommit = new LeaderCommit(appliedId, System.nanoTime());
+            pendingCommit = null;
             catchUpId = null;
           }
           leaderId = null;
@@ -65,9 +73,28 @@ final class StateTracker {
 
   /** Records a current leader's commit index. Applying the first one completes catching up. */
   void recordLeaderCommit(EntryId id) {
+    // Replacing a pending commit would leave none applied on a follower that is always behind.
+    LeaderCommit pending = pendingCommit;
+    if (pending == null || appliedId.isAtLeast(pending.id)) {
+      appliedCommit = findAppliedCommit();
+      pendingCommit = new LeaderCommit(id, System.nanoTime());
+    }
     if (catchUpId == null) {
       updateState(() -> catchUpId = Objects.requireNonNullElse(catchUpId, id));
     }
+  }
+
+  boolean isCurrentWithin(Duration maxStaleness) {
+    if (state.isLeader()) {
+      return true;
+    }
+    LeaderCommit commit = findAppliedCommit();
+    return commit != null && System.nanoTime() - commit.timeNs < maxStaleness.toNanos();
+  }
+
+  private @Nullable LeaderCommit findAppliedCommit() {
+    LeaderCommit pending = pendingCommit;
+    return pending != null && appliedId.isAtLeast(pending.id) ? pending : appliedCommit;
   }
 
   void setRecovering(boolean newIsRecovering) {
