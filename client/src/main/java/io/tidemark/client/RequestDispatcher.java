@@ -162,7 +162,7 @@ final class RequestDispatcher {
       if (token != null) {
         servingNode = connection.getNode();
         nodes.recordToken(token);
-        nodes.markLagging(retryState.getFailedMask(), servingNode);
+        nodes.markLagging(retryState.getNotVisibleMask(), servingNode);
       }
       if (inFlightMask != 0) {
         nextActionNs = System.nanoTime() + lagThresholdNs;

@@ -11,6 +11,7 @@ final class RetryState {
 
   private int failedMask;
   private int overloadedMask;
+  private int notVisibleMask;
   private int roundCount;
 
   void recordFailure(int node, ErrorCode code) {
@@ -19,10 +20,18 @@ final class RetryState {
     } else {
       failedMask |= 1 << node;
     }
+    if (code == ErrorCode.NOT_VISIBLE_YET) {
+      notVisibleMask |= 1 << node;
+    }
   }
 
   int getFailedMask() {
     return failedMask;
+  }
+
+  /** Returns the failed nodes that were behind. The others may refuse only a quarantined table. */
+  int getNotVisibleMask() {
+    return notVisibleMask;
   }
 
   boolean hasFailures() {
@@ -45,6 +54,7 @@ final class RetryState {
   long endRound() {
     failedMask = 0;
     overloadedMask = 0;
+    notVisibleMask = 0;
     return Backoff.computeDelayNs(roundCount++, MAX_DELAY_MS);
   }
 }

@@ -48,6 +48,7 @@ final class ShardStream implements Connection.Exchange {
   private @Nullable Connection connection;
   private int subscriptionId;
   private boolean isConfirmed;
+  private boolean isInSnapshot;
   private int expiredMask;
   private long receivedBytes;
   private long serverCreditBytes;
@@ -135,10 +136,14 @@ final class ShardStream implements Connection.Exchange {
     if (isBacklog(batch, System.currentTimeMillis())) {
       nodes.getSelector().expediteRebalance();
     }
+    isInSnapshot = batch.snapshot() != null;
     if (!isConfirmed) {
       isConfirmed = true;
       nextActionNs = lastActivityNs + FAILURE_RETENTION_NS;
-      nodes.markLagging(retryState.getFailedMask() & ~expiredMask, source.getNode());
+      // A replica that refuses a quarantined table's snapshot still serves all else.
+      if (!isInSnapshot) {
+        nodes.markLagging(retryState.getFailedMask() & ~expiredMask, source.getNode());
+      }
     }
     isDelivering = true;
     splitter.addBatch(batch, () -> recordConsumed(frameBytes));
@@ -199,7 +204,7 @@ final class ShardStream implements Connection.Exchange {
       retryState.recordFailure(current.getNode(), ErrorCode.UNAVAILABLE);
       nextActionNs = 0;
       cancelSubscription();
-    } else if (isConfirmed && nowNs >= nextActionNs) {
+    } else if (isConfirmed && !isInSnapshot && nowNs >= nextActionNs) {
       nextActionNs = Long.MAX_VALUE;
       retryState = new RetryState();
       expiredMask = 0;

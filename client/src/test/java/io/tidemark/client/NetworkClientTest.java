@@ -122,6 +122,14 @@ class NetworkClientTest {
   }
 
   @Test
+  void quarantinedTableMovesOnlyItsOwnReadsToThePrimary() throws Exception {
+    replicas.forEach(node -> node.readError = ErrorCode.UNAVAILABLE);
+    assertThat(readNodeId()).isEqualTo(primary.id);
+    replicas.forEach(node -> node.readError = null);
+    assertThat(readNodeId()).isNotEqualTo(primary.id);
+  }
+
+  @Test
   void overloadIsRetriedOnReplicasAndNeverMovedToThePrimary() throws Exception {
     replicas.forEach(node -> node.readError = ErrorCode.OVERLOADED);
     CompletableFuture<ReadResult> result = client.readAsync(EVENT);

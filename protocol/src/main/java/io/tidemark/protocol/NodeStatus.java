@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param term the Raft term
  * @param detail the current step of the role state machine or the cause of a failure; may be empty
+ * @param quarantinedTables the tables of this copy that await a comparison or a repair
  */
 public record NodeStatus(
     String id,
@@ -22,4 +24,10 @@ public record NodeStatus(
     @Nullable Long primaryVisiblePosition,
     @Nullable Long visiblePosition,
     @Nullable Long term,
-    String detail) {}
+    String detail,
+    List<String> quarantinedTables) {
+  /** Copies the list, which a node of an earlier release omits. */
+  public NodeStatus {
+    quarantinedTables = quarantinedTables == null ? List.of() : List.copyOf(quarantinedTables);
+  }
+}

@@ -275,7 +275,8 @@ public final class LocalCluster implements AutoCloseable {
         null,
         null,
         null,
-        process.isPresent() ? status.detail() : "no process");
+        process.isPresent() ? status.detail() : "no process",
+        List.of());
   }
 
   /** Returns the process of the node's MySQL server. A primary also has watchdog processes. */

@@ -66,7 +66,8 @@ final class MockOverviewServer implements AutoCloseable {
             durable - 1,
             durable - gap,
             3L,
-            "mock");
+            "mock",
+            List.of());
     var metrics =
         Map.of(
             "uptime_ms",

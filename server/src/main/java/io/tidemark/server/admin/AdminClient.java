@@ -214,7 +214,8 @@ public final class AdminClient {
         null,
         null,
         null,
-        detail);
+        detail,
+        List.of());
   }
 
   /** Returns the nodes of all shards. */

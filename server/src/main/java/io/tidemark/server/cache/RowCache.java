@@ -4,6 +4,7 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
+import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.VisibilityObserver;
 import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayList;
@@ -45,12 +46,19 @@ public final class RowCache implements VisibilityObserver {
   private final AtomicLong clearCount = new AtomicLong();
   private long schemaEpoch;
   private long serverEpoch;
+  private QuarantineSet quarantine = new QuarantineSet();
 
   /** Creates an empty cache that must be registered with {@code Watermarks.addObserver}. */
   public RowCache(long capacityBytes, DecodedTransactionSource transactions) {
     this.capacityBytes = capacityBytes;
     this.transactions = transactions;
     this.store = new RowStore(capacityBytes);
+  }
+
+  /** Admits no query result of a table in {@code tables}. Call it before the cache is shared. */
+  public void followQuarantine(QuarantineSet tables) {
+    quarantine = tables;
+    tables.addInvalidationListener(this::invalidateRows);
   }
 
   /** Returns the rows in one state at or after {@code minPosition}, or null on any miss. */
@@ -118,7 +126,9 @@ public final class RowCache implements VisibilityObserver {
     try {
       CacheFill fill =
           new CacheFill(table, keys, getQueryStartPosition(), schemaEpoch, serverEpoch);
-      if (fills.size() < MAX_FILL_COUNT && tryRecordAppliedChanges(fill)) {
+      if (fills.size() < MAX_FILL_COUNT
+          && quarantine.findMark(table) == null
+          && tryRecordAppliedChanges(fill)) {
         fills.add(fill);
       }
       return fill;
@@ -183,6 +193,15 @@ public final class RowCache implements VisibilityObserver {
     return clearCount.get();
   }
 
+  private void invalidateRows() {
+    writerLock.lock();
+    try {
+      clearAt(position);
+    } finally {
+      unlockWriter();
+    }
+  }
+
   /** Limits the results that wait for admission to a quarter of the capacity in all. */
   private boolean fitsRetentionLimit(RowSet result) {
     return result.countBytes() <= capacityBytes / (4 * MAX_FILL_COUNT);
@@ -199,7 +218,7 @@ public final class RowCache implements VisibilityObserver {
     long inspectedCount = position - fill.startPosition;
     for (long applied = position; applied > fill.startPosition; applied--) {
       DecodedTransaction transaction = transactions.getDecoded(applied);
-      if (transaction == null) {
+      if (transaction == null || transaction.invalidatedTables().contains(fill.table)) {
         return false;
       }
       inspectedCount += transaction.images().size();
@@ -255,6 +274,7 @@ public final class RowCache implements VisibilityObserver {
     long stamp = positionLock.writeLock();
     try {
       transaction.images().forEach(store::putImage);
+      transaction.invalidatedTables().forEach(store::invalidateTable);
       position = transaction.position();
     } finally {
       positionLock.unlockWrite(stamp);
@@ -262,7 +282,9 @@ public final class RowCache implements VisibilityObserver {
     for (CacheFill fill : fills) {
       transaction.images().forEach(fill::recordChange);
     }
-    fills.removeIf(fill -> fill.tryAdmit(store, position));
+    fills.removeIf(
+        fill ->
+            transaction.invalidatedTables().contains(fill.table) || fill.tryAdmit(store, position));
   }
 
   private void clearAt(long newPosition) {

@@ -99,6 +99,12 @@ final class RowStore {
         .hasDefinition(schema, policy);
   }
 
+  /** Removes all rows of {@code name}. An uncacheable table has none, and keeps its definition. */
+  void invalidateTable(TableName name) {
+    tables.computeIfPresent(
+        name, (unused, table) -> table.policy() == CachePolicy.NONE ? table : null);
+  }
+
   /** Makes {@code image} the state of its key, or removes the key if it cannot be cached. */
   void putImage(RowImage image) {
     TableSchema schema = image.schema();

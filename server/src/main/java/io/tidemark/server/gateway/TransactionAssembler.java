@@ -14,8 +14,10 @@ import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -70,13 +72,16 @@ final class TransactionAssembler implements DecodedTransactionSource {
     }
     // Policies are looked up only now, after any preceding DDL has cleared them.
     List<RowImage> images = new ArrayList<>();
+    Set<TableName> invalidatedTables = new HashSet<>();
     for (ChangeEvent event : eventsByPosition.getOrDefault(position, List.of())) {
-      if (event.schema() != null && event.key() != null) {
+      if (event.operation() == Operation.CASCADE) {
+        invalidatedTables.add(event.table());
+      } else if (event.schema() != null && event.key() != null) {
         CachePolicy policy = policies.apply(event.table());
         images.add(new RowImage(event.schema(), event.key(), event.after(), policy));
       }
     }
-    return new DecodedTransaction(position, images);
+    return new DecodedTransaction(position, images, invalidatedTables);
   }
 
   private void addEvent(ChangeEvent event) {
@@ -91,7 +96,7 @@ final class TransactionAssembler implements DecodedTransactionSource {
         || currentBytes > MAX_TRANSACTION_BYTES) {
       lastClearingPosition = currentPosition;
       eventsByPosition.clear();
-    } else if (operation != Operation.CASCADE) {
+    } else {
       eventsByPosition.computeIfAbsent(currentPosition, position -> new ArrayList<>()).add(event);
     }
   }

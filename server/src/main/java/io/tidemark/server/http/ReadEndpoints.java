@@ -13,11 +13,13 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.read.ReadService;
+import io.tidemark.server.watermark.QuarantinedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Handles {@code POST /v1/read} and {@code POST /v1/wait}. Thread-safe. */
 record ReadEndpoints(ReadService reads, ShardDirectory shards) {
@@ -80,19 +82,40 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
 
   private CompletableFuture<ReadResult> readRows(
       ApiRequest request, Token token, TableName table, List<Key> keys, Duration timeout) {
-    return shards.isLocal(token.shard())
-        ? reads.read(request.getPrincipal(), token, table, keys, Math.max(0, timeout.toMillis()))
-        : shards.getClient(request).readAsync(token, table, keys, getForwardingTimeout(timeout));
+    return routeRequest(
+        token.shard(),
+        () ->
+            reads.read(request.getPrincipal(), token, table, keys, Math.max(0, timeout.toMillis())),
+        () ->
+            shards.getClient(request).readAsync(token, table, keys, getForwardingTimeout(timeout)));
+  }
+
+  /**
+   * Forwards a request for another shard, or one that this copy refuses because of a quarantine.
+   */
+  private <T> CompletableFuture<T> routeRequest(
+      int shard, Supplier<CompletableFuture<T>> local, Supplier<CompletableFuture<T>> remote) {
+    return shards.isLocal(shard)
+        ? local
+            .get()
+            .exceptionallyCompose(
+                failure ->
+                    QuarantinedException.isCauseOf(failure)
+                        ? remote.get()
+                        : CompletableFuture.failedFuture(failure))
+        : remote.get();
   }
 
   private CompletableFuture<VisiblePosition> awaitToken(
       ApiRequest request, Token token, Duration timeout) {
     shards.checkServing();
-    return shards.isLocal(token.shard())
-        ? reads
-            .awaitToken(request.getPrincipal(), token, timeout.toMillis())
-            .thenApply(this::createLocalPosition)
-        : shards.getClient(request).waitForTokenAsync(token, getForwardingTimeout(timeout));
+    return routeRequest(
+        token.shard(),
+        () ->
+            reads
+                .awaitToken(request.getPrincipal(), token, timeout.toMillis())
+                .thenApply(this::createLocalPosition),
+        () -> shards.getClient(request).waitForTokenAsync(token, getForwardingTimeout(timeout)));
   }
 
   private CompletableFuture<VisiblePosition> awaitGtids(
@@ -102,13 +125,16 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
       throw ApiRequest.createInvalidError("field 'gtid' is empty");
     }
     shards.checkServing();
-    return shards.isLocal(shard)
-        ? reads
-            .awaitGtids(request.getPrincipal(), gtids, timeout.toMillis())
-            .thenApply(this::createLocalPosition)
-        : shards
-            .getClient(request)
-            .waitForGtidAsync(shard, gtidText, getForwardingTimeout(timeout));
+    return routeRequest(
+        shard,
+        () ->
+            reads
+                .awaitGtids(request.getPrincipal(), gtids, timeout.toMillis())
+                .thenApply(this::createLocalPosition),
+        () ->
+            shards
+                .getClient(request)
+                .waitForGtidAsync(shard, gtidText, getForwardingTimeout(timeout)));
   }
 
   private VisiblePosition createLocalPosition(Token token) {

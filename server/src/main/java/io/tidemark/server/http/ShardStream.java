@@ -14,6 +14,7 @@ import io.tidemark.server.stream.EventFormat;
 import io.tidemark.server.stream.EventSource;
 import io.tidemark.server.stream.Subscription;
 import io.tidemark.server.stream.SubscriptionRequest;
+import io.tidemark.server.watermark.QuarantinedException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -186,11 +187,12 @@ final class ShardStream implements AutoCloseable {
   }
 
   /**
-   * Continues on another copy if that may retain the position, or if ending the response would
-   * delay the events of other shards.
+   * Continues on another copy if that may retain the position or serve a quarantined table, or if
+   * ending the response would delay the events of other shards.
    */
   private void handleLocalFailure(TidemarkException error) {
     if (error.getCode() != ErrorCode.POSITION_EXPIRED
+        && !QuarantinedException.isCauseOf(error)
         && !(error.isRetryable() && context.query().starts().size() > 1)) {
       throw error;
     }

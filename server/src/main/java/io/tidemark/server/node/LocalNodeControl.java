@@ -6,6 +6,7 @@ import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.role.RoleThread;
 import io.tidemark.server.supervisor.SupervisedMysql;
+import io.tidemark.server.watermark.QuarantineState;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
@@ -26,6 +27,7 @@ record LocalNodeControl(
     // Read in this order, so that no watermark is reported above durable.
     long visiblePosition = watermarks.visible().get();
     long primaryVisiblePosition = watermarks.emittable().get();
+    QuarantineState quarantine = watermarks.quarantine().getState();
     return new NodeStatus(
         self.id(),
         self.shard(),
@@ -39,7 +41,8 @@ record LocalNodeControl(
         primaryVisiblePosition,
         visiblePosition == Watermark.VOID ? null : visiblePosition,
         consensus.getState().term(),
-        roles.describe());
+        roles.describe() + quarantine.describe(),
+        quarantine.listTableNames());
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.nio.file.Path;
@@ -43,6 +44,15 @@ final class NodeMetrics {
           .tag("role", role.toString())
           .register(registry);
     }
+    QuarantineSet quarantine = watermarks.quarantine();
+    Gauge.builder("tidemark.quarantine.tables", () -> quarantine.getState().marks().size())
+        .description("Quarantined tables of this copy")
+        .register(registry);
+    Gauge.builder(
+            "tidemark.quarantine.clone.pending",
+            () -> quarantine.getState().cloneReason() == null ? 0 : 1)
+        .description("1 while only a clone can make this copy equal to the primary")
+        .register(registry);
     FunctionCounter.builder(
             "tidemark.node.cpu", node, unused -> readCpuSeconds(ProcessHandle.current().pid()))
         .baseUnit("seconds")

@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import io.tidemark.testkit.history.HistoryRecord.Read;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.ErrorCode;
@@ -37,9 +38,11 @@ public final class ReadDispatcher implements AutoCloseable {
     QueryScheduler.@Nullable Registration registration;
     @Nullable RowSet rows;
     @Nullable TidemarkException error;
+    final long releaseCount;
 
-    Miss(GatedRequest.Read read) {
+    Miss(GatedRequest.Read read, long releaseCount) {
       this.read = read;
+      this.releaseCount = releaseCount;
     }
 
     void clear() {
@@ -164,9 +167,19 @@ public final class ReadDispatcher implements AutoCloseable {
     } else if (request.getPosition() > visiblePosition) {
       awaitVisible(request);
     } else {
-      releaseRequest(request);
-      ((GatedRequest.Wait) request).onVisible(visiblePosition);
+      serveWait((GatedRequest.Wait) request, visiblePosition);
     }
+  }
+
+  private void serveWait(GatedRequest.Wait wait, long visiblePosition) {
+    try {
+      reader.quarantineGate.checkWait();
+    } catch (TidemarkException e) {
+      failRequest(wait, e);
+      return;
+    }
+    releaseRequest(wait);
+    wait.onVisible(visiblePosition);
   }
 
   private void serveRead(GatedRequest.Read read, long visiblePosition) {
@@ -198,7 +211,7 @@ public final class ReadDispatcher implements AutoCloseable {
     if (rows == null && read.getPosition() > visiblePosition) {
       awaitVisible(read);
     } else if (rows == null) {
-      Miss miss = new Miss(read);
+      Miss miss = new Miss(read, reader.quarantineGate.checkQuery(read.table, keys));
       miss.registration =
           reader.scheduler.submitQuery(read.principal, read.table, keys, read.getPosition(), miss);
       read.deadlineNs = reader.clockNs.getAsLong() + reader.settings.queryTimeout().toNanos();
@@ -217,6 +230,7 @@ public final class ReadDispatcher implements AutoCloseable {
     }
     try {
       reader.checkServing();
+      reader.quarantineGate.checkResult(read.keys, rows, miss.releaseCount);
       rows.checkSize(reader.settings.maxResultBytes());
     } catch (TidemarkException e) {
       failRequest(read, e);

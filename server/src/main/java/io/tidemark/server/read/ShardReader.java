@@ -35,6 +35,7 @@ public final class ShardReader {
   final RowCache cache;
   final QueryScheduler scheduler;
   final ReadMetrics metrics;
+  final QuarantineGate quarantineGate;
   private final ShardCopy copy;
   private final RateLimiter primaryLimiter;
 
@@ -59,6 +60,8 @@ public final class ShardReader {
     scheduler = new QueryScheduler(cache, loader, concurrency, settings.maxQueuedKeys(), clockNs);
     primaryLimiter = new RateLimiter(settings.primaryKeysPerSecond(), clockNs);
     metrics = new ReadMetrics(registry, copy.shard(), cache, scheduler);
+    quarantineGate = new QuarantineGate(copy);
+    cache.followQuarantine(watermarks.quarantine());
     watermarks.addObserver(cache);
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.query.QueryPools;
@@ -29,6 +30,9 @@ import io.tidemark.server.stream.LargeEventLimiter;
 import io.tidemark.server.stream.LogEventReader;
 import io.tidemark.server.stream.SnapshotSource;
 import io.tidemark.server.stream.SubscriptionRequest;
+import io.tidemark.server.watermark.QuarantineSet;
+import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.watermark.QuarantinedException;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
@@ -43,6 +47,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +64,16 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     final SnapshotScanner scanner;
     final Token startToken;
     final EventFormat format;
+    final Predicate<TableName> tableFilter;
     int lastRowCount;
     long lastByteCount;
 
-    Scan(SnapshotScanner scanner, Token startToken, EventFormat format) {
+    Scan(
+        SnapshotScanner scanner,
+        Token startToken,
+        EventFormat format,
+        Predicate<TableName> tableFilter) {
+      this.tableFilter = tableFilter;
       this.scanner = scanner;
       this.startToken = startToken;
       this.format = format;
@@ -116,14 +127,16 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
             ? ScanState.resumeFrom(resume.cursor())
             : ScanState.createInitial(startToken.position());
     EventFilter filter = logReader.getFilter();
+    Predicate<TableName> tableFilter = table -> filter.accepts(table, EventScope.TABLE);
+    checkQuarantine(tableFilter, watermarks.quarantine().getReleaseCount());
     var scanner =
         new SnapshotScanner(
             new LogWindows(log, watermarks),
-            table -> filter.accepts(table, EventScope.TABLE),
+            tableFilter,
             state,
             startToken.position(),
             settings.keylessRangeBytes());
-    var scan = new Scan(scanner, startToken, request.format());
+    var scan = new Scan(scanner, startToken, request.format(), tableFilter);
     addSnapshot(request.principal());
     return new SnapshotReader(
         logReader,
@@ -206,7 +219,9 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     // The connection must exist before the visible position is read, so that a query cannot reach
     // a restarted server that is behind that position.
     try (Connection connection = connections.getConnection()) {
+      long releaseCount = watermarks.quarantine().getReleaseCount();
       RowChunk chunk = scan.scanner.scanChunk(connection);
+      checkQuarantine(scan.tableFilter, releaseCount);
       if (chunk != null) {
         scan.lastRowCount = chunk.rows().size();
         scan.lastByteCount = chunk.countBytes();
@@ -233,6 +248,20 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
       result.completeExceptionally(e);
     } finally {
       RowSizeGuard.finishQuery();
+    }
+  }
+
+  /**
+   * Throws on a replica if a selected table may have been quarantined since {@code releaseCount}.
+   */
+  private void checkQuarantine(Predicate<TableName> tableFilter, long releaseCount) {
+    QuarantineSet quarantine = watermarks.quarantine();
+    boolean isQuarantined =
+        quarantine.getState().marks().keySet().stream()
+            .anyMatch(tableFilter.or(QuarantineState.ALL_TABLES::equals));
+    if ((isQuarantined || quarantine.getReleaseCount() != releaseCount)
+        && !watermarks.isPrimary()) {
+      throw QuarantinedException.createError("a table of the snapshot");
     }
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.change.RowImage;
@@ -14,8 +15,10 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -166,12 +169,24 @@ final class EventTail implements DecodedTransactionSource {
     EncodedBatch batch = BatchEncoder.encode(events, reader.getEndToken(), EventFormat.BINARY);
     entry.batchesByFormat.set(Entry.getIndex(EventFormat.BINARY), batch);
     if (transaction.getKind() != TransactionKind.DDL) {
-      entry.decoded = new DecodedTransaction(entry.position, collectRowImages(changes));
+      entry.decoded =
+          new DecodedTransaction(
+              entry.position, collectRowImages(changes), collectCascadeTables(changes));
     }
     long imageBytes =
         batch.getRetainedBytes()
             + (long) TransactionEventReader.CHANGE_OVERHEAD_BYTES * changes.size();
     addRetainedBytes(entry, batch.getRetainedBytes() + imageBytes);
+  }
+
+  private static Set<TableName> collectCascadeTables(List<Change> changes) {
+    Set<TableName> tables = new HashSet<>();
+    for (Change change : changes) {
+      if (change.operation() == Operation.CASCADE) {
+        tables.add(change.table());
+      }
+    }
+    return tables;
   }
 
   private static List<RowImage> collectRowImages(List<Change> changes) {

@@ -6,6 +6,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.ValueReader;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +39,24 @@ public record QuarantineState(Map<TableName, QuarantineMark> marks, @Nullable St
     Map<TableName, QuarantineMark> allMarks = new HashMap<>(marks);
     other.marks.forEach((table, mark) -> allMarks.merge(table, mark, QuarantineMark::merge));
     return new QuarantineState(allMarks, cloneReason == null ? other.cloneReason : cloneReason);
+  }
+
+  /**
+   * Returns the sorted names of the quarantined tables, with {@code *.*} for {@link #ALL_TABLES}.
+   */
+  public List<String> listTableNames() {
+    return marks.keySet().stream()
+        .sorted()
+        .map(table -> table.equals(ALL_TABLES) ? "*.*" : table.toString())
+        .toList();
+  }
+
+  /** Returns a short suffix for a node's status line, which is empty for {@link #EMPTY}. */
+  public String describe() {
+    List<String> names = listTableNames();
+    return (names.isEmpty() ? "" : "; quarantined: " + names.get(0))
+        + (names.size() > 1 ? " and " + (names.size() - 1) + " more" : "")
+        + (cloneReason == null ? "" : "; needs a clone: " + cloneReason);
   }
 
   /** Returns the versioned binary form. It omits the positions, which change with every cause. */

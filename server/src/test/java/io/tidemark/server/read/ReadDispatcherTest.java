@@ -5,16 +5,24 @@ import static io.tidemark.server.read.TestShard.SCHEMA;
 import static io.tidemark.server.read.TestShard.TABLE;
 import static io.tidemark.server.read.TestShard.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.watermark.QuarantineReason;
+import io.tidemark.server.watermark.QuarantinedException;
 import io.tidemark.server.watermark.Watermarks;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadDispatcherTest {
   private final TestShard shard = new TestShard();
@@ -52,6 +60,77 @@ class ReadDispatcherTest {
     assertThat(result).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
     IntStream.range(0, 200).forEach(index -> shard.commitChange("later", 3));
     assertThat(watermarks.isVisibleExpedited()).isFalse();
+  }
+
+  @Test
+  void quarantinedReplicaAnswersOnlyRowsOfLaterEvents() {
+    long position = shard.commitChange("old", 1);
+    markTable(position);
+    assertQuarantined(submitRead(position, 1));
+    assertThat(shard.loads).isEmpty();
+
+    position = shard.commitChange("new", 1);
+    assertThat(submitRead(position, 1)).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
+    assertQuarantined(submitRead(position, 1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quarantineDuringQueryDiscardsItsResult(boolean isLifted) {
+    CompletableFuture<Row> result = submitRead(0, 1);
+    markTable(0);
+    if (isLifted) {
+      watermarks.quarantine().liftMarks(List.of(TABLE), 0);
+    }
+    completeLoad();
+    assertQuarantined(result);
+    assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
+  }
+
+  @Test
+  void replicaAnswersAllButTheQuarantinedKeys() {
+    markTable(0);
+    watermarks.quarantine().narrowToKeys(TABLE, Set.copyOf(createKeys(2)), 0);
+    assertQuarantined(submitRead(0, 1, 2));
+    CompletableFuture<Row> result = submitRead(0, 1);
+    completeLoad();
+    assertThat(result).isCompletedWithValue(null);
+  }
+
+  @Test
+  void quarantinedPrimaryAnswersWithoutCaching() {
+    markTable(0);
+    shard.servingState.update(NodeRole.PRIMARY, true);
+    CompletableFuture<Row> result = submitRead(0, 1);
+    completeLoad();
+    assertThat(result).isCompletedWithValue(null);
+
+    shard.servingState.update(NodeRole.REPLICA, true);
+    assertQuarantined(submitRead(0, 1));
+  }
+
+  @Test
+  void cascadeEventInvalidatesCachedRowsAndRunningQueries() {
+    long position = shard.commitChange("old", 1);
+    submitRead(position, 2);
+    position = shard.logCascade();
+    watermarks.primaryVisible().advance(position);
+    completeLoad();
+    assertThat(shard.reader.tryRead(position, TABLE, createKeys(1))).isNull();
+    assertThat(shard.reader.tryRead(position, TABLE, createKeys(2))).isNull();
+  }
+
+  private void markTable(long position) {
+    watermarks.quarantine().markTables(List.of(TABLE), QuarantineReason.COMPARISON, position);
+  }
+
+  private void completeLoad() {
+    shard.completeLoad(shard.loads.remove(), watermarks.visible().get());
+    channel.runPendingTasks();
+  }
+
+  private static void assertQuarantined(CompletableFuture<Row> result) {
+    assertThatThrownBy(() -> result.getNow(null)).matches(QuarantinedException::isCauseOf);
   }
 
   /** Returns the future row of the first id. */

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -124,6 +125,13 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
     states.add(Map.of());
     watermarks.durable().advance(states.size() - 1);
     return states.size() - 1;
+  }
+
+  /** Logs a transaction that removes every row, and has only a cascade event for that. */
+  public synchronized long logCascade() {
+    long position = states.size();
+    transactions.put(position, new DecodedTransaction(position, List.of(), Set.of(TABLE)));
+    return logTruncate();
   }
 
   public Row[] getRows(long position, List<Key> keys) {

@@ -1,0 +1,98 @@
+package io.tidemark.server.read;
+
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.ValueKind;
+import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.watermark.QuarantineMark;
+import io.tidemark.server.watermark.QuarantineSet;
+import io.tidemark.server.watermark.QuarantinedException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses the queries and waits that a replica's quarantined tables could make wrong. Thread-safe.
+ */
+final class QuarantineGate {
+  private final ShardCopy copy;
+  private final QuarantineSet quarantine;
+
+  QuarantineGate(ShardCopy copy) {
+    this.copy = copy;
+    quarantine = copy.watermarks().quarantine();
+  }
+
+  /**
+   * Throws if this copy's MySQL must not be offered for SQL. Call it after reading {@code visible}.
+   */
+  void checkWait() {
+    if (!quarantine.isEmpty() && !isPrimary()) {
+      // The API key need not allow the table, so the error does not name it.
+      throw QuarantinedException.createError("a table");
+    }
+  }
+
+  /**
+   * Throws if a query of {@code keys} is futile, and returns the argument for {@link #checkResult}.
+   */
+  long checkQuery(TableName table, List<Key> keys) {
+    long releaseCount = quarantine.getReleaseCount();
+    Set<Key> quarantinedKeys = findQuarantinedKeys(table);
+    if (quarantinedKeys != null && keys.stream().anyMatch(quarantinedKeys::contains)) {
+      throw createRowError(table);
+    }
+    return releaseCount;
+  }
+
+  /** Throws if any of {@code rows} may have been quarantined since {@link #checkQuery}. */
+  void checkResult(List<Key> keys, RowSet rows, long releaseCount) {
+    TableName table = rows.schema().getTable();
+    Set<Key> quarantinedKeys = findQuarantinedKeys(table);
+    for (int index = 0; quarantinedKeys != null && index < keys.size(); index++) {
+      Row row = rows.rows()[index];
+      // Under a collation, an absent key can equal a quarantined one that has other bytes.
+      boolean isAmbiguous =
+          row == null
+              && !hasOnlyIntegerKeys(rows)
+              && rows.cachePolicy() != CachePolicy.ROWS_AND_ABSENCE;
+      if (isAmbiguous
+          || quarantinedKeys.contains(
+              row == null ? rows.schema().normalizeKey(keys.get(index)) : row.getKey())) {
+        throw createRowError(table);
+      }
+    }
+    if (quarantine.getReleaseCount() != releaseCount && !isPrimary()) {
+      throw createRowError(table);
+    }
+  }
+
+  /** Returns null if {@code table} is not quarantined, and throws if all of its rows are. */
+  private @Nullable Set<Key> findQuarantinedKeys(TableName table) {
+    QuarantineMark mark = quarantine.findMark(table);
+    if (mark == null || isPrimary()) {
+      return null;
+    }
+    if (mark.keys() == null) {
+      throw QuarantinedException.createError("table " + table);
+    }
+    return mark.keys();
+  }
+
+  private static boolean hasOnlyIntegerKeys(RowSet rows) {
+    return rows.schema().getPrimaryKeyColumns().stream()
+        .allMatch(column -> column.type().getValueKind() == ValueKind.INTEGER);
+  }
+
+  private static TidemarkException createRowError(TableName table) {
+    return QuarantinedException.createError("a requested row of table " + table);
+  }
+
+  private boolean isPrimary() {
+    return copy.getRole() == NodeRole.PRIMARY;
+  }
+}
