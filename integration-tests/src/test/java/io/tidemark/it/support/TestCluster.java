@@ -16,6 +16,7 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigValue;
+import io.tidemark.server.config.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -194,11 +195,11 @@ public final class TestCluster implements AutoCloseable {
 
   /** Connects to {@code host:port} with the application's account, over TLS. */
   public Connection openConnection(String mysqlAddress) throws SQLException {
-    ClientConfig.MysqlAccount account = getClientConfig().mysql();
+    Credentials credentials = Credentials.load(getConfig().credentialsDirectory());
     return DriverManager.getConnection(
         "jdbc:mysql://" + mysqlAddress + "/?sslMode=REQUIRED&socketTimeout=" + TIMEOUT.toMillis(),
-        account.user(),
-        account.password());
+        credentials.applicationUser(),
+        credentials.applicationPassword());
   }
 
   /** Runs {@code statements} in order on one new connection to the primary of {@code shard}. */
