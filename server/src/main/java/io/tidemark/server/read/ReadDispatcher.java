@@ -1,6 +1,5 @@
 package io.tidemark.server.read;
 
-import io.tidemark.testkit.history.HistoryRecord.Read;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.ErrorCode;
