@@ -51,6 +51,11 @@ record LocalNodeControl(
   }
 
   @Override
+  public CompletableFuture<String> forceSwitchover(String targetNodeId) {
+    return roles.forceSwitchover(targetNodeId);
+  }
+
+  @Override
   public void forceRecover() {
     consensus.forceRecover();
   }

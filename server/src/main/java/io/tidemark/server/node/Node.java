@@ -99,7 +99,7 @@ public final class Node implements AutoCloseable {
                     admin.getKeyStore()),
                 registry));
     SupervisedMysql mysql =
-        new SupervisedMysql(config, settings.role(), consensus.getLog(), watermarks, registry);
+        new SupervisedMysql(config, settings.role(), consensus, watermarks, registry);
     components.push(mysql::shutDown);
     RoleContext roleContext =
         new RoleContext(

@@ -31,13 +31,22 @@ final class Cloning implements RoleState {
     return new Cloning(context, reason);
   }
 
-  /** Finds a serving peer from whose position the local log continues. Prefers a replica. */
+  /**
+   * Finds a serving peer from whose position the local log continues. Prefers the least quarantined
+   * copy and then a replica, unless the clone must make this copy equal to the primary.
+   */
   static Optional<PeerStatus> findDonor(RoleContext context) {
     long minPosition = context.getLog().getFirstPosition() - 1;
+    Comparator<PeerStatus> replicaFirst =
+        Comparator.comparing(peer -> peer.role() == NodeRole.PRIMARY);
+    boolean needsPrimary = context.watermarks().quarantine().getState().cloneReason() != null;
     return context
         .listReachablePeers()
         .filter(peer -> peer.role().isServing() && peer.visiblePosition() >= minPosition)
-        .min(Comparator.comparing(peer -> peer.role() == NodeRole.PRIMARY));
+        .min(
+            needsPrimary
+                ? replicaFirst.reversed()
+                : Comparator.comparingInt(QuarantineRank::getPeerRank).thenComparing(replicaFirst));
   }
 
   @Override

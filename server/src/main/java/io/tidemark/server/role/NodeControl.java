@@ -15,6 +15,12 @@ public interface NodeControl {
    */
   CompletableFuture<String> switchOver(@Nullable String targetNodeId);
 
+  /**
+   * Like {@link #switchOver}, but also to a replica that has more quarantined tables than this
+   * node.
+   */
+  CompletableFuture<String> forceSwitchover(String targetNodeId);
+
   /** Ends recovery without a report from every peer. This can lose acknowledged writes. */
   void forceRecover();
 }

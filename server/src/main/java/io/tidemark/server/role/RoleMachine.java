@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * Stopped -> (initialize | rewind) -> start -> Verifying -> CatchingUp -> Replica
  * Replica -> Promoting -> RestoringPrimaryState -> Primary -> SteppingDown -> Replica
- * Verifying -> Cloning -> Stopped
+ * (Verifying | Replica) -> Cloning -> Stopped
  * any failure -> (Unresponsive | Draining) -> kill MySQL -> Stopped
  * </pre>
  */
@@ -34,6 +34,7 @@ public final class RoleMachine {
 
   private final RoleContext context;
   private final ServingState servingState;
+  private final CloneScheduler cloneScheduler;
   private volatile RoleState state;
   private volatile @Nullable Switchover switchover;
   private Deadline leaderDeadline;
@@ -45,6 +46,8 @@ public final class RoleMachine {
   public RoleMachine(RoleContext context, ServingState servingState) {
     this.context = context;
     this.servingState = servingState;
+    cloneScheduler = new CloneScheduler(context);
+    QuarantineRank.startReporting(context);
     state = new Stopped(context, "the node is starting", Duration.ZERO);
     leaderDeadline = context.startDeadline(Duration.ZERO);
   }
@@ -54,6 +57,7 @@ public final class RoleMachine {
     RoleState previous = state;
     try {
       state = state.runStep();
+      state = cloneScheduler.runStep(state);
       Switchover request = switchover;
       if (request != null && !request.getResult().isDone()) {
         state = request.runStep(state);
@@ -70,9 +74,22 @@ public final class RoleMachine {
   }
 
   /** See {@link NodeControl#switchOver}. */
-  public synchronized CompletableFuture<String> requestSwitchover(@Nullable String targetNodeId) {
+  public CompletableFuture<String> requestSwitchover(@Nullable String targetNodeId) {
+    return startSwitchover(new Switchover(context, targetNodeId, Switchover.Mode.SAFE));
+  }
+
+  /** See {@link NodeControl#forceSwitchover}. */
+  public CompletableFuture<String> forceSwitchover(String targetNodeId) {
+    return startSwitchover(new Switchover(context, targetNodeId, Switchover.Mode.FORCED));
+  }
+
+  CompletableFuture<String> requestShutdownSwitchover() {
+    return startSwitchover(new Switchover(context, null, Switchover.Mode.SHUTDOWN));
+  }
+
+  private synchronized CompletableFuture<String> startSwitchover(Switchover request) {
     Switchover current = switchover;
-    Switchover request = new Switchover(context, targetNodeId);
+
     if (current == null || current.getResult().isDone()) {
       switchover = request;
     } else {

@@ -56,6 +56,13 @@ public final class RoleThread implements AutoCloseable {
     return result;
   }
 
+  /** See {@link NodeControl#forceSwitchover}. */
+  public CompletableFuture<String> forceSwitchover(String targetNodeId) {
+    CompletableFuture<String> result = machine.forceSwitchover(targetNodeId);
+    wakeUp();
+    return result;
+  }
+
   public String describe() {
     return machine.describe();
   }
@@ -82,7 +89,7 @@ public final class RoleThread implements AutoCloseable {
   public void close() throws InterruptedException {
     if (servingState.getRole() == NodeRole.PRIMARY) {
       try {
-        switchOver(null).get();
+        machine.requestShutdownSwitchover().get();
       } catch (ExecutionException e) {
         LOGGER.info("Stopping without a successor: {}", e.getMessage());
       }

@@ -3,8 +3,10 @@ package io.tidemark.server.role;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.PeerStatus;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,17 +18,33 @@ final class Switchover {
   /** Writes stop only when the target is at most about this far behind. */
   private static final Duration MAX_TARGET_LAG = Duration.ofMillis(250);
 
+  /** What happens while the target has more quarantined tables than the primary. */
+  enum Mode {
+    /** Waits for their repair, and fails after the timeout. */
+    SAFE,
+
+    /** Waits for their repair, and proceeds after the timeout, because the primary stops anyway. */
+    SHUTDOWN,
+
+    /** Proceeds at once. */
+    FORCED
+  }
+
   private final RoleContext context;
+  private final Mode mode;
   private final @Nullable String requestedId;
   private final CompletableFuture<String> result = new CompletableFuture<>();
-  private final Deadline deadline;
+  private Deadline deadline;
   private Deadline lagDeadline;
   private long awaitedPosition;
+  private boolean isAwaitingRepair;
   private boolean hasTransferred;
 
-  Switchover(RoleContext context, @Nullable String requestedId) {
+  Switchover(RoleContext context, @Nullable String requestedId, Mode mode) {
+    this.mode = mode;
     this.context = context;
     this.requestedId = requestedId;
+    isAwaitingRepair = mode != Mode.FORCED;
     deadline = context.startDeadline(TIMEOUT);
     lagDeadline = context.startDeadline(Duration.ZERO);
   }
@@ -51,17 +69,27 @@ final class Switchover {
     }
     Optional<PeerStatus> target =
         requestedId == null
-            ? context.findMostCurrentReplica()
+            ? context
+                .listReplicas()
+                .min(
+                    Comparator.comparingInt(QuarantineRank::getPeerRank)
+                        .thenComparingLong(peer -> -peer.visiblePosition()))
             : context.listReplicas().filter(peer -> peer.nodeId().equals(requestedId)).findAny();
     if (target.isEmpty()) {
       fail(
           requestedId == null
               ? "no replica is reachable"
               : requestedId + " is not a reachable replica");
+    } else if (isAwaitingRepair
+        && QuarantineRank.getPeerRank(target.get()) > QuarantineRank.getLocalRank(context)) {
+      checkRepairTimeout(target.get());
     } else if (deadline.hasPassed()) {
       fail("replica " + target.get().nodeId() + " is too far behind");
     } else if (isCurrent(target.get())) {
       hasTransferred = true;
+      if (!isAwaitingRepair) {
+        announceForcedTarget(target.get().nodeId());
+      }
       return primary.switchOver(target.get().nodeId());
     }
     return state;
@@ -76,6 +104,26 @@ final class Switchover {
     context.database().setOffline(false);
   }
 
+  private void checkRepairTimeout(PeerStatus target) {
+    if (deadline.hasPassed() && mode == Mode.SHUTDOWN) {
+      isAwaitingRepair = false;
+      deadline = context.startDeadline(TIMEOUT);
+    } else if (deadline.hasPassed()) {
+      fail(
+          "replica "
+              + target.nodeId()
+              + " has quarantined tables or needs a clone; wait until `status` shows neither");
+    }
+  }
+
+  private void announceForcedTarget(String targetId) {
+    Consensus consensus = context.consensus();
+    consensus.setLocalAttribute(QuarantineHandover.FORCED_TARGET_ATTRIBUTE, targetId);
+    result.whenComplete(
+        (primaryId, failure) ->
+            consensus.setLocalAttribute(QuarantineHandover.FORCED_TARGET_ATTRIBUTE, ""));
+  }
+
   private boolean isCurrent(PeerStatus target) {
     if (lagDeadline.hasPassed()) {
       awaitedPosition = context.getLog().getLastPosition();
@@ -85,6 +133,10 @@ final class Switchover {
   }
 
   private void awaitNewPrimary(RoleState state) throws DatabaseException {
+    if (state instanceof Primary) {
+      fail("leadership returned to " + context.nodeId());
+      return;
+    }
     Optional<String> primaryId =
         context
             .listReachablePeers()

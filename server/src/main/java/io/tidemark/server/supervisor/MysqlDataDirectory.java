@@ -96,21 +96,31 @@ public final class MysqlDataDirectory {
     deleteStagingDirectory();
   }
 
-  /** Deletes the data if the disk cannot hold a second copy of the same size. */
-  void deleteUnlessCopyFits() throws IOException {
+  /**
+   * Moves the data to {@code mysql-preserved}, where it replaces any earlier data, for an operator.
+   */
+  void preserveData() throws IOException {
+    Path preserved = path.resolveSibling("mysql-preserved");
+    DurableFiles.deleteRecursively(preserved);
+    DurableFiles.rename(path, preserved);
+    LOGGER.error(
+        "Kept the replaced data in {}, because it may have rows that the clone lacks", preserved);
+  }
+
+  /** Returns whether the disk can hold a second copy of the same size. */
+  boolean hasSpaceForCopy() throws IOException {
     if (!Files.exists(path)) {
-      return;
+      return true;
     }
     long sizeBytes;
     try (Stream<Path> files = Files.walk(path)) {
       sizeBytes = files.mapToLong(file -> file.toFile().length()).sum();
     }
-    if (getFreeBytes() < sizeBytes) {
-      delete();
-    }
+    return getFreeBytes() >= sizeBytes;
   }
 
-  private void delete() throws IOException {
+  /** Deletes the data. The staging directory must exist. */
+  void delete() throws IOException {
     if (Files.exists(path)) {
       Path discarded = stagingDirectory.resolve("discarded");
       DurableFiles.rename(path, discarded);

@@ -26,6 +26,7 @@ import io.tidemark.server.apply.XaTranslator;
 import io.tidemark.server.capture.BinlogCapture;
 import io.tidemark.server.capture.BinlogRewinder;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.role.Database;
@@ -33,6 +34,7 @@ import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.role.RoleSettings;
 import io.tidemark.server.security.CertificateFiles;
+import io.tidemark.server.watermark.QuarantineState;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,6 +69,7 @@ public final class SupervisedMysql implements Database {
   private final Duration timeout;
   private final Duration visibilityInterval;
   private final MysqlDataDirectory directory;
+  private final QuarantineFile quarantineFile;
   private final AdminSession session;
   private final MysqlAdmin admin;
   private final ApplierMonitor applier;
@@ -84,18 +87,19 @@ public final class SupervisedMysql implements Database {
   public SupervisedMysql(
       NodeConfig node,
       RoleSettings settings,
-      CommittedLog log,
+      Consensus consensus,
       Watermarks watermarks,
       MeterRegistry registry)
       throws IOException {
     this.node = node;
-    this.log = log;
+    this.log = consensus.getLog();
     this.watermarks = watermarks;
     this.registry = registry;
     config = MysqlConfigs.createServerConfig(node);
     timeout = settings.mysqlTimeout();
     visibilityInterval = settings.visibilityInterval();
     directory = new MysqlDataDirectory(node.self().dataDirectory());
+    quarantineFile = new QuarantineFile(directory.getPath(), watermarks.quarantine(), consensus);
     session = new AdminSession(config.getNodeEndpoint());
     admin = new MysqlAdmin(session);
     scheduledEvents = new ScheduledEvents(session);
@@ -176,7 +180,15 @@ public final class SupervisedMysql implements Database {
           Path staging = directory.createStagingDirectory();
           MysqlProcess.initialize(config, staging.resolve("recipient"));
           MysqlProcess recipient = startProcess(staging.resolve("recipient"));
-          directory.deleteUnlessCopyFits();
+          QuarantineState earlierMarks = quarantineFile.fetchState(donorId);
+          if (!directory.hasSpaceForCopy()) {
+            if (mustPreserveData(earlierMarks)) {
+              throw new IOException(
+                  directory.getPath()
+                      + " may have rows that the donor lacks, and the disk cannot hold both copies");
+            }
+            directory.delete();
+          }
           try (AdminSession cloneSession = new AdminSession(getEndpoint())) {
             new MysqlAdmin(cloneSession)
                 .cloneInstance(
@@ -187,8 +199,22 @@ public final class SupervisedMysql implements Database {
                     staging.resolve("clone"));
           }
           recipient.kill();
+          // The copy's position lies between the two states, so it needs the marks of both.
+          QuarantineState marks = earlierMarks.merge(quarantineFile.fetchState(donorId));
+          QuarantineFile.writeState(staging.resolve("clone"), marks);
+          if (mustPreserveData(marks)) {
+            directory.preserveData();
+          }
           directory.replaceWith(staging.resolve("clone"), newState);
+          quarantineFile.loadState(Long.MAX_VALUE);
         });
+  }
+
+  private boolean mustPreserveData(QuarantineState donorState) throws IOException {
+    DatabaseState state = directory.readState();
+    return state != null
+        && state.origin() == DatabaseState.Origin.JOINED
+        && quarantineFile.mayHaveBetterRowsThan(donorState);
   }
 
   private MysqlProcess startProcess(Path dataDirectory) throws IOException, InterruptedException {
@@ -298,6 +324,7 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public void startTracking() throws DatabaseException {
+    run("loading the quarantine marks", () -> quarantineFile.loadState(log.getLastPosition()));
     run("restoring lost GTIDs", () -> BinlogRewinder.restoreLostGtids(admin, log));
     tracker =
         call(

@@ -31,6 +31,11 @@ public final class QuarantineSet {
     void write(byte[] encodedState) throws IOException;
   }
 
+  /** Reads the stored state. */
+  public interface Loader {
+    QuarantineState read() throws IOException;
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(QuarantineSet.class);
 
   private final List<Runnable> invalidationListeners = new CopyOnWriteArrayList<>();
@@ -42,7 +47,8 @@ public final class QuarantineSet {
   /**
    * Replaces the state by that of a data directory, and stores later changes in {@code newStore}.
    */
-  public synchronized void restoreState(QuarantineState storedState, Store newStore) {
+  public synchronized void restoreState(Loader loader, Store newStore) throws IOException {
+    QuarantineState storedState = loader.read();
     store = newStore;
     releaseCount.incrementAndGet();
     publishState(storedState);

@@ -73,7 +73,7 @@ class MysqlDataDirectoryTest {
     Files.createFile(directory.createStagingDirectory().resolve("partial.ibd"));
 
     assertThat(directory.createStagingDirectory()).isEmptyDirectory();
-    directory.deleteUnlessCopyFits();
+    assertThat(directory.hasSpaceForCopy()).isTrue();
     assertThat(data).hasContent("rows");
   }
 

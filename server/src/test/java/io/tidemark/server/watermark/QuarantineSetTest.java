@@ -38,9 +38,9 @@ class QuarantineSetTest {
   }
 
   @Test
-  void storesEveryChangeExceptLaterPositions() {
+  void storesEveryChangeExceptLaterPositions() throws IOException {
     List<byte[]> writes = new ArrayList<>();
-    quarantine.restoreState(QuarantineState.EMPTY, writes::add);
+    quarantine.restoreState(() -> QuarantineState.EMPTY, writes::add);
     quarantine.markTables(TABLES, QuarantineReason.COMPARISON, 5);
     quarantine.markTables(TABLES, QuarantineReason.COMPARISON, 6);
     quarantine.narrowToKeys(TABLE, Set.of(Key.of(1, "a"), Key.of(2, "")), 6);
@@ -50,10 +50,10 @@ class QuarantineSetTest {
   }
 
   @Test
-  void failedWriteLeavesTheMark() {
+  void failedWriteLeavesTheMark() throws IOException {
     quarantine.markTables(TABLES, QuarantineReason.COMPARISON, 5);
     quarantine.restoreState(
-        quarantine.getState(),
+        quarantine::getState,
         encodedState -> {
           throw new IOException("disk full");
         });

@@ -1,0 +1,40 @@
+package io.tidemark.server.role;
+
+import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.watermark.QuarantineState;
+
+/**
+ * Orders the copies of a shard by how much of them is quarantined. A lower rank is better, and 0
+ * means that nothing is. Stateless.
+ */
+public final class QuarantineRank {
+  private static final String ATTRIBUTE = "quarantine_rank";
+  private static final int CLONE_WEIGHT = 1 << 24;
+
+  private QuarantineRank() {}
+
+  /** Returns whether {@code peer} runs a release that quarantines tables. */
+  public static boolean isReportedBy(PeerStatus peer) {
+    return peer.attributes().containsKey(ATTRIBUTE);
+  }
+
+  /** Reports the local rank to the peers, from now on before each change of it takes effect. */
+  static void startReporting(RoleContext context) {
+    Runnable reporter =
+        () ->
+            context
+                .consensus()
+                .setLocalAttribute(ATTRIBUTE, Integer.toString(getLocalRank(context)));
+    context.watermarks().quarantine().addChangeListener(reporter);
+    reporter.run();
+  }
+
+  static int getLocalRank(RoleContext context) {
+    QuarantineState state = context.watermarks().quarantine().getState();
+    return state.marks().size() + (state.cloneReason() == null ? 0 : CLONE_WEIGHT);
+  }
+
+  static int getPeerRank(PeerStatus peer) {
+    return Integer.parseInt(peer.attributes().getOrDefault(ATTRIBUTE, "0"));
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.server.supervisor;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.log.store.LogFiles;
+import io.tidemark.server.role.QuarantineRank;
+import io.tidemark.server.watermark.QuarantineMark;
+import io.tidemark.server.watermark.QuarantineReason;
+import io.tidemark.server.watermark.QuarantineSet;
+import io.tidemark.server.watermark.QuarantineState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Keeps the {@link QuarantineSet} in the MySQL data directory, and copies it with a clone.
+ * Thread-safe.
+ */
+final class QuarantineFile {
+  private static final String FILE_NAME = "tidemark.quarantine";
+  private static final String SERVICE_NAME = "quarantine";
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Path file;
+  private final QuarantineSet quarantine;
+  private final Consensus consensus;
+
+  /** Loads the marks, which no comparison lifts until {@link #loadState} is called again. */
+  QuarantineFile(Path dataDirectory, QuarantineSet quarantine, Consensus consensus)
+      throws IOException {
+    this.file = dataDirectory.resolve(FILE_NAME);
+    this.quarantine = quarantine;
+    this.consensus = consensus;
+    loadState(Long.MAX_VALUE);
+    consensus.registerService(
+        SERVICE_NAME,
+        (peerId, request) ->
+            CompletableFuture.completedFuture(quarantine.getState().toByteArray()));
+  }
+
+  /** Loads the marks of the current data, none of whose causes is after {@code lastPosition}. */
+  void loadState(long lastPosition) throws IOException {
+    quarantine.restoreState(
+        () -> readState(lastPosition), state -> LogFiles.writeEnvelope(file, state));
+  }
+
+  /** Returns the current state of {@code donorId}. Blocks. */
+  QuarantineState fetchState(String donorId) throws ExecutionException, InterruptedException {
+    if (consensus.getPeers().stream()
+        .noneMatch(peer -> peer.nodeId().equals(donorId) && QuarantineRank.isReportedBy(peer))) {
+      return QuarantineState.EMPTY;
+    }
+    return QuarantineState.fromByteArray(
+        consensus.sendRequest(donorId, SERVICE_NAME, new byte[0], REQUEST_TIMEOUT).get(), 0);
+  }
+
+  /**
+   * Returns whether the local data may hold the only right version of rows that a clone replaces.
+   */
+  boolean mayHaveBetterRowsThan(QuarantineState donorState) {
+    Map<TableName, QuarantineMark> marks = quarantine.getState().marks();
+    return !marks.keySet().containsAll(donorState.marks().keySet())
+        || marks.values().stream().anyMatch(mark -> mark.keys() != null);
+  }
+
+  static void writeState(Path dataDirectory, QuarantineState state) throws IOException {
+    LogFiles.writeEnvelope(dataDirectory.resolve(FILE_NAME), state.toByteArray());
+  }
+
+  private QuarantineState readState(long position) throws IOException {
+    if (!Files.exists(file)) {
+      return QuarantineState.EMPTY;
+    }
+    ByteBuffer content = LogFiles.readEnvelope(file);
+    if (content == null) {
+      var mark =
+          new QuarantineMark(Set.of(QuarantineReason.APPLIER_FAILURE), position, null, false);
+      return new QuarantineState(Map.of(QuarantineState.ALL_TABLES, mark), file + " is corrupt");
+    }
+    return QuarantineState.fromByteArray(
+        ByteBufUtil.getBytes(Unpooled.wrappedBuffer(content)), position);
+  }
+}
