@@ -103,6 +103,8 @@ public final class BenchCommand extends BaseCommand {
 
   private void runLocally(ClientConfig config, LoadSettings settings, int threadCount)
       throws IOException, InterruptedException {
+    checkUsage(
+        historyFile == null || settings.traffic().isEmpty(), "--history excludes --workload mixed");
     try (HistoryWriter history = historyFile == null ? null : new HistoryWriter(historyFile);
         LocalWorker worker = new LocalWorker(config, WorkerRole.BOTH, threadCount, clock, history);
         LoadRun run = new LoadRun(config, settings, List.of(worker), clock, history)) {

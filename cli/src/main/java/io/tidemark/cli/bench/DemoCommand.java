@@ -165,6 +165,7 @@ public final class DemoCommand extends BaseCommand {
     LoadSettings settings =
         new LoadSettings(
             workload,
+            Set.of(),
             List.of((double) ratePerSecond),
             1,
             0,

@@ -1,6 +1,7 @@
 package io.tidemark.cli.bench;
 
 import io.tidemark.testkit.load.LoadSettings;
+import io.tidemark.testkit.workload.Traffic;
 import io.tidemark.testkit.workload.WorkloadKind;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +57,14 @@ final class LoadOptions {
       defaultValue = "orders",
       description = "One of: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
   private WorkloadKind workload;
+
+  @Option(
+      names = "--traffic",
+      paramLabel = "PART",
+      split = ",",
+      description =
+          "The parts of --workload mixed, from: ${COMPLETION-CANDIDATES}. Default: cascades to replay.")
+  private Set<Traffic> traffic = new TreeSet<>();
 
   @Option(
       names = "--orders",
@@ -139,6 +148,7 @@ final class LoadOptions {
     }
     return new LoadSettings(
         workload,
+        workload == WorkloadKind.MIXED && traffic.isEmpty() ? Traffic.DEFAULTS : traffic,
         rates,
         consumerCount,
         warmup.toMillis(),

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code bench}, {@code bench-worker} and {@code verify} against a cluster of two shards. */
 class BenchIT {
@@ -77,10 +79,41 @@ class BenchIT {
     assertThat(report.at("/settings/keys_only").asBoolean()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"--seed=1", "--traffic=plain,bulk-transactions,long-alter,old-reads,replay"})
+  void checksEveryConsumerOfTheMixedWorkload(String option) throws Exception {
+    JsonNode report =
+        cluster
+            .runCommand(
+                "bench",
+                "--json",
+                "--workload=mixed",
+                "--shards=1",
+                "--rate=100",
+                "--consumers=6",
+                "--duration=2s",
+                "--warmup=0s",
+                "--orders=4000",
+                option)
+            .parseJson();
+
+    assertThat(report.get("wrong_count").asLong()).isZero();
+    for (String timer : List.of("read_back", "cold_read", "job_read_back", "replay_read_back")) {
+      assertThat(report.at("/" + timer + "_ms/count").asLong()).as(timer).isPositive();
+    }
+  }
+
   @Test
   void rejectsInvalidOptions() throws Exception {
     for (String option :
-        List.of("--rate=NaN", "--shards=3", "--duration=0s", "--workers=2", "--keys-only")) {
+        List.of(
+            "--rate=NaN",
+            "--shards=3",
+            "--duration=0s",
+            "--workers=2",
+            "--keys-only",
+            "--traffic=json")) {
       assertThat(cluster.runCommand("bench", option).exitStatus()).as(option).isEqualTo(2);
     }
   }

@@ -114,6 +114,7 @@ enum FaultProfile {
     }
     return new LoadSettings(
         WorkloadKind.SINGLE_ROW,
+        Set.of(),
         Collections.nCopies(SHARD_COUNT, PRODUCTION_RATE_PER_SECOND),
         small.consumerCount(),
         small.warmupMs(),

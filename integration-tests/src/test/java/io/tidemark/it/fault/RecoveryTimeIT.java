@@ -46,6 +46,7 @@ class RecoveryTimeIT {
     LoadSettings settings =
         new LoadSettings(
             WorkloadKind.SINGLE_ROW,
+            Set.of(),
             List.of(1458.0),
             4,
             0,

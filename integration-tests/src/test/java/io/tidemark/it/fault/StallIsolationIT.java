@@ -70,6 +70,7 @@ class StallIsolationIT {
     LoadSettings settings =
         new LoadSettings(
             WorkloadKind.SINGLE_ROW,
+            Set.of(),
             Collections.nCopies(SHARD_COUNT, 500.0),
             30,
             2000,

@@ -31,6 +31,8 @@ public final class LogAuditor {
   private final BitSet deliveredIds = new BitSet();
   private final List<Event> transaction = new ArrayList<>();
 
+  private int cascadeCount;
+
   /** Creates an auditor that looks up the rows of a write id in {@code writeSets}. */
   public LogAuditor(int shard, IntFunction<@Nullable WriteSet> writeSets, Violations violations) {
     this.shard = shard;
@@ -57,6 +59,14 @@ public final class LogAuditor {
     currentImages.put(event.row(), event.after());
   }
 
+  /**
+   * Applies a cascade event, which follows its transaction's row events and deletes {@code rows}.
+   */
+  public void addCascade(List<RowId> rows) {
+    cascadeCount++;
+    rows.forEach(row -> currentImages.put(row, null));
+  }
+
   /** Ends the sequence and returns its summary. */
   public LogSummary finishLog() {
     if (!transaction.isEmpty()) {
@@ -74,7 +84,7 @@ public final class LogAuditor {
     List<RowId> deleted = new ArrayList<>();
     for (int index = 0; index < transaction.size(); index++) {
       Event event = transaction.get(index);
-      if (event.index() != index || event.eventCount() != transaction.size()) {
+      if (event.index() != index || event.eventCount() != transaction.size() + cascadeCount) {
         violations.add(
             Promise.EVENT_ORDER,
             shard,
@@ -94,6 +104,7 @@ public final class LogAuditor {
       checkWrite((int) writeId, new WriteSet(written, deleted));
     }
     transaction.clear();
+    cascadeCount = 0;
   }
 
   private void checkWrite(int writeId, WriteSet actual) {

@@ -1,5 +1,7 @@
 package io.tidemark.testkit.load;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -9,6 +11,7 @@ import java.util.stream.Collectors;
  * The result of a run. Latencies and rates cover the measured time; counts and checks cover the
  * whole run. docs/benchmarking.md defines each field. Immutable.
  */
+@JsonPropertyOrder("warning")
 public record BenchReport(
     Percentiles readBackMs,
     Percentiles commitMs,
@@ -20,6 +23,9 @@ public record BenchReport(
     Percentiles eventMs,
     Percentiles commitServiceMs,
     Percentiles coldReadMs,
+    Percentiles jobReadBackMs,
+    Percentiles replayReadBackMs,
+    double hitRate,
     Counts counts,
     Map<String, Double> coresByRole,
     List<String> violations,
@@ -35,6 +41,7 @@ public record BenchReport(
       long events,
       long undeliveredEvents,
       long failedReads,
+      long primaryReads,
       long incompleteStreams,
       int comparedCopies,
       int measuredNodes) {}
@@ -55,15 +62,26 @@ public record BenchReport(
     return wrongCount == 0 && counts.incompleteStreams() == 0;
   }
 
+  /** Returns why the figures do not describe a healthy cluster, or the empty string. */
+  @JsonProperty("warning")
+  public String getWarning() {
+    return counts.failedReads() + counts.unsentWrites() + counts.primaryReads() == 0
+        ? ""
+        : "%d reads failed, %d writes were not sent and a primary answered %d reads"
+            .formatted(counts.failedReads(), counts.unsentWrites(), counts.primaryReads());
+  }
+
   /** Returns the main figures as lines of text. */
   public String formatText() {
-    return String.format(
+    return (getWarning().isEmpty() ? "" : "WARNING       " + getWarning() + "\n")
+        + String.format(
             Locale.ROOT,
             """
         commit        %s (%,.0f/s)
         event         %s
         read-back     %s (%,.0f/s)
-        worst shard   read-back p99 %.2f ms
+        %sworst shard   read-back p99 %.2f ms
+        cache hits    %.2f%% of the nodes' reads
         server cores  %.2f %s; %.2f cores of CPU steal
         writes        %,d acknowledged, %,d unknown, %,d unsent, %,d retries
         events        %,d delivered, %,d undelivered, %,d incomplete streams, %,d failed reads
@@ -74,7 +92,11 @@ public record BenchReport(
             eventMs,
             readBackMs,
             readBacksPerS,
+            formatOptionalLine("cold read", coldReadMs)
+                + formatOptionalLine("with jobs", jobReadBackMs)
+                + formatOptionalLine("replaying", replayReadBackMs),
             details.readBackMsByShard().stream().mapToDouble(Percentiles::p99).max().orElse(0),
+            hitRate * 100,
             serverCores,
             coresByRole,
             stealCores,
@@ -91,5 +113,9 @@ public record BenchReport(
         + violations.stream()
             .map(violation -> "  " + violation + "\n")
             .collect(Collectors.joining());
+  }
+
+  private static String formatOptionalLine(String label, Percentiles latencies) {
+    return latencies.count() == 0 ? "" : "%-14s%s\n".formatted(label, latencies);
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Token;
 import io.tidemark.testkit.history.HistoryRecord;
+import io.tidemark.testkit.workload.BenchSchema;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class ConsumerPool implements AutoCloseable {
   private final List<EventLoops> eventLoops = new ArrayList<>();
   private final List<TidemarkClient> clients = new ArrayList<>();
   private final List<ShardConsumer> shardConsumers = new ArrayList<>();
+  private final List<Runnable> replayStarters = new ArrayList<>();
   private final CompletableFuture<Void> subscriptionFailure = new CompletableFuture<>();
 
   ConsumerPool(RunContext context) {
@@ -69,20 +71,24 @@ final class ConsumerPool implements AutoCloseable {
               .toList();
       shardConsumers.addAll(handlers);
       startTokens.stream()
-          .collect(Collectors.groupingBy(token -> handlers.get(token.shard()).isKeysOnly()))
+          .collect(Collectors.groupingBy(token -> handlers.get(token.shard()).getSelection()))
           .forEach(
-              (keysOnly, tokens) -> {
-                var request = SubscriptionRequest.builder().keysOnly(keysOnly);
-                tokens.forEach(token -> request.shard(token.shard()).from(token));
-                Subscription subscription = client.subscribe(request.build());
-                subscription.setReadableListener(() -> dispatchBatches(subscription, handlers));
-                starts.add(subscription.whenStarted());
+              (selection, tokens) -> {
+                if (selection.kind() == ConsumerKind.REPLAY) {
+                  replayStarters.add(() -> openSubscription(client, selection, tokens, handlers));
+                } else {
+                  starts.add(openSubscription(client, selection, tokens, handlers));
+                }
               });
     }
     if (!awaitAll(starts, START_TIMEOUT)) {
       throw new IOException(
           "the consumers did not subscribe within " + START_TIMEOUT.toSeconds() + " s");
     }
+  }
+
+  void startReplays() {
+    replayStarters.forEach(Runnable::run);
   }
 
   /** Waits for the end markers, closes the clients and adds their results to {@code result}. */
@@ -99,6 +105,23 @@ final class ConsumerPool implements AutoCloseable {
     clients.clear();
     eventLoops.forEach(EventLoops::close);
     eventLoops.clear();
+  }
+
+  private CompletableFuture<Void> openSubscription(
+      TidemarkClient client,
+      ShardConsumer.Selection selection,
+      List<Token> tokens,
+      List<ShardConsumer> handlers) {
+    var request = SubscriptionRequest.builder().keysOnly(selection.keysOnly());
+    if (!context.settings().traffic().isEmpty()) {
+      String prefix = context.schema().database() + ".";
+      selection.kind().getTables().forEach(table -> request.table(prefix + table));
+      request.table(prefix + BenchSchema.MARKERS);
+    }
+    tokens.forEach(token -> request.shard(token.shard()).from(token));
+    Subscription subscription = client.subscribe(request.build());
+    subscription.setReadableListener(() -> dispatchBatches(subscription, handlers));
+    return subscription.whenStarted();
   }
 
   private void dispatchBatches(Subscription subscription, List<ShardConsumer> handlers) {

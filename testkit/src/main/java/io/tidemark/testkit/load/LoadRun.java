@@ -55,7 +55,7 @@ public final class LoadRun implements AutoCloseable {
         new ServerMetrics(
             new NodeHttp(config),
             shards.stream().flatMap(shard -> config.getNodes(shard).stream()).toList());
-    database = new RunDatabase(config);
+    database = new RunDatabase(config, settings.traffic());
   }
 
   /** Returns the run's tables. */
@@ -151,6 +151,7 @@ public final class LoadRun implements AutoCloseable {
       WorkerResult total, List<List<HistoryRecord.Copy>> copiesByShard) {
     Violations violations = new Violations();
     StreamDigest.checkAgreement(total.streamDigests(), violations);
+    StreamDigest.checkJobRows(total.streamDigests(), total.measurements(), violations);
     for (LogSummary summary : total.logSummaries()) {
       summary.checkOutcomes(
           Objects.requireNonNull(total.outcomesByShard().get(summary.shard())), violations);

@@ -2,6 +2,7 @@ package io.tidemark.testkit.load;
 
 import io.tidemark.protocol.Token;
 import io.tidemark.testkit.workload.BenchSchema;
+import io.tidemark.testkit.workload.Traffic;
 import io.tidemark.testkit.workload.Workload;
 import io.tidemark.testkit.workload.WorkloadKind;
 import java.text.NumberFormat;
@@ -16,6 +17,7 @@ import java.util.Set;
  * The parameters of a run. The constructor rejects invalid values with {@link
  * IllegalArgumentException}. Immutable.
  *
+ * @param traffic the parts of the mixed workload; empty for the other workloads
  * @param ratesPerSecond transactions per second for each shard, from shard 0
  * @param consumerCount consumers, each of which subscribes to all those shards
  * @param warmupMs the time under load before the measurement starts; answers are checked in it too
@@ -27,6 +29,7 @@ import java.util.Set;
  */
 public record LoadSettings(
     WorkloadKind workload,
+    Set<Traffic> traffic,
     List<Double> ratesPerSecond,
     int consumerCount,
     long warmupMs,
@@ -76,6 +79,12 @@ public record LoadSettings(
     checkRange("the number of orders", orderCount, 1, 10_000_000);
     checkRange("the key skew", keySkew, 0, 10);
     checkRange("the number of writers", writerCount, 1, 1000);
+    traffic = Set.copyOf(traffic);
+    if (traffic.isEmpty() == (workload == WorkloadKind.MIXED)) {
+      throw new IllegalArgumentException(
+          "the workload is %s and the traffic is %s; only %s has traffic parts, and at least one"
+              .formatted(workload, traffic, WorkloadKind.MIXED));
+    }
     if (keysOnly && (workload != WorkloadKind.SINGLE_ROW || coldReads != ColdReads.NONE)) {
       throw new IllegalArgumentException(
           "the workload is %s and cold reads are %s; keys-only events require %s and %s"
@@ -88,6 +97,7 @@ public record LoadSettings(
       int shardCount, double ratePerSecond, int consumerCount, Duration duration, long seed) {
     return new LoadSettings(
         WorkloadKind.ORDERS,
+        Set.of(),
         Collections.nCopies(shardCount, ratePerSecond),
         consumerCount,
         0,
@@ -113,7 +123,7 @@ public record LoadSettings(
 
   /** Returns the generator of this run's transactions. */
   public Workload createWorkload() {
-    return new Workload(workload, seed, orderCount, keySkew);
+    return new Workload(workload, traffic, seed, orderCount, keySkew);
   }
 
   Map<String, Integer> listInitialRowCounts() {
@@ -121,7 +131,7 @@ public record LoadSettings(
         BenchSchema.ORDERS,
         orderCount,
         BenchSchema.CUSTOMERS,
-        coldReads == ColdReads.NONE ? 0 : orderCount);
+        coldReads == ColdReads.NONE && !traffic.contains(Traffic.OLD_READS) ? 0 : orderCount);
   }
 
   private static void checkRange(String name, double value, double minimum, double maximum) {

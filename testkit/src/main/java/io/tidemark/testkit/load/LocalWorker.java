@@ -7,6 +7,7 @@ import io.tidemark.client.JdbcOptions;
 import io.tidemark.testkit.check.Violations;
 import io.tidemark.testkit.history.HistoryWriter;
 import io.tidemark.testkit.workload.BenchSchema;
+import io.tidemark.testkit.workload.Job;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,7 @@ public final class LocalWorker implements Worker {
   private final Violations violations = new Violations();
   private final List<Recorder> recorders = new ArrayList<>();
   private final List<ShardWriter> writers = new ArrayList<>();
+  private final List<JobRunner> jobs = new ArrayList<>();
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private @Nullable Resources resources;
   private double cores;
@@ -84,7 +86,7 @@ public final class LocalWorker implements Worker {
     RunContext context =
         new RunContext(
             settings,
-            new BenchSchema(assignment.database()),
+            new BenchSchema(assignment.database(), settings.traffic()),
             settings.createWorkload(),
             clock,
             violations,
@@ -102,9 +104,12 @@ public final class LocalWorker implements Worker {
         new Resources(settings, JdbcClient.connect(config, options), new ConsumerPool(context));
     resources = opened;
     for (int shard : assignment.writerShards()) {
-      writers.add(
-          new ShardWriter(
-              context, shard, opened.jdbc().getPrimaryDataSource(shard), createRecorder(settings)));
+      var primary = opened.jdbc().getPrimaryDataSource(shard);
+      Recorder recorder = createRecorder(settings);
+      writers.add(new ShardWriter(context, shard, primary, recorder));
+      for (Job job : Job.selectJobs(settings.traffic())) {
+        jobs.add(new JobRunner(context, job, primary, recorder));
+      }
     }
     Tasks.runInParallel(writers, ShardWriter::openConnections);
     opened
@@ -129,6 +134,13 @@ public final class LocalWorker implements Worker {
                 return writer;
               }));
     }
+    tasks.add(
+        Tasks.startTask(
+            "bench-jobs",
+            () -> {
+              Tasks.runInParallel(jobs, job -> job.runSteps(window));
+              return jobs;
+            }));
     measureCores(window);
     schedules.forEach(schedule -> schedule.truncateAt(clock.getTimeUs()));
     for (Future<?> task : tasks) {
@@ -174,6 +186,7 @@ public final class LocalWorker implements Worker {
   /** Returns at the end of {@code window} or after {@link #stopLoad}. */
   private void measureCores(RunWindow window) throws IOException, InterruptedException {
     if (!awaitStop(window.measureUs())) {
+      getResources().consumers().startReplays();
       long startUs = clock.getTimeUs();
       long startCpuUs = getCpuTimeUs();
       long startStealUs = readStealTimeUs();

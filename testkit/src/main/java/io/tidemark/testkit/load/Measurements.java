@@ -18,6 +18,12 @@ public record Measurements(
     READ_BACK,
     /** Until a consumer receives the customer row that it reads for the event. */
     COLD_READ,
+    /** {@link #READ_BACK} for the consumers that also subscribe to the jobs' tables. */
+    JOB_READ_BACK,
+
+    /** {@link #READ_BACK} for the replaying consumer. */
+    REPLAY_READ_BACK,
+
     /** From sending the transaction until the acknowledgment. */
     COMMIT_SERVICE
   }
@@ -28,6 +34,9 @@ public record Measurements(
     WRITE_RETRY,
     /** A scheduled transaction was not accepted before the run ended. */
     UNSENT_WRITE,
+    /** A job wrote a row. */
+    JOB_ROW,
+
     /** A consumer received an event. */
     EVENT,
     /** A read ended with an error, after the client's own retries. */

@@ -7,6 +7,9 @@ import java.util.BitSet;
  * contended.
  */
 final class Recorder {
+  /** The latency with which an operation that never succeeded counts. */
+  private static final long FAILURE_LATENCY_US = 60 * RunClock.SECOND_US;
+
   private static final int[] SECOND_LIMITS_BY_PHASE = {16, Integer.MAX_VALUE};
 
   private final Measurements measurements = Measurements.createEmpty();
@@ -34,7 +37,14 @@ final class Recorder {
     long startUs = Math.max(scheduledUs, window.startUs());
     getMeasurements(endUs).addCompleted(timer, 1);
     // The difference can be negative, within the clock error, if two machines took the times.
-    long latencyUs = Math.max(0, endUs - startUs);
+    addSample(timer, shard, startUs, Math.max(0, endUs - startUs));
+  }
+
+  synchronized void recordFailure(Measurements.Timer timer, int shard, long scheduledUs) {
+    addSample(timer, shard, Math.max(scheduledUs, window.startUs()), FAILURE_LATENCY_US);
+  }
+
+  private void addSample(Measurements.Timer timer, int shard, long startUs, long latencyUs) {
     int second = (int) (Math.abs(startUs - window.measureUs()) / RunClock.SECOND_US);
     Latencies latencies = getMeasurements(startUs).getLatencies(timer);
     HistogramSeries timeline =

@@ -9,7 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /** Turns the merged results of all workers into a {@link BenchReport}. Not thread-safe. */
 final class ReportBuilder {
@@ -67,21 +67,19 @@ final class ReportBuilder {
         measurements.summarizeTimer(Timer.EVENT),
         measurements.summarizeTimer(Timer.COMMIT_SERVICE),
         measurements.summarizeTimer(Timer.COLD_READ),
-        buildCounts(settings, copyCount, usage.nodeCount()),
+        measurements.summarizeTimer(Timer.JOB_READ_BACK),
+        measurements.summarizeTimer(Timer.REPLAY_READ_BACK),
+        computeHitRate(usage),
+        buildCounts(settings, copyCount, usage),
         roundValues(coresByRole),
         examples,
         settings,
         details);
   }
 
-  private BenchReport.Counts buildCounts(LoadSettings settings, int copyCount, int nodeCount) {
+  private BenchReport.Counts buildCounts(
+      LoadSettings settings, int copyCount, ServerMetrics.Usage usage) {
     Collection<WriteOutcomes> outcomes = total.outcomesByShard().values();
-    // Without a complete stream of a shard, its acknowledged writes are a lower bound.
-    long[] eventCountsByShard =
-        outcomes.stream().mapToLong(WriteOutcomes::countAcknowledged).toArray();
-    total
-        .streamDigests()
-        .forEach(digest -> eventCountsByShard[digest.shard()] = digest.eventCount());
     long deliveredCount = measurements.getCount(Counter.EVENT);
     return new BenchReport.Counts(
         outcomes.stream().mapToLong(WriteOutcomes::countAcknowledged).sum(),
@@ -89,12 +87,40 @@ final class ReportBuilder {
         measurements.getCount(Counter.UNSENT_WRITE),
         measurements.getCount(Counter.WRITE_RETRY),
         deliveredCount,
-        Math.max(
-            0, LongStream.of(eventCountsByShard).sum() * settings.consumerCount() - deliveredCount),
+        Math.max(0, countExpectedEvents(settings) - deliveredCount),
         measurements.getCount(Counter.FAILED_READ),
+        usage.primaryIds().stream()
+            .mapToLong(id -> total.readCountsByNode().getOrDefault(id, 0L))
+            .sum(),
         measurements.getCount(Counter.INCOMPLETE_STREAM),
         copyCount,
-        nodeCount);
+        usage.nodeCount());
+  }
+
+  private long countExpectedEvents(LoadSettings settings) {
+    long eventCount = 0;
+    for (ConsumerKind kind : ConsumerKind.values()) {
+      Map<Integer, Long> countsByShard = StreamDigest.getCountsByShard(total.streamDigests(), kind);
+      for (var shard : total.outcomesByShard().entrySet()) {
+        long consumerCount =
+            IntStream.range(0, settings.consumerCount())
+                .filter(index -> ConsumerKind.selectKind(settings, index, shard.getKey()) == kind)
+                .count();
+        // Without a complete stream, the acknowledged writes are an estimate.
+        eventCount +=
+            consumerCount
+                * countsByShard.getOrDefault(
+                    shard.getKey(), (long) shard.getValue().countAcknowledged());
+      }
+    }
+    return eventCount;
+  }
+
+  private static double computeHitRate(ServerMetrics.Usage usage) {
+    double hits = usage.ratesPerSecond().getOrDefault("tidemark_reads_total{result=\"hit\"}", 0.0);
+    double misses =
+        usage.ratesPerSecond().getOrDefault("tidemark_reads_total{result=\"miss\"}", 0.0);
+    return hits == 0 ? 0 : hits / (hits + misses);
   }
 
   private double computeRate(Timer timer) {

@@ -13,6 +13,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.testkit.cluster.SingleServerClients;
 import io.tidemark.testkit.history.HistoryRecord;
 import io.tidemark.testkit.workload.BenchSchema;
+import io.tidemark.testkit.workload.Traffic;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -46,12 +47,14 @@ final class RunDatabase implements AutoCloseable {
 
   private final JdbcClient jdbc;
   private final TidemarkClient client;
-  private final BenchSchema schema =
-      new BenchSchema(
-          "tidemark_bench_" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()));
+  private final BenchSchema schema;
   private final Set<Integer> createdShards = ConcurrentHashMap.newKeySet();
 
-  RunDatabase(ClientConfig config) {
+  RunDatabase(ClientConfig config, Set<Traffic> traffic) {
+    schema =
+        new BenchSchema(
+            "tidemark_bench_" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()),
+            traffic);
     this.config = config;
 
     jdbc = JdbcClient.connect(config, JDBC_OPTIONS);

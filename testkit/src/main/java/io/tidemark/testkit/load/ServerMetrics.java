@@ -7,9 +7,11 @@ import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -33,9 +35,13 @@ final class ServerMetrics {
    *
    * @param coresByRole the keys are primary_node, primary_mysql, replica_node and replica_mysql
    * @param ratesPerSecond the counters that changed
+   * @param primaryIds the nodes that were a primary both times
    */
   record Usage(
-      int nodeCount, Map<String, Double> coresByRole, Map<String, Double> ratesPerSecond) {}
+      int nodeCount,
+      Map<String, Double> coresByRole,
+      Map<String, Double> ratesPerSecond,
+      Set<String> primaryIds) {}
 
   private final NodeHttp http;
   private final List<ClientConfig.Node> nodes;
@@ -54,10 +60,14 @@ final class ServerMetrics {
         startSamples.stream().collect(Collectors.toMap(Sample::nodeId, sample -> sample));
     Map<String, Double> coresByRole = new TreeMap<>();
     Map<String, Double> totalRates = new TreeMap<>();
+    Set<String> primaryIds = new HashSet<>();
     int nodeCount = 0;
     for (Sample end : endSamples) {
       Sample start = startsByNode.get(end.nodeId());
       Map<String, Double> rates = start == null ? Map.of() : computeRates(start, end);
+      if (start != null && start.isPrimary() && end.isPrimary()) {
+        primaryIds.add(end.nodeId());
+      }
       if (rates.keySet().containsAll(CPU_COUNTERS.values())) {
         nodeCount++;
         rates.forEach((name, rate) -> totalRates.merge(name, rate, Double::sum));
@@ -70,7 +80,7 @@ final class ServerMetrics {
       }
     }
     totalRates.values().removeIf(rate -> rate == 0);
-    return new Usage(nodeCount, coresByRole, totalRates);
+    return new Usage(nodeCount, coresByRole, totalRates, primaryIds);
   }
 
   /** Omits a counter that decreased, which means that its process restarted. */

@@ -2,7 +2,9 @@ package io.tidemark.testkit.load;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.TidemarkException;
@@ -20,6 +22,7 @@ import io.tidemark.testkit.load.Measurements.Counter;
 import io.tidemark.testkit.load.Measurements.Timer;
 import io.tidemark.testkit.workload.BenchSchema;
 import io.tidemark.testkit.workload.OrderVersions;
+import io.tidemark.testkit.workload.Traffic;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +46,12 @@ final class ShardConsumer {
 
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  /** With {@link Traffic#OLD_READS}, one in this many events causes a read of a customer. */
+  private static final int OLD_READ_INTERVAL = 20;
+
+  /** The shards of a consumer that have equal selections share a subscription. */
+  record Selection(ConsumerKind kind, boolean keysOnly) {}
+
   private record PendingRead(
       RowId rowId,
       long position,
@@ -57,6 +66,8 @@ final class ShardConsumer {
   private final int consumerIndex;
   private final String name;
   private final int shard;
+  private final ConsumerKind kind;
+  private final boolean readsOldRows;
   private final ReadBackChecker<Object> checker;
 
   /** Null if events have their rows, in which case {@link #checker} compares rows, not versions. */
@@ -86,10 +97,14 @@ final class ShardConsumer {
     this.recorder = recorder;
     this.consumerIndex = consumerIndex;
     this.shard = shard;
+    kind = ConsumerKind.selectKind(context.settings(), consumerIndex, shard);
+    readsOldRows =
+        kind.getTimer() == Timer.READ_BACK
+            && context.settings().traffic().contains(Traffic.OLD_READS);
     name = HistoryRecord.JAVA_CONSUMER_PREFIX + consumerIndex;
     checker = new ReadBackChecker<>(shard, context.violations());
     auditor =
-        shard % context.settings().consumerCount() == consumerIndex
+        ConsumerKind.isAuditor(context.settings(), consumerIndex, shard)
             ? new LogAuditor(
                 shard,
                 writeId -> context.workload().createTransaction(shard, writeId, 0).rows(),
@@ -103,20 +118,26 @@ final class ShardConsumer {
     appendRecord(new HistoryRecord.Subscribe(name, shard));
   }
 
-  /** Returns whether this consumer's subscription must omit the rows. */
-  boolean isKeysOnly() {
-    return versions != null;
+  Selection getSelection() {
+    return new Selection(kind, versions != null);
   }
 
   void handleBatch(EventBatch batch) {
     long receivedUs = context.clock().getTimeUs();
     for (ChangeEvent event : batch.events()) {
-      if (hasEnded
-          || event.key() == null
-          || !event.table().database().equals(context.schema().database())) {
+      if (hasEnded || !event.table().database().equals(context.schema().database())) {
         continue;
       }
-      RowId rowId = new RowId(event.table().table(), event.key().getLong(0));
+      Key key = event.key();
+      if (key == null) {
+        if (event.operation() == Operation.CASCADE) {
+          applyCascade(event);
+        }
+        continue;
+      }
+      Row row = event.after() == null ? event.before() : event.after();
+      RowId rowId =
+          new RowId(event.table().table(), row == null ? key.getLong(0) : BenchSchema.getId(row));
       if (!rowId.table().equals(BenchSchema.MARKERS)) {
         readBack(event, rowId, receivedUs);
         checkSequence(event, rowId, receivedUs);
@@ -147,6 +168,21 @@ final class ShardConsumer {
     result.streamDigests().add(finished.join());
     if (auditor != null) {
       result.logSummaries().add(auditor.finishLog());
+    }
+  }
+
+  private void applyCascade(ChangeEvent event) {
+    if (event.before() == null || event.after() != null) {
+      context.violations().add(Promise.SAVED_EVENTS, shard, event + " names no deleted order");
+      return;
+    }
+    List<RowId> children =
+        BenchSchema.listChildren(event.table().table(), event.before().getLong("order_id"));
+    for (RowId child : children) {
+      checker.releaseVersion(checker.addEvent(child, event.token().position(), null));
+    }
+    if (auditor != null) {
+      auditor.addCascade(children);
     }
   }
 
@@ -206,15 +242,28 @@ final class ShardConsumer {
             (result, error) -> {
               if (error != null) {
                 checker.releaseVersion(read.version());
-                recordFailure(error);
+                if (!isMigratedTable(rowId, error)) {
+                  recordFailure(kind.getTimer(), read.scheduledUs(), error);
+                } else {
+                  recorder.recordLatency(
+                      kind.getTimer(), shard, read.scheduledUs(), context.clock().getTimeUs());
+                }
               } else {
                 checkAnswer(read, result);
               }
               finishIfDone();
             });
-    if (context.settings().coldReads() != LoadSettings.ColdReads.NONE) {
+    if (context.settings().coldReads() != LoadSettings.ColdReads.NONE
+        || (readsOldRows && position % OLD_READ_INTERVAL == 0)) {
       readCustomer(event.token(), transactionScheduledUs);
     }
+  }
+
+  /** Returns whether {@code error} rightly says that a migration has renamed the table. */
+  private static boolean isMigratedTable(RowId rowId, Throwable error) {
+    return rowId.table().startsWith(BenchSchema.LEDGER_COPY_PREFIX)
+        && TidemarkException.unwrapFailure(error) instanceof TidemarkException failure
+        && failure.getCode() == ErrorCode.UNKNOWN_TABLE;
   }
 
   private void checkAnswer(PendingRead read, ReadResult result) {
@@ -234,9 +283,11 @@ final class ShardConsumer {
         scheduledUs = transactionScheduledUs;
       }
     }
-    recorder.recordLatency(Timer.EVENT, shard, scheduledUs, read.receivedUs());
-    recorder.recordLatency(Timer.READ_BACK, shard, scheduledUs, endUs);
-    readCountsByNode.computeIfAbsent(result.nodeId(), node -> new long[1])[0]++;
+    if (kind.getTimer() == Timer.READ_BACK) {
+      recorder.recordLatency(Timer.EVENT, shard, scheduledUs, read.receivedUs());
+    }
+    recorder.recordLatency(kind.getTimer(), shard, scheduledUs, endUs);
+    countAnswer(result);
     if (history != null) {
       history.append(
           new HistoryRecord.Read(
@@ -254,20 +305,22 @@ final class ShardConsumer {
 
   private void readCustomer(Token token, long scheduledUs) {
     int customerCount = context.settings().orderCount();
-    Key key =
-        Key.of(
-            1
-                + (context.settings().coldReads() == LoadSettings.ColdReads.SHARED
-                    ? eventCount % customerCount
-                    : ThreadLocalRandom.current().nextLong(customerCount)));
+    long index =
+        switch (context.settings().coldReads()) {
+          case SHARED -> eventCount;
+          case RANDOM -> ThreadLocalRandom.current().nextLong();
+          case NONE -> (token.position() * HASH_MULTIPLIER) >>> Integer.SIZE;
+        };
+    Key key = Key.of(1L + Math.floorMod(index, customerCount));
     pendingColdReadCount++;
     client
         .readAsync(token, context.schema().getTable(BenchSchema.CUSTOMERS), List.of(key))
         .whenComplete(
             (result, error) -> {
               if (error != null) {
-                recordFailure(error);
+                recordFailure(Timer.COLD_READ, scheduledUs, error);
               } else if (BenchSchema.isCustomer(result.getFirstRow(), key)) {
+                countAnswer(result);
                 recorder.recordLatency(
                     Timer.COLD_READ, shard, scheduledUs, context.clock().getTimeUs());
               } else {
@@ -283,7 +336,12 @@ final class ShardConsumer {
             });
   }
 
-  private void recordFailure(Throwable error) {
+  private void countAnswer(ReadResult result) {
+    readCountsByNode.computeIfAbsent(result.nodeId(), node -> new long[1])[0]++;
+  }
+
+  private void recordFailure(Timer timer, long scheduledUs, Throwable error) {
+    recorder.recordFailure(timer, shard, scheduledUs);
     Throwable cause = TidemarkException.unwrapFailure(error);
     boolean isRetryable = cause instanceof RetryableException;
     recorder.addCount(Counter.FAILED_READ, 1);
@@ -302,7 +360,7 @@ final class ShardConsumer {
 
   private void finishIfDone() {
     if (hasEnded && !isAbandoned && checker.getUndecidedCount() == 0 && pendingColdReadCount == 0) {
-      finished.complete(new StreamDigest(consumerIndex, shard, eventCount, hash));
+      finished.complete(new StreamDigest(consumerIndex, shard, kind, eventCount, hash));
     }
   }
 

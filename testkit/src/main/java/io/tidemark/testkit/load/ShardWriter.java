@@ -101,6 +101,10 @@ final class ShardWriter implements AutoCloseable {
       recorder.recordLatency(Measurements.Timer.COMMIT_SERVICE, shard, sentUs, endUs);
     } else if (outcome == WriteOutcome.REFUSED) {
       recorder.addCount(Measurements.Counter.UNSENT_WRITE, 1);
+      recorder.recordFailure(Measurements.Timer.COMMIT, shard, slot.scheduledUs());
+      for (int count = context.settings().consumerCount(); count > 0; count--) {
+        recorder.recordFailure(Measurements.Timer.READ_BACK, shard, slot.scheduledUs());
+      }
     }
     if (context.history() != null) {
       context

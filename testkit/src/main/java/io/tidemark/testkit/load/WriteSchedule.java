@@ -29,7 +29,7 @@ final class WriteSchedule {
   WriteSchedule(LoadSettings settings, int shard, RunWindow window) {
     meanIntervalUs = RunClock.SECOND_US / settings.ratesPerSecond().get(shard);
     arrivalRandom =
-        settings.workload() == WorkloadKind.ORDERS
+        settings.workload() != WorkloadKind.SINGLE_ROW
             ? new SplittableRandom(settings.seed() + shard)
             : null;
     rampUs = 1000.0 * (settings.warmupMs() - FULL_RATE_WARMUP_MS);

@@ -7,24 +7,28 @@ import io.tidemark.protocol.row.ValueReader;
 import io.tidemark.testkit.history.RowDigest;
 import io.tidemark.testkit.history.RowId;
 import io.tidemark.testkit.history.RowImage;
-import java.nio.ByteBuffer;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of one run, in a database of their own. Every table starts with the columns {@code
  * id}, {@code write_id}, {@code scheduled_us} and {@code version}. Immutable.
+ *
+ * @param traffic the parts of the mixed workload; empty for the other workloads
  */
-public record BenchSchema(String database) {
+public record BenchSchema(String database, Set<Traffic> traffic) {
   /** Orders of about 280 bytes. */
   public static final String ORDERS = "orders";
 
@@ -33,6 +37,12 @@ public record BenchSchema(String database) {
 
   /** At most two shipments per order, with the ids 2 n and 2 n + 1 for order n. */
   public static final String SHIPMENTS = "shipments";
+
+  /** In the mixed workload, at most four items per order, with ids from 4 n for order n. */
+  public static final String ITEMS = "items";
+
+  /** The start of the name under which a migration builds the next {@link #LEDGER}. */
+  public static final String LEDGER_COPY_PREFIX = "ledger_copy_";
 
   /** Rows that are read but never written during a run, so no event puts them in a row cache. */
   public static final String CUSTOMERS = "customers";
@@ -43,6 +53,9 @@ public record BenchSchema(String database) {
   /** The tables that transactions change. */
   public static final List<String> WRITTEN_TABLES = List.of(ORDERS, PAYMENTS, SHIPMENTS);
 
+  /** The tables that transactions of the mixed workload change. */
+  public static final List<String> MIXED_TABLES = List.of(ORDERS, ITEMS, PAYMENTS, SHIPMENTS);
+
   /** The marker that precedes the run's first write. */
   public static final long START_MARKER_ID = 1;
 
@@ -52,65 +65,72 @@ public record BenchSchema(String database) {
   static final long FIRST_VERSION = 1;
   static final long FIRST_AMOUNT_CENTS = 1999;
 
-  private static final String EMAIL = "0".repeat(32);
-  private static final String ADDRESS = "0".repeat(80);
-  private static final String ORDER_NOTE = "0".repeat(100);
-  private static final String CUSTOMER_NOTE = "0".repeat(140);
-
-  /** The encoded text columns at the end of every order. */
-  static final byte[] ORDER_TEXT_VALUES = Key.of(EMAIL, ADDRESS, ORDER_NOTE).toByteArray();
+  static final String STOCK = "stock";
+  static final String DOCUMENTS = "documents";
+  static final String LEDGER = "ledger";
+  static final String ARCHIVE = "archive";
+  static final int LOADED_ITEMS_PER_ORDER = 2;
+  static final int IDLE_TABLE_COUNT = 5000;
 
   private static final int LOAD_BATCH_ROW_COUNT = 1000;
-  private static final List<String> COMMON_COLUMNS =
-      List.of(
-          "id BIGINT PRIMARY KEY",
-          "write_id BIGINT NOT NULL DEFAULT 0",
-          "scheduled_us BIGINT NOT NULL DEFAULT 0",
-          "version BIGINT NOT NULL DEFAULT " + FIRST_VERSION);
-  private static final Map<String, List<String>> OTHER_COLUMNS =
-      Map.of(
-          ORDERS,
-              List.of(
-                  "amount_cents BIGINT NOT NULL DEFAULT " + FIRST_AMOUNT_CENTS,
-                  "quantity INT NOT NULL DEFAULT 1",
-                  "status VARCHAR(16) NOT NULL DEFAULT 'confirmed'",
-                  "currency CHAR(3) NOT NULL DEFAULT 'USD'",
-                  "created_at DATETIME(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6)",
-                  defineTextColumn("email", 60, EMAIL),
-                  defineTextColumn("address", 120, ADDRESS),
-                  defineTextColumn("note", 200, ORDER_NOTE)),
-          PAYMENTS,
-              List.of(
-                  "amount DECIMAL(12, 2) NOT NULL DEFAULT 19.99",
-                  "method ENUM('card', 'transfer') NOT NULL DEFAULT 'card'",
-                  defineTextColumn("reference", 80, "0".repeat(64))),
-          SHIPMENTS,
-              List.of(
-                  "carrier VARCHAR(16) NOT NULL DEFAULT 'postal'",
-                  defineTextColumn("tracking_number", 40, "0".repeat(24)),
-                  defineTextColumn("address", 120, ADDRESS)),
-          CUSTOMERS,
-              List.of(
-                  defineTextColumn("email", 60, EMAIL),
-                  defineTextColumn("address", 120, ADDRESS),
-                  defineTextColumn("note", 200, CUSTOMER_NOTE)),
-          MARKERS, List.of());
 
-  /** The encoded default values of a customer's columns after {@code id}. */
-  private static final byte[] CUSTOMER_VALUES =
-      Key.of(0, 0, FIRST_VERSION, EMAIL, ADDRESS, CUSTOMER_NOTE).toByteArray();
+  /** Returns how many consecutive ids of {@code table} belong to one order, or 0. */
+  public static int countIdsPerOrder(String table) {
+    return switch (table) {
+      case PAYMENTS -> 1;
+      case SHIPMENTS -> 2;
+      case ITEMS -> 4;
+      default -> 0;
+    };
+  }
 
-  /** Creates the database and loads ids 1 to n into each table of {@code initialRowCounts}. */
+  /** Returns the rows of the child {@code table} that order {@code orderId} can have. */
+  public static List<RowId> listChildren(String table, long orderId) {
+    int count = countIdsPerOrder(table);
+    return LongStream.range(orderId * count, (orderId + 1) * count)
+        .mapToObj(id -> new RowId(table, id))
+        .toList();
+  }
+
+  /**
+   * Creates the database and loads ids 1 to n into each table of {@code initialRowCounts}. A job's
+   * table gets as many rows as the orders.
+   */
   public void createTables(Connection connection, Map<String, Integer> initialRowCounts)
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute("CREATE DATABASE " + TableName.quoteIdentifier(database));
-      for (String table : List.of(ORDERS, PAYMENTS, SHIPMENTS, CUSTOMERS)) {
-        createTable(statement, table);
-        loadRows(statement, table, initialRowCounts.getOrDefault(table, 0));
+      statement.execute("USE " + TableName.quoteIdentifier(database));
+      int orderCount = initialRowCounts.getOrDefault(ORDERS, 0);
+      Map<String, LongStream> idsByTable = new LinkedHashMap<>();
+      for (String table : List.of(ORDERS, PAYMENTS, SHIPMENTS, CUSTOMERS, DOCUMENTS, MARKERS)) {
+        idsByTable.put(table, LongStream.rangeClosed(1, initialRowCounts.getOrDefault(table, 0)));
       }
-      // DDL comes last because it clears the row caches: every run starts with them empty.
-      createTable(statement, MARKERS);
+      if (!traffic.isEmpty()) {
+        idsByTable.put(
+            ITEMS,
+            LongStream.rangeClosed(1, orderCount)
+                .flatMap(
+                    id ->
+                        listChildren(ITEMS, id).stream()
+                            .limit(LOADED_ITEMS_PER_ORDER)
+                            .mapToLong(RowId::id)));
+      }
+      for (Job job : Job.selectJobs(traffic)) {
+        idsByTable.putIfAbsent(job.getTable(), LongStream.rangeClosed(1, orderCount));
+      }
+      for (Map.Entry<String, LongStream> entry : idsByTable.entrySet()) {
+        // No row cache follows the rename, so every run starts without cached rows.
+        TableLayout layout = new TableLayout(entry.getKey(), traffic);
+        statement.execute("CREATE TABLE loading (" + layout.formatDefinition() + ")");
+        loadRows(connection, layout, entry.getValue().toArray());
+        statement.execute("RENAME TABLE loading TO " + entry.getKey());
+      }
+      for (int index = 1;
+          index <= IDLE_TABLE_COUNT && traffic.contains(Traffic.FREQUENT_DDL);
+          index++) {
+        statement.execute("CREATE TABLE idle_" + index + " (id INT PRIMARY KEY, name TEXT)");
+      }
     }
   }
 
@@ -133,7 +153,7 @@ public record BenchSchema(String database) {
   /** Lets MySQL compute the digest of the workload's rows with {@code write_id >= minWriteId}. */
   public RowDigest queryDigest(Connection connection, long minWriteId) throws SQLException {
     RowDigest digest = RowDigest.EMPTY;
-    for (String table : WRITTEN_TABLES) {
+    for (String table : traffic.isEmpty() ? WRITTEN_TABLES : MIXED_TABLES) {
       String sql =
           "SELECT COUNT(*), SUM(%s) FROM %s WHERE write_id >= %d"
               .formatted(formatChecksum(table), getTable(table).toSql(), minWriteId);
@@ -162,6 +182,11 @@ public record BenchSchema(String database) {
     return new TableName(database, table);
   }
 
+  /** Returns the {@code id} of {@code row}, which need not be its key. */
+  public static long getId(Row row) {
+    return readLong(row.openReader(), 0);
+  }
+
   /** Returns the time for which the write of {@code row} was scheduled. */
   public static long getScheduledUs(Row row) {
     // A reader avoids the offset table that Row builds for access by index.
@@ -178,12 +203,16 @@ public record BenchSchema(String database) {
 
   /** Returns whether {@code row} is the complete, unchanged customer with {@code key}. */
   public static boolean isCustomer(@Nullable Row row, Key key) {
-    byte[] expected =
-        ByteBuffer.allocate(key.getLength() + CUSTOMER_VALUES.length)
-            .put(key.toByteArray())
-            .put(CUSTOMER_VALUES)
-            .array();
-    return row != null && Arrays.equals(row.toByteArray(), expected);
+    if (row == null) {
+      return false;
+    }
+    ValueReader reader = row.openReader();
+    long id = key.getLong(0);
+    return readLong(reader, 0) == id
+        && readLong(reader, 0) == 0
+        && readLong(reader, 0) == 0
+        && readLong(reader, 0) == FIRST_VERSION
+        && ContactColumns.CUSTOMERS.matchesRow(row, id);
   }
 
   /** Returns the image of {@code row}, or null if that is null. */
@@ -191,36 +220,33 @@ public record BenchSchema(String database) {
     return row == null ? null : RowImage.of(row.getLong("write_id"), row.getValues().stream());
   }
 
-  private void createTable(Statement statement, String table) throws SQLException {
-    statement.execute(
-        "CREATE TABLE %s (%s)"
-            .formatted(
-                getTable(table).toSql(), streamColumns(table).collect(Collectors.joining(", "))));
-  }
-
-  private void loadRows(Statement statement, String table, int rowCount) throws SQLException {
-    for (int firstId = 1; firstId <= rowCount; firstId += LOAD_BATCH_ROW_COUNT) {
-      statement.execute(
-          "INSERT INTO %s (id) WITH RECURSIVE ids (id) AS (SELECT %d UNION ALL SELECT id + 1 FROM ids WHERE id < %d) SELECT id FROM ids"
+  private static void loadRows(Connection connection, TableLayout layout, long[] ids)
+      throws SQLException {
+    List<String> columns = layout.listInsertedColumns();
+    String placeholders = "(?" + ", ?".repeat(columns.size() - 1) + ")";
+    for (int start = 0; start < ids.length; start += LOAD_BATCH_ROW_COUNT) {
+      long[] batch =
+          Arrays.copyOfRange(ids, start, Math.min(ids.length, start + LOAD_BATCH_ROW_COUNT));
+      String sql =
+          "INSERT INTO loading (%s) VALUES %s"
               .formatted(
-                  getTable(table).toSql(),
-                  firstId,
-                  Math.min(rowCount, firstId + LOAD_BATCH_ROW_COUNT - 1)));
+                  String.join(", ", columns),
+                  String.join(", ", Collections.nCopies(batch.length, placeholders)));
+      try (PreparedStatement insert = connection.prepareStatement(sql)) {
+        int index = 1;
+        for (long id : batch) {
+          for (Object value : layout.generateValues(id)) {
+            insert.setObject(index++, value);
+          }
+        }
+        insert.execute();
+      }
     }
   }
 
-  private static String formatChecksum(String table) {
-    return streamColumns(table)
-        .map(column -> column.substring(0, column.indexOf(' ')))
-        .collect(Collectors.joining(", ", "CRC32(CONCAT_WS('|', ", "))"));
-  }
-
-  private static Stream<String> streamColumns(String table) {
-    return Stream.concat(
-        COMMON_COLUMNS.stream(), Objects.requireNonNull(OTHER_COLUMNS.get(table)).stream());
-  }
-
-  private static String defineTextColumn(String name, int maxLength, String defaultValue) {
-    return "%s VARCHAR(%d) NOT NULL DEFAULT '%s'".formatted(name, maxLength, defaultValue);
+  private String formatChecksum(String table) {
+    return new TableLayout(table, traffic)
+        .listColumnNames().stream()
+            .collect(Collectors.joining(", ", "CRC32(CONCAT_WS('|', ", "))"));
   }
 }

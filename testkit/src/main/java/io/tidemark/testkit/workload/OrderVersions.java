@@ -2,11 +2,9 @@ package io.tidemark.testkit.workload;
 
 import static io.tidemark.testkit.workload.BenchSchema.FIRST_AMOUNT_CENTS;
 import static io.tidemark.testkit.workload.BenchSchema.FIRST_VERSION;
-import static io.tidemark.testkit.workload.BenchSchema.ORDER_TEXT_VALUES;
 
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.ValueReader;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,24 +30,17 @@ public final class OrderVersions {
 
   /** Returns the version of {@code row} if its id, amount and text are those of that version. */
   public static long readVersion(@Nullable Row row, long orderId) {
-    if (row == null || row.getLength() < ORDER_TEXT_VALUES.length) {
+    if (row == null) {
       return NO_VERSION;
     }
     ValueReader reader = row.openReader();
     long id = BenchSchema.readLong(reader, 0);
     long version = BenchSchema.readLong(reader, 2);
     long amountCents = BenchSchema.readLong(reader, 0);
-    int end = row.getOffset() + row.getLength();
     boolean isValid =
         id == orderId
             && amountCents - FIRST_AMOUNT_CENTS == version - FIRST_VERSION
-            && Arrays.equals(
-                row.getArray(),
-                end - ORDER_TEXT_VALUES.length,
-                end,
-                ORDER_TEXT_VALUES,
-                0,
-                ORDER_TEXT_VALUES.length);
+            && ContactColumns.ORDERS.matchesRow(row, orderId);
     return isValid ? version : NO_VERSION;
   }
 }

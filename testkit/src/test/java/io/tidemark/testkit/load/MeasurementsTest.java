@@ -51,6 +51,20 @@ class MeasurementsTest {
   }
 
   @Test
+  void countsFailureInLatencyButNotInThroughput() {
+    Recorder recorder = new Recorder(SETTINGS);
+    recorder.setWindow(WINDOW);
+    recorder.recordFailure(Measurements.Timer.READ_BACK, 0, 2_000_000);
+
+    Measurements measurements = Measurements.createEmpty();
+    recorder.copyInto(measurements);
+
+    assertThat(measurements.summarizeTimer(Measurements.Timer.READ_BACK).p50())
+        .isGreaterThan(59_999);
+    assertThat(measurements.getCompletedCount(Measurements.Timer.READ_BACK)).isZero();
+  }
+
+  @Test
   void schedulesRequestedRate() {
     WriteSchedule schedule = new WriteSchedule(SETTINGS, 0, WINDOW);
     List<Long> timesUs =
@@ -66,10 +80,10 @@ class MeasurementsTest {
     Violations violations = new Violations();
     StreamDigest.checkAgreement(
         List.of(
-            new StreamDigest(0, 0, 5, 7),
-            new StreamDigest(0, 1, 6, 8),
-            new StreamDigest(1, 0, 5, 7),
-            new StreamDigest(1, 1, 6, 9)),
+            new StreamDigest(0, 0, ConsumerKind.ORDERS, 5, 7),
+            new StreamDigest(0, 1, ConsumerKind.ORDERS, 6, 8),
+            new StreamDigest(1, 0, ConsumerKind.ORDERS, 5, 7),
+            new StreamDigest(1, 1, ConsumerKind.ORDERS, 6, 9)),
         violations);
     assertThat(violations.getExamples()).singleElement().asString().contains("shard 1");
   }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OrderVersionsTest {
-  private static final String NOTE = "0".repeat(100);
+  private static final String NOTE = RandomText.generateText(7, 100);
   private static final TableSchema SCHEMA =
       new TableSchema(
           TableName.parse("bench.orders"),
@@ -45,6 +45,15 @@ class OrderVersionsTest {
   }
 
   private static Row createOrder(long id, long version, long amountCents, String note) {
-    return Row.of(SCHEMA, id, 1L, 1L, version, amountCents, "0".repeat(32), "0".repeat(80), note);
+    return Row.of(
+        SCHEMA,
+        id,
+        1L,
+        1L,
+        version,
+        amountCents,
+        RandomText.generateText(7, 32),
+        RandomText.generateText(7, 80),
+        note);
   }
 }
