@@ -10,6 +10,7 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.Capabilities;
 import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
@@ -62,6 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf output;
   private String nodeId;
+  private Capabilities serverCapabilities = Capabilities.NONE;
   private int lastExchangeId;
   private boolean isReading;
   private boolean closed;
@@ -83,6 +85,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   /** Returns the id that the node reported, or its address before that. */
   String getNodeId() {
     return nodeId;
+  }
+
+  /** Returns what the server understands; final once it has reported its role. */
+  Capabilities getServerCapabilities() {
+    return serverCapabilities;
   }
 
   boolean isClosed() {
@@ -229,6 +236,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
     if (message instanceof Message.Welcome welcome) {
       nodeId = welcome.nodeId();
       listener.onRole(welcome.role());
+    } else if (message instanceof Message.Announce announce) {
+      serverCapabilities = announce.capabilities();
+      sendMessage(new Message.Announce(Capabilities.CURRENT));
     } else if (message instanceof Message.Pong pong) {
       listener.onRole(pong.role());
     } else if (message instanceof Message.Schema definition) {

@@ -45,7 +45,9 @@ final class Connector {
     this.eventLoop = eventLoop;
     this.configs = configs;
     ClientConfig config = configs.get();
-    hello = new Message.Hello(Frames.PROTOCOL_VERSION, config.apiKey(), clientName);
+    hello =
+        new Message.Hello(
+            Message.Hello.NEGOTIATION_ID, Frames.PROTOCOL_VERSION, config.apiKey(), clientName);
     if (config.usesTls() || config.hasTlsGateway()) {
       loadSslContext(); // Reports an invalid ca_certificate to the creator of the client.
     }

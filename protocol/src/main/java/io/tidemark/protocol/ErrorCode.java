@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** The cause of a failed request. Both protocols transmit the constant's name. */
 public enum ErrorCode {
   /** A token or cursor is malformed or belongs to another cluster. */
@@ -27,14 +29,32 @@ public enum ErrorCode {
   /** The copy did not make the token's position visible within the timeout. */
   NOT_VISIBLE_YET(503, true),
   /** The node is unreachable, recovering or without a leader. */
-  UNAVAILABLE(503, true);
+  UNAVAILABLE(503, true),
+
+  // The base protocol knows only the codes above. Each code below names one as its fallback.
+
+  /** The key's columns no longer identify one row, because the table's primary key has changed. */
+  KEY_MISMATCH(409, INVALID_REQUEST);
 
   private final int httpStatus;
   private final boolean retryable;
+  private final @Nullable ErrorCode fallback;
 
   ErrorCode(int httpStatus, boolean retryable) {
     this.httpStatus = httpStatus;
     this.retryable = retryable;
+    this.fallback = null;
+  }
+
+  ErrorCode(int httpStatus, ErrorCode fallback) {
+    this.httpStatus = httpStatus;
+    this.retryable = fallback.retryable;
+    this.fallback = fallback;
+  }
+
+  /** Returns the code for a client that does not know this one, or null if every client does. */
+  public @Nullable ErrorCode getFallback() {
+    return fallback;
   }
 
   /** Returns the status of an HTTP response with this error. */

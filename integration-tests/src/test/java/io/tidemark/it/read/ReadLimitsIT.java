@@ -137,7 +137,8 @@ class ReadLimitsIT {
     initialRefusalCount = countRefusals();
     ByteBuf frames = Unpooled.buffer();
     String apiKey = cluster.getClientConfig().adminKey();
-    MessageCodec.writeMessage(frames, new Message.Hello(Frames.PROTOCOL_VERSION, apiKey, "greedy"));
+    MessageCodec.writeMessage(
+        frames, new Message.Hello(0, Frames.PROTOCOL_VERSION, apiKey, "greedy"));
     MessageCodec.writeMessage(frames, new Message.DefineTable(0, TABLE));
     for (int id = 1; id <= readCount; id++) {
       ReadRequestCodec.writeRequest(frames, id, readToken, 60_000, 0, keys.apply(id));

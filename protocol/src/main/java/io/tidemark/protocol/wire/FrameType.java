@@ -13,6 +13,9 @@ public final class FrameType {
   public static final byte WAIT_FOR_GTID = 0x09;
   public static final byte GROUP = 0x0a;
 
+  /** The only type that travels in both directions. */
+  public static final byte CAPABILITIES = 0x40;
+
   public static final byte WELCOME = 0x41;
   public static final byte PONG = 0x42;
   public static final byte ERROR = 0x43;

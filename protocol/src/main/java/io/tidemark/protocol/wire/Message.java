@@ -5,7 +5,6 @@ import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.StartPosition;
-import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -22,8 +21,16 @@ public sealed interface Message {
     return Frames.CONNECTION_ID;
   }
 
-  /** The client's first frame. It sends nothing else until {@link Welcome} arrives. */
-  record Hello(int protocolVersion, String apiKey, String clientName) implements Message {
+  /**
+   * The client's first frame. It sends no request until {@link Welcome} arrives.
+   *
+   * @param id {@link #NEGOTIATION_ID} to request the server's {@link Announce}. A server without
+   *     negotiation ignores it
+   */
+  record Hello(int id, int protocolVersion, String apiKey, String clientName) implements Message {
+    /** The id with which a client shows that it understands {@link Announce}. */
+    public static final int NEGOTIATION_ID = 1;
+
     @Override
     public String toString() {
       return "Hello[protocolVersion=" + protocolVersion + ", clientName=" + clientName + "]";
@@ -32,6 +39,12 @@ public sealed interface Message {
 
   /** Accepts a {@link Hello}, in any role. A gateway reports {@link NodeRole#REPLICA}. */
   record Welcome(int protocolVersion, String nodeId, NodeRole role) implements Message {}
+
+  /**
+   * States the sender's capabilities. The server's precedes {@link Welcome}, and the client replies
+   * with its own.
+   */
+  record Announce(Capabilities capabilities) implements Message {}
 
   /** Requests a {@link Pong}. */
   record Ping() implements Message {}
@@ -94,10 +107,5 @@ public sealed interface Message {
   record Schema(TableSchema schema) implements Message {}
 
   /** Ends a request or subscription, or with {@link Frames#CONNECTION_ID} the connection. */
-  record Failure(int id, ErrorCode code, String message) implements Message {
-    /** Returns the frame that reports {@code error}. */
-    public static Failure of(int id, TidemarkException error) {
-      return new Failure(id, error.getCode(), error.getMessage());
-    }
-  }
+  record Failure(int id, ErrorCode code, String message) implements Message {}
 }

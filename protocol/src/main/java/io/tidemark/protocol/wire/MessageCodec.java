@@ -17,7 +17,9 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Encodes and decodes control frames. Stateless and thread-safe. */
 public final class MessageCodec {
@@ -49,7 +51,8 @@ public final class MessageCodec {
   private static Message readPayload(byte type, int id, ByteBuf input) {
     return switch (type) {
       case FrameType.HELLO ->
-          new Message.Hello(input.readUnsignedShort(), readString(input), readString(input));
+          new Message.Hello(id, input.readUnsignedShort(), readString(input), readString(input));
+      case FrameType.CAPABILITIES -> readAnnounce(input);
       case FrameType.PING -> new Message.Ping();
       case FrameType.SUBSCRIBE -> readSubscribe(id, input);
       case FrameType.CREDIT -> new Message.Credit(id, input.readInt());
@@ -79,6 +82,14 @@ public final class MessageCodec {
     };
   }
 
+  private static Message readAnnounce(ByteBuf input) {
+    Set<String> names = new HashSet<>();
+    while (input.isReadable()) {
+      names.add(readString(input));
+    }
+    return new Message.Announce(new Capabilities(names));
+  }
+
   private static Message readSubscribe(int id, ByteBuf input) {
     int shard = input.readUnsignedShort();
     boolean keysOnly = input.readBoolean();
@@ -98,6 +109,9 @@ public final class MessageCodec {
       writeString(output, hello.apiKey());
       writeString(output, hello.clientName());
       return FrameType.HELLO;
+    } else if (message instanceof Message.Announce announce) {
+      announce.capabilities().names().stream().sorted().forEach(name -> writeString(output, name));
+      return FrameType.CAPABILITIES;
     } else if (message instanceof Message.Ping) {
       return FrameType.PING;
     } else if (message instanceof Message.Subscribe subscribe) {

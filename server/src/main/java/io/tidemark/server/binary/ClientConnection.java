@@ -8,6 +8,7 @@ import io.netty.handler.codec.DecoderException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.Capabilities;
 import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
@@ -53,6 +54,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   private final long openTimeNs = System.nanoTime();
   private @Nullable ClientSession session;
   private @Nullable Object limitOwner;
+  private Capabilities clientCapabilities = Capabilities.NONE;
   private boolean hasUnflushedOutput;
   private boolean isPaused;
   private boolean isClosed;
@@ -119,6 +121,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     }
   }
 
+  Capabilities getClientCapabilities() {
+    return clientCapabilities;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -175,7 +181,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   void sendFailure(int id, Throwable failure) {
     Throwable cause = TidemarkException.unwrapFailure(failure);
     if (cause instanceof TidemarkException error) {
-      sendMessage(Message.Failure.of(id, error));
+      sendMessage(
+          new Message.Failure(
+              id, clientCapabilities.mapErrorCode(error.getCode()), error.getMessage()));
     } else {
       LOGGER.error("Request {} from {} failed", id, channel.remoteAddress(), failure);
       sendMessage(new Message.Failure(id, ErrorCode.INTERNAL, "see the server's log"));
@@ -274,6 +282,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     Message message = MessageCodec.readMessage(buffer.slice(frameIndex, frameBytes));
     if (session == null) {
       authenticateClient(message);
+    } else if (message instanceof Message.Announce announce) {
+      clientCapabilities = announce.capabilities();
     } else {
       session.handleMessage(message);
     }
@@ -297,6 +307,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     }
     acquireConnectionPermit(principal);
     session = new ClientSession(this, group, principal);
+    if (hello.id() == Message.Hello.NEGOTIATION_ID) {
+      sendMessage(new Message.Announce(Capabilities.CURRENT));
+    }
     NodeRole role = context.servingState().getRole();
     sendMessage(new Message.Welcome(Frames.PROTOCOL_VERSION, context.serverId(), role));
   }

@@ -19,6 +19,7 @@ import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.Capabilities;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.ReadRequestCodec;
@@ -40,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,6 +127,23 @@ class BinaryServerTest {
       }
     } finally {
       server.close();
+    }
+  }
+
+  @Test
+  void announcesCapabilitiesOnlyToAClientThatNegotiates() throws IOException {
+    try (var baseClient = new RawClient(server.getPort());
+        var client = new RawClient(server.getPort())) {
+      assertThat(baseClient.authenticate("key").body()).isInstanceOf(Message.Welcome.class);
+
+      client.addMessage(
+          new Message.Hello(Message.Hello.NEGOTIATION_ID, Frames.PROTOCOL_VERSION, "key", "test"));
+      assertThat(client.receiveResponse().body())
+          .isEqualTo(new Message.Announce(Capabilities.CURRENT));
+      assertThat(client.receiveResponse().body()).isInstanceOf(Message.Welcome.class);
+      client.addMessage(new Message.Announce(new Capabilities(Set.of("FUTURE_EXTENSION"))));
+      client.addMessage(new Message.Ping());
+      assertThat(client.receiveResponse().body()).isInstanceOf(Message.Pong.class);
     }
   }
 
@@ -246,13 +265,13 @@ class BinaryServerTest {
   @Test
   void protocolViolationsCloseTheConnection() throws IOException {
     RawClient wrongKey = openClient();
-    wrongKey.addMessage(new Message.Hello(Frames.PROTOCOL_VERSION, "wrong", "test"));
+    wrongKey.addMessage(new Message.Hello(0, Frames.PROTOCOL_VERSION, "wrong", "test"));
     assertConnectionFails(wrongKey, ErrorCode.UNAUTHENTICATED);
     RawClient noHello = openClient();
     noHello.addMessage(new Message.Ping());
     assertConnectionFails(noHello, ErrorCode.UNAUTHENTICATED);
     RawClient wrongVersion = openClient();
-    wrongVersion.addMessage(new Message.Hello(999, "key", "test"));
+    wrongVersion.addMessage(new Message.Hello(0, 999, "key", "test"));
     assertConnectionFails(wrongVersion, ErrorCode.INVALID_REQUEST);
     RawClient oversized = connectClient("key");
     oversized.getOutput().writeInt(Frames.MAX_REQUEST_BYTES + 1).writeZero(5);

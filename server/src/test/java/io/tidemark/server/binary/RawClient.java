@@ -56,7 +56,7 @@ public final class RawClient implements AutoCloseable {
 
   /** Sends HELLO and returns the response. */
   public Response authenticate(String apiKey) throws IOException {
-    addMessage(new Message.Hello(Frames.PROTOCOL_VERSION, apiKey, "test"));
+    addMessage(new Message.Hello(0, Frames.PROTOCOL_VERSION, apiKey, "test"));
     return receiveResponse();
   }
 

@@ -1,0 +1,7 @@
+package io.tidemark.protocol.wire;
+
+/**
+ * An extension of the binary protocol. A side uses one only if the other side's {@link
+ * Capabilities} have it. The constant's name is transmitted, so it must never change. Immutable.
+ */
+public enum Capability {}
