@@ -293,6 +293,25 @@
       </properties>
     </profile>
     <profile>
+      <!-- Limits the integration tests to those that depend on the version of MySQL or the JDK. -->
+      <id>compatibility</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <includes>
+                <include>%regex[io/tidemark/mysql/.*IT.class]</include>
+                <include>%regex[io/tidemark/server/(?!consensus/).*IT.class]</include>
+                <include>%regex[io/tidemark/it/(adoption|differential|repair|schema)/.*IT.class]</include>
+                <include>%regex[.*/(Demo|HttpApi|LargeRow|Launcher|Quarantine|RoleRecovery)IT.class]</include>
+              </includes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
       <!-- Active unless -Dquick is given. -->
       <id>lint</id>
       <activation>
