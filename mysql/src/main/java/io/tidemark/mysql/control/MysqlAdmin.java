@@ -104,8 +104,11 @@ public final class MysqlAdmin {
 
   /** Restarts the applier with {@code workerCount} parallel workers, or single-threaded for 0. */
   public void setApplierWorkerCount(int workerCount) throws SQLException {
+    int minCount =
+        MysqlVersion.readServerVersion(session.connect(TIMEOUT)).getMinApplierWorkerCount();
     session.execute(TIMEOUT, "STOP REPLICA SQL_THREAD");
-    session.execute(TIMEOUT, "SET GLOBAL replica_parallel_workers = ?", workerCount);
+    session.execute(
+        TIMEOUT, "SET GLOBAL replica_parallel_workers = ?", Math.max(minCount, workerCount));
     session.execute(TIMEOUT, "START REPLICA SQL_THREAD");
   }
 

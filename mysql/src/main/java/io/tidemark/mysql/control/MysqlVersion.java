@@ -74,6 +74,11 @@ public record MysqlVersion(int major, int minor, int patch) {
     return major == 8 ? patch < 5 : major == 9 && minor < 2;
   }
 
+  /** Returns the lowest value of {@code replica_parallel_workers}. */
+  public int getMinApplierWorkerCount() {
+    return hasOlderSeriesThan(new MysqlVersion(9, 3, 0)) ? 0 : 1;
+  }
+
   /** Returns the series, such as {@code 8.4}. */
   public String getSeries() {
     return major + "." + minor;

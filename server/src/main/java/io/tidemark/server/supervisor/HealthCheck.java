@@ -141,7 +141,9 @@ final class HealthCheck {
     ApplierScaling.Sample sample =
         new ApplierScaling.Sample(
             nowNs, watermarks.durable().get(), lastVisiblePosition, applier.readPageReadCount());
-    int workerCount = applier.readWorkerCount();
+    // One worker, the minimum of MySQL 9.3, counts as single-threaded.
+    int reportedCount = applier.readWorkerCount();
+    int workerCount = reportedCount == 1 ? 0 : reportedCount;
     int newCount = scaling.chooseWorkerCount(workerCount, sample);
     if (newCount != workerCount) {
       LOGGER.info(
