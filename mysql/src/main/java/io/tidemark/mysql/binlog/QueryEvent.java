@@ -1,5 +1,7 @@
 package io.tidemark.mysql.binlog;
 
+import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement in the binlog: DDL or transaction control. Immutable. */
 public final class QueryEvent {
   /** The {@code sql_mode} bit that makes a backslash an ordinary character in strings. */
-  public static final long NO_BACKSLASH_ESCAPES_MODE = 1L << 20;
+  public static final long NO_BACKSLASH_ESCAPES_MODE = SqlTokenizer.NO_BACKSLASH_ESCAPES_MODE;
 
   private static final int THREAD_ID_AND_DURATION_BYTES = 8;
   private static final int USES_TEMPORARY_TABLE_FLAG = 4;
@@ -199,6 +201,11 @@ public final class QueryEvent {
     return new String(getStatementBytes(), charset);
   }
 
+  /** Returns the statement decoded with its character set. */
+  public String decodeStatement() {
+    return CharacterSet.fromCollationId(clientCollationId).decodeString(getStatementBytes());
+  }
+
   /** Returns whether the statement is {@code BEGIN}, {@code SAVEPOINT}, an XA verb or the like. */
   public boolean isTransactionControl() {
     return getControl() != Control.NONE;
@@ -213,7 +220,8 @@ public final class QueryEvent {
     return isGeneratedCreateTable;
   }
 
-  Control getControl() {
+  /** Returns the kind of transaction control statement, or {@link Control#NONE}. */
+  public Control getControl() {
     for (Control control : Control.ALL) {
       if (startsWith(control.prefix)) {
         return control;
@@ -268,7 +276,7 @@ public final class QueryEvent {
   }
 
   /** MySQL generates these statements' text itself, so their spelling is fixed. */
-  enum Control {
+  public enum Control {
     BEGIN("BEGIN"),
     COMMIT("COMMIT"),
     SAVEPOINT("SAVEPOINT "),

@@ -11,6 +11,28 @@ import org.jspecify.annotations.Nullable;
  * @param xid for the three XA kinds, the ASCII identifier {@code X'gtrid',X'bqual',formatId}
  * @param commitTimeMicros the primary's commit time, in microseconds since the epoch
  * @param sizeBytes the total length of the transaction's events
+ * @param attributes what the capture added
  */
 public record TransactionInfo(
-    Gtid gtid, TransactionKind kind, @Nullable String xid, long commitTimeMicros, long sizeBytes) {}
+    Gtid gtid,
+    TransactionKind kind,
+    @Nullable String xid,
+    long commitTimeMicros,
+    long sizeBytes,
+    TransactionAttributes attributes) {
+
+  /** Creates the metadata that the events alone determine. */
+  public TransactionInfo(
+      Gtid gtid,
+      TransactionKind kind,
+      @Nullable String xid,
+      long commitTimeMicros,
+      long sizeBytes) {
+    this(gtid, kind, xid, commitTimeMicros, sizeBytes, TransactionAttributes.NONE);
+  }
+
+  /** Returns this metadata with {@code newAttributes}. */
+  public TransactionInfo withAttributes(TransactionAttributes newAttributes) {
+    return new TransactionInfo(gtid, kind, xid, commitTimeMicros, sizeBytes, newAttributes);
+  }
+}

@@ -4,19 +4,22 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toUnmodifiableList;
 
 import io.tidemark.protocol.row.Column;
-import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.protocol.row.TableSchema;
-import io.tidemark.protocol.row.ValueReader;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +30,25 @@ public final class Catalog {
   /** The catalog of a server without cascading foreign keys and virtual columns. */
   public static final Catalog EMPTY = new Catalog(List.of(), List.of(), false);
 
-  private static final int FORMAT_VERSION = 1;
+  /** The characters that MySQL's names map to lower case as Java does. It keeps all others. */
+  private static final Pattern CASED_CHARACTER =
+      Pattern.compile(
+          "[A-Z\\u00C0-\\u021E\\u0222-\\u0232\\u0386-\\u03AB\\u03DA-\\u03EE\\u0400-\\u0480"
+              + "\\u048C-\\u04BE\\u04C1-\\u04C3\\u04C7\\u04CB\\u04D0-\\u04F4\\u04F8\\u0531-\\u0556"
+              + "\\u1E00-\\u1E94\\u1EA0-\\u1EF8\\u1F08-\\u212B\\u2160-\\u216F\\u24B6-\\u24CF"
+              + "\\uFF21-\\uFF3A]");
 
   private final List<ForeignKey> foreignKeys;
   private final Set<TableName> virtualColumnTables;
   private final boolean hasLowerCaseNames;
   private final Map<TableName, List<ForeignKey>> foreignKeysByParent;
   private final Set<TableName> uncacheableTables;
+  private final @Nullable Map<TableName, TableDefinition> definitions;
+  private final List<TableReference> references;
+  private final Map<TableName, Set<TableName>> neighborsByTable = new HashMap<>();
 
   /**
-   * Creates a catalog.
+   * Creates a catalog of format version 1.
    *
    * @param foreignKeys the cascading foreign keys, whose order is the order of cascade events
    * @param virtualColumnTables the tables that have a virtual generated column
@@ -46,6 +58,28 @@ public final class Catalog {
       List<ForeignKey> foreignKeys,
       Collection<TableName> virtualColumnTables,
       boolean hasLowerCaseNames) {
+    this(
+        foreignKeys,
+        virtualColumnTables,
+        hasLowerCaseNames,
+        null,
+        foreignKeys.stream()
+            .map(key -> new TableReference(key.getChildTable(), key.parentTable()))
+            .toList());
+  }
+
+  private Catalog(
+      List<ForeignKey> foreignKeys,
+      Collection<TableName> virtualColumnTables,
+      boolean hasLowerCaseNames,
+      @Nullable Map<TableName, TableDefinition> definitions,
+      List<TableReference> references) {
+    this.definitions = definitions;
+    this.references = references;
+    for (TableReference reference : references) {
+      addNeighbor(reference.childTable(), reference.parentTable());
+      addNeighbor(reference.parentTable(), reference.childTable());
+    }
     this.foreignKeys = List.copyOf(foreignKeys);
     this.virtualColumnTables = new TreeSet<>(virtualColumnTables);
     this.hasLowerCaseNames = hasLowerCaseNames;
@@ -55,6 +89,53 @@ public final class Catalog {
     for (ForeignKey foreignKey : foreignKeys) {
       uncacheableTables.add(foreignKey.getChildTable());
     }
+  }
+
+  /**
+   * Returns this catalog in format version 2.
+   *
+   * @param newDefinitions the definitions other than {@link TableDefinition#DEFAULT}
+   * @param newReferences the tables of all foreign keys, cascading or not
+   */
+  public Catalog withTableDefinitions(
+      Map<TableName, TableDefinition> newDefinitions, Collection<TableReference> newReferences) {
+    return new Catalog(
+        foreignKeys,
+        virtualColumnTables,
+        hasLowerCaseNames,
+        new TreeMap<>(newDefinitions),
+        List.copyOf(newReferences));
+  }
+
+  /** Returns this catalog in format version 1, which every release reads. */
+  public Catalog withoutTableDefinitions() {
+    return new Catalog(foreignKeys, virtualColumnTables, hasLowerCaseNames);
+  }
+
+  /** Returns whether this catalog has format version 2. */
+  public boolean hasTableDefinitions() {
+    return definitions != null;
+  }
+
+  /** Returns the definition of {@code table}, which is the default if there is no such table. */
+  public TableDefinition getTableDefinition(TableName table) {
+    return definitions == null
+        ? TableDefinition.UNKNOWN
+        : definitions.getOrDefault(table, TableDefinition.DEFAULT);
+  }
+
+  /**
+   * Returns {@code tables} and all that foreign keys connect to them, in either direction. Format
+   * version 1 has only the cascading keys.
+   */
+  public Set<TableName> findConnectedTables(Collection<TableName> tables) {
+    return computeClosure(
+        tables, table -> neighborsByTable.getOrDefault(table, Set.of()), table -> table);
+  }
+
+  /** Returns {@code tables} and all into which their changes can cascade. */
+  public Set<TableName> findCascadeTargets(Collection<TableName> tables) {
+    return computeClosure(tables, this::getReferencingKeys, ForeignKey::getChildTable);
   }
 
   /** Returns the cascading foreign keys that reference {@code parentTable}. */
@@ -87,32 +168,35 @@ public final class Catalog {
   }
 
   Set<TableName> getVirtualColumnTables() {
-    return Set.copyOf(virtualColumnTables);
+    return Collections.unmodifiableSet(virtualColumnTables);
+  }
+
+  List<ForeignKey> getForeignKeys() {
+    return foreignKeys;
+  }
+
+  List<TableReference> getReferences() {
+    return references;
+  }
+
+  Map<TableName, TableDefinition> getTableDefinitions() {
+    return definitions == null ? Map.of() : Collections.unmodifiableMap(definitions);
+  }
+
+  boolean hasLowerCaseNames() {
+    return hasLowerCaseNames;
   }
 
   /** Returns the name under which the server stores a table that SQL text calls {@code table}. */
   public TableName normalizeName(TableName table) {
     return hasLowerCaseNames
-        ? new TableName(
-            table.database().toLowerCase(Locale.ROOT), table.table().toLowerCase(Locale.ROOT))
+        ? new TableName(toLowerCase(table.database()), toLowerCase(table.table()))
         : table;
   }
 
   /** Returns the versioned binary form of this catalog. */
   public byte[] toByteArray() {
-    RowWriter writer = new RowWriter();
-    writer.writeLong(FORMAT_VERSION);
-    writer.writeBoolean(hasLowerCaseNames);
-    writer.writeLong(foreignKeys.size());
-    for (ForeignKey foreignKey : foreignKeys) {
-      writer.writeBytes(foreignKey.childColumns().toByteArray());
-      writeTableName(writer, foreignKey.parentTable());
-      foreignKey.parentColumnNames().forEach(writer::writeString);
-      writer.writeString(foreignKey.deleteAction().name());
-      writer.writeString(foreignKey.updateAction().name());
-    }
-    virtualColumnTables.forEach(table -> writeTableName(writer, table));
-    return writer.toByteArray();
+    return CatalogCodec.encodeCatalog(this);
   }
 
   /**
@@ -121,60 +205,54 @@ public final class Catalog {
    * @throws IllegalArgumentException if {@code bytes} is malformed or has an unknown version
    */
   public static Catalog fromByteArray(byte[] bytes) {
-    ValueReader reader = new ValueReader(bytes);
-    reader.checkFormatVersion("catalog", FORMAT_VERSION);
-    boolean hasLowerCaseNames = reader.readBoolean();
-    List<ForeignKey> foreignKeys = new ArrayList<>();
-    for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
-      foreignKeys.add(readForeignKey(reader));
-    }
-    List<TableName> virtualColumnTables = new ArrayList<>();
-    while (reader.hasNext()) {
-      virtualColumnTables.add(readTableName(reader));
-    }
-    return new Catalog(foreignKeys, virtualColumnTables, hasLowerCaseNames);
+    return CatalogCodec.decodeCatalog(bytes);
   }
 
-  private static ForeignKey readForeignKey(ValueReader reader) {
-    TableSchema childColumns = TableSchema.fromByteArray(reader.readBytes());
-    TableName parentTable = readTableName(reader);
-    List<String> parentColumnNames = new ArrayList<>();
-    while (parentColumnNames.size() < childColumns.getColumnCount()) {
-      parentColumnNames.add(reader.readString());
+  private static String toLowerCase(String name) {
+    return CASED_CHARACTER
+        .matcher(name)
+        .replaceAll(match -> String.valueOf(Character.toLowerCase(match.group().charAt(0))));
+  }
+
+  private void addNeighbor(TableName table, TableName neighbor) {
+    neighborsByTable.computeIfAbsent(table, key -> new LinkedHashSet<>()).add(neighbor);
+  }
+
+  private static <E> Set<TableName> computeClosure(
+      Collection<TableName> tables,
+      Function<TableName, Collection<E>> edgeFinder,
+      Function<E, TableName> targetFinder) {
+    Set<TableName> closure = new LinkedHashSet<>(tables);
+    for (Queue<TableName> pending = new ArrayDeque<>(closure); !pending.isEmpty(); ) {
+      for (E edge : edgeFinder.apply(pending.remove())) {
+        TableName target = targetFinder.apply(edge);
+        if (closure.add(target)) {
+          pending.add(target);
+        }
+      }
     }
-    return new ForeignKey(
-        childColumns,
-        parentTable,
-        parentColumnNames,
-        ReferentialAction.valueOf(reader.readString()),
-        ReferentialAction.valueOf(reader.readString()));
-  }
-
-  private static void writeTableName(RowWriter writer, TableName table) {
-    writer.writeString(table.database());
-    writer.writeString(table.table());
-  }
-
-  private static TableName readTableName(ValueReader reader) {
-    return new TableName(reader.readString(), reader.readString());
+    return closure;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Catalog catalog
         && hasLowerCaseNames == catalog.hasLowerCaseNames
+        && Objects.equals(definitions, catalog.definitions)
+        && references.equals(catalog.references)
         && foreignKeys.equals(catalog.foreignKeys)
         && virtualColumnTables.equals(catalog.virtualColumnTables);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(foreignKeys, virtualColumnTables, hasLowerCaseNames);
+    return Objects.hash(
+        foreignKeys, virtualColumnTables, hasLowerCaseNames, definitions, references);
   }
 
   @Override
   public String toString() {
-    return "Catalog[foreignKeys=%s, virtualColumnTables=%s]"
-        .formatted(foreignKeys, virtualColumnTables);
+    return "Catalog[foreignKeys=%s, virtualColumnTables=%s, definitions=%s, references=%s]"
+        .formatted(foreignKeys, virtualColumnTables, definitions, references);
   }
 }

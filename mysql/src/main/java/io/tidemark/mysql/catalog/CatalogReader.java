@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,8 +31,7 @@ public final class CatalogReader {
   private static final String CONSTRAINTS_SQL =
       "SELECT CONSTRAINT_SCHEMA, TABLE_NAME, CONSTRAINT_NAME,"
           + " UNIQUE_CONSTRAINT_SCHEMA, REFERENCED_TABLE_NAME, DELETE_RULE, UPDATE_RULE"
-          + CASCADING_CONSTRAINTS
-          + " ORDER BY 1, 2, 3";
+          + " FROM information_schema.REFERENTIAL_CONSTRAINTS ORDER BY 1, 2, 3";
   private static final String CONSTRAINT_COLUMNS_SQL =
       """
       SELECT TABLE_SCHEMA, TABLE_NAME, CONSTRAINT_NAME, COLUMN_NAME, REFERENCED_COLUMN_NAME
@@ -39,14 +39,6 @@ public final class CatalogReader {
       WHERE REFERENCED_COLUMN_NAME IS NOT NULL
       ORDER BY ORDINAL_POSITION
       """;
-  private static final String VIRTUAL_COLUMN_TABLES_SQL =
-      """
-      SELECT DISTINCT TABLE_SCHEMA, TABLE_NAME FROM information_schema.COLUMNS
-      WHERE GENERATION_EXPRESSION <> '' AND INSTR(EXTRA, 'VIRTUAL GENERATED') > 0
-        AND TABLE_SCHEMA NOT IN %s
-      """
-          .formatted(SystemDatabases.SQL_LIST);
-
   private static final int MAX_CHANGED_TABLES = 100;
 
   private record ConstraintName(TableName table, String name) {}
@@ -73,11 +65,16 @@ public final class CatalogReader {
   /** Like {@link #read}, but reuses the previous result for the tables that are not marked. */
   public Catalog readCatalog(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
+      Map<TableName, TableDefinition> definitions = new HashMap<>();
+      Set<TableName> virtualColumnTables = new HashSet<>();
+      readDefinitions(connection, definitions, virtualColumnTables);
+      Set<TableReference> references = new LinkedHashSet<>();
       previous =
           new Catalog(
-              readForeignKeys(statement),
-              readVirtualColumnTables(statement),
-              hasLowerCaseNames(statement));
+                  readForeignKeys(statement, references),
+                  virtualColumnTables,
+                  hasLowerCaseNames(statement))
+              .withTableDefinitions(definitions, references);
       return previous;
     }
   }
@@ -123,18 +120,24 @@ public final class CatalogReader {
     }
   }
 
-  private List<ForeignKey> readForeignKeys(Statement statement) throws SQLException {
+  /** Returns the cascading foreign keys, and adds the tables of all keys to {@code references}. */
+  private List<ForeignKey> readForeignKeys(Statement statement, Set<TableReference> references)
+      throws SQLException {
     Map<ConstraintName, Constraint> constraints = new LinkedHashMap<>();
     try (ResultSet result = statement.executeQuery(CONSTRAINTS_SQL)) {
       while (result.next()) {
-        constraints.put(
-            getConstraintName(result),
+        Constraint constraint =
             new Constraint(
                 getTableName(result, 4),
                 parseAction(result.getString(6)),
                 parseAction(result.getString(7)),
                 new ArrayList<>(),
-                new ArrayList<>()));
+                new ArrayList<>());
+        references.add(new TableReference(getTableName(result, 1), constraint.parentTable()));
+        if (constraint.deleteAction() != ReferentialAction.NONE
+            || constraint.updateAction() != ReferentialAction.NONE) {
+          constraints.put(getConstraintName(result), constraint);
+        }
       }
     }
     if (!constraints.isEmpty()) {
@@ -184,25 +187,22 @@ public final class CatalogReader {
     }
   }
 
-  private Set<TableName> readVirtualColumnTables(Statement statement) throws SQLException {
-    Set<TableName> tables = new HashSet<>();
-    if (!needsFullRead) {
-      tables.addAll(previous.getVirtualColumnTables());
-      tables.removeAll(changedTables);
-      for (TableName table : changedTables) {
-        if (ColumnDefinition.readColumns(statement.getConnection(), table).stream()
-            .anyMatch(ColumnDefinition::isVirtual)) {
-          tables.add(table);
-        }
-      }
-      return tables;
+  private void readDefinitions(
+      Connection connection,
+      Map<TableName, TableDefinition> definitions,
+      Set<TableName> virtualColumnTables)
+      throws SQLException {
+    if (needsFullRead) {
+      new TableDefinitionReader(connection).readTables(null, definitions, virtualColumnTables);
+      return;
     }
-    try (ResultSet result = statement.executeQuery(VIRTUAL_COLUMN_TABLES_SQL)) {
-      while (result.next()) {
-        tables.add(getTableName(result, 1));
-      }
+    definitions.putAll(previous.getTableDefinitions());
+    definitions.keySet().removeAll(changedTables);
+    virtualColumnTables.addAll(previous.getVirtualColumnTables());
+    virtualColumnTables.removeAll(changedTables);
+    for (TableName table : changedTables) {
+      new TableDefinitionReader(connection).readTables(table, definitions, virtualColumnTables);
     }
-    return tables;
   }
 
   private static boolean hasLowerCaseNames(Statement statement) throws SQLException {

@@ -29,7 +29,7 @@ public record DdlStatement(Gtid gtid, String sql, long sqlMode, List<TableName> 
       if (query.isTransactionControl()) {
         query = QueryEvent.parse(events.readNextQuery()); // BEGIN precedes CREATE TABLE ... SELECT.
       }
-      String sql = SqlTokenizer.decodeStatement(query);
+      String sql = query.decodeStatement();
       List<Change> changes =
           StatementDecoder.decodeStatement(sql, query.getSqlMode(), query.getDatabase(), catalog);
       return new DdlStatement(

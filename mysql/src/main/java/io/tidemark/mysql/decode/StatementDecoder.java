@@ -40,7 +40,7 @@ public final class StatementDecoder {
       }
       return;
     }
-    String sql = SqlTokenizer.decodeStatement(event);
+    String sql = event.decodeStatement();
     changes.addAll(decodeStatement(sql, event.getSqlMode(), event.getDatabase(), catalog));
   }
 

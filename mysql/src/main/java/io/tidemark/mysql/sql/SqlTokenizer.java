@@ -1,12 +1,13 @@
 package io.tidemark.mysql.sql;
 
-import io.tidemark.mysql.binlog.QueryEvent;
-import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.protocol.row.TableName;
 import java.util.Locale;
 
 /** Splits a statement that MySQL has accepted into tokens, skipping comments. Not thread-safe. */
 public final class SqlTokenizer {
+  /** The {@code sql_mode} bit that makes a backslash an ordinary character in strings. */
+  public static final long NO_BACKSLASH_ESCAPES_MODE = 1L << 20;
+
   private static final long ANSI_QUOTES_MODE = 1L << 2;
   private static final int VERSION_DIGITS = 5;
   private static final String ESCAPED_CHARACTERS = "\\'\0\n\r\032";
@@ -25,16 +26,6 @@ public final class SqlTokenizer {
     this.sql = sql;
     this.sqlMode = sqlMode;
     skipToken();
-  }
-
-  /** Creates a tokenizer of the statement of {@code event}. */
-  public SqlTokenizer(QueryEvent event) {
-    this(decodeStatement(event), event.getSqlMode());
-  }
-
-  public static String decodeStatement(QueryEvent event) {
-    return CharacterSet.fromCollationId(event.getClientCollationId())
-        .decodeString(event.getStatementBytes());
   }
 
   public boolean isAtEnd() {
@@ -130,7 +121,7 @@ public final class SqlTokenizer {
 
   private String readQuoted(char quote) {
     boolean isIdentifier = quote == '`' || (quote == '"' && (sqlMode & ANSI_QUOTES_MODE) != 0);
-    boolean hasEscapes = !isIdentifier && (sqlMode & QueryEvent.NO_BACKSLASH_ESCAPES_MODE) == 0;
+    boolean hasEscapes = !isIdentifier && (sqlMode & NO_BACKSLASH_ESCAPES_MODE) == 0;
     StringBuilder content = new StringBuilder();
     while (position < sql.length()) {
       char character = sql.charAt(position++);

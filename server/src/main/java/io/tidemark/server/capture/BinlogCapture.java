@@ -266,7 +266,9 @@ public final class BinlogCapture extends ReplicationTask {
     }
   }
 
-  private void proposeCatalog(@Nullable Catalog catalog) throws IOException {
+  private void proposeCatalog(@Nullable Catalog current) throws IOException {
+    Catalog catalog =
+        current == null || writer.supportsFormat2() ? current : current.withoutTableDefinitions();
     if (catalog != null && !catalog.equals(loggedCatalog)) {
       loggedCatalog = catalog;
       proposeEntry(0, () -> writer.appendCatalog(catalog));

@@ -6,8 +6,10 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.Gtid;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the payloads of Raft entries. {@link LogReplayer} interprets them. Stateless. */
 public final class EntryCodec {
@@ -19,24 +21,28 @@ public final class EntryCodec {
   static final byte MIDDLE_CHUNK = 5;
   static final byte LAST_CHUNK = 6;
   static final byte COMMAND = 7;
+  static final byte CORRECTION = 8;
 
-  private static final byte FORMAT_VERSION = 1;
+  /** An entry has the lowest version that can hold its content. */
+  private static final byte MIN_FORMAT_VERSION = 1;
+
+  private static final byte MAX_FORMAT_VERSION = 2;
   private static final int SEQUENCE_OFFSET = 2;
   private static final int HEADER_BYTES = SEQUENCE_OFFSET + Long.BYTES;
-  private static final int TYPICAL_INFO_BYTES = 64;
+  private static final int TYPICAL_INFO_BYTES = 128;
 
   private EntryCodec() {}
 
   /** Encodes the first entry of a history. */
   public static byte[] encodeGenesis(Genesis genesis) {
-    ByteBuf output = startEntry(GENESIS, 0);
+    ByteBuf output = startEntry(GENESIS, 0, false);
     FieldCodec.writeGenesis(output, genesis);
     return finishEntry(output);
   }
 
   /** Encodes a new catalog. */
   public static byte[] encodeCatalog(Catalog catalog) {
-    ByteBuf output = startEntry(CATALOG, 0);
+    ByteBuf output = startEntry(CATALOG, 0, catalog.hasTableDefinitions());
     FieldCodec.writeBytes(output, catalog.toByteArray());
     return finishEntry(output);
   }
@@ -44,10 +50,12 @@ public final class EntryCodec {
   /** Encodes complete transactions. */
   public static byte[] encodeTransactions(List<BinlogTransaction> transactions) {
     int bodyBytes = 0;
+    boolean hasAttributes = false;
     for (BinlogTransaction transaction : transactions) {
+      hasAttributes |= FieldCodec.hasAttributes(transaction.info());
       bodyBytes += TYPICAL_INFO_BYTES + transaction.bytes().length;
     }
-    ByteBuf output = startEntry(TRANSACTIONS, bodyBytes);
+    ByteBuf output = startEntry(TRANSACTIONS, bodyBytes, hasAttributes);
     for (BinlogTransaction transaction : transactions) {
       if (transaction.info().sizeBytes() != transaction.bytes().length) {
         throw new IllegalArgumentException(
@@ -62,19 +70,38 @@ public final class EntryCodec {
   /** Encodes a chunk, other than the last, of a large transaction. */
   public static byte[] encodeChunk(boolean isFirst, byte[] events) {
     return finishEntry(
-        startEntry(isFirst ? FIRST_CHUNK : MIDDLE_CHUNK, events.length).writeBytes(events));
+        startEntry(isFirst ? FIRST_CHUNK : MIDDLE_CHUNK, events.length, false).writeBytes(events));
   }
 
   /** Encodes the last chunk of a large transaction. */
   public static byte[] encodeLastChunk(TransactionInfo info, byte[] events) {
-    ByteBuf output = startEntry(LAST_CHUNK, TYPICAL_INFO_BYTES + events.length);
+    ByteBuf output =
+        startEntry(LAST_CHUNK, TYPICAL_INFO_BYTES + events.length, FieldCodec.hasAttributes(info));
     FieldCodec.writeInfo(output, info);
     return finishEntry(output.writeBytes(events));
   }
 
+  /** Encodes the corrected statement of the earlier transaction {@code gtid}. */
+  public static byte[] encodeCorrection(Gtid gtid, byte[] statement) {
+    ByteBuf output = startEntry(CORRECTION, TYPICAL_INFO_BYTES + statement.length, true);
+    FieldCodec.writeGtid(output, gtid);
+    return finishEntry(output.writeBytes(statement));
+  }
+
+  /**
+   * Returns the statement in {@code payload}, or null unless it is the correction of {@code gtid}.
+   */
+  static byte @Nullable [] decodeCorrection(byte[] payload, Gtid gtid) {
+    if (getType(payload) != CORRECTION) {
+      return null;
+    }
+    ByteBuf body = openBody(payload);
+    return FieldCodec.readGtid(body).equals(gtid) ? ByteBufUtil.getBytes(body) : null;
+  }
+
   /** Encodes a command for the {@link ReplicatedState} named {@code stateName}. */
   public static byte[] encodeCommand(String stateName, byte[] command) {
-    ByteBuf output = startEntry(COMMAND, command.length);
+    ByteBuf output = startEntry(COMMAND, command.length, false);
     FieldCodec.writeName(output, stateName);
     FieldCodec.writeBytes(output, command);
     return finishEntry(output);
@@ -98,9 +125,12 @@ public final class EntryCodec {
     if (payload.length == 0) {
       return TERM_START;
     }
-    if (payload[0] != FORMAT_VERSION) {
+    if (payload[0] < MIN_FORMAT_VERSION || payload[0] > MAX_FORMAT_VERSION) {
       throw new IllegalStateException(
-          "entry has format version " + payload[0] + "; this release reads " + FORMAT_VERSION);
+          "entry has format version "
+              + payload[0]
+              + "; this release reads up to "
+              + MAX_FORMAT_VERSION);
     }
     return payload[1];
   }
@@ -123,9 +153,9 @@ public final class EntryCodec {
     return body;
   }
 
-  private static ByteBuf startEntry(byte type, int expectedBodyBytes) {
+  private static ByteBuf startEntry(byte type, int expectedBodyBytes, boolean needsVersion2) {
     return Unpooled.buffer(HEADER_BYTES + expectedBodyBytes)
-        .writeByte(FORMAT_VERSION)
+        .writeByte(needsVersion2 ? MAX_FORMAT_VERSION : MIN_FORMAT_VERSION)
         .writeByte(type)
         .writeLong(0);
   }

@@ -64,6 +64,25 @@ final class EntryReader {
     return entries.subList(0, (int) Math.min(entries.size(), committedCount));
   }
 
+  /** Implements {@link LoggedTransaction#pollCorrection}, from an entry of that transaction on. */
+  byte @Nullable [] findCorrection(long fromIndex, TransactionLocation location)
+      throws IOException {
+    long term = readEntries(fromIndex, location.position()).get(0).term();
+    for (long index = fromIndex + 1; index <= tail.getLastIndex(); ) {
+      for (StoredEntry entry : readEntries(index, location.position())) {
+        if (entry.term() != term) {
+          return new byte[0];
+        }
+        byte[] statement = EntryCodec.decodeCorrection(entry.payload(), location.info().gtid());
+        if (statement != null) {
+          return statement;
+        }
+        index++;
+      }
+    }
+    return null;
+  }
+
   /** Returns the first index of the segment after that of {@code index}, or 0 if there is none. */
   long findNextSegmentIndex(long index) {
     SegmentStore currentStore = store;

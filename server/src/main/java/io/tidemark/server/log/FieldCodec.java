@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tidemark.mysql.binlog.TransactionAttributes;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.Catalog;
@@ -25,6 +26,9 @@ final class FieldCodec {
           TransactionKind.XA_PREPARE,
           TransactionKind.XA_COMMIT,
           TransactionKind.XA_ROLLBACK);
+
+  /** Set in the code of a kind if attributes follow the metadata, which needs format version 2. */
+  private static final int HAS_ATTRIBUTES_FLAG = 0x80;
 
   private FieldCodec() {}
 
@@ -52,30 +56,53 @@ final class FieldCodec {
     return GtidSet.decode(ByteBuffer.wrap(readBytes(input)));
   }
 
-  static void writeInfo(ByteBuf output, TransactionInfo info) {
-    Gtid gtid = info.gtid();
+  static void writeGtid(ByteBuf output, Gtid gtid) {
     output.writeLong(gtid.uuid().getMostSignificantBits());
     output.writeLong(gtid.uuid().getLeastSignificantBits());
     writeName(output, gtid.tag());
-    output.writeLong(gtid.number()).writeByte(KINDS.indexOf(info.kind()));
+    output.writeLong(gtid.number());
+  }
+
+  static Gtid readGtid(ByteBuf input) {
+    return new Gtid(
+        new UUID(input.readLong(), input.readLong()), readName(input), input.readLong());
+  }
+
+  static boolean hasAttributes(TransactionInfo info) {
+    return !info.attributes().equals(TransactionAttributes.NONE);
+  }
+
+  static void writeInfo(ByteBuf output, TransactionInfo info) {
+    writeGtid(output, info.gtid());
+    output.writeByte(KINDS.indexOf(info.kind()) | (hasAttributes(info) ? HAS_ATTRIBUTES_FLAG : 0));
     writeName(output, Objects.requireNonNullElse(info.xid(), ""));
     output.writeLong(info.commitTimeMicros()).writeLong(info.sizeBytes());
+    if (hasAttributes(info)) {
+      AttributeCodec.writeAttributes(output, info.attributes());
+    }
   }
 
   static TransactionInfo readInfo(ByteBuf input) {
-    Gtid gtid =
-        new Gtid(new UUID(input.readLong(), input.readLong()), readName(input), input.readLong());
-    TransactionKind kind = KINDS.get(input.readByte());
+    Gtid gtid = readGtid(input);
+    int kindCode = input.readUnsignedByte();
     String xid = readName(input);
     return new TransactionInfo(
-        gtid, kind, xid.isEmpty() ? null : xid, input.readLong(), input.readLong());
+        gtid,
+        KINDS.get(kindCode & ~HAS_ATTRIBUTES_FLAG),
+        xid.isEmpty() ? null : xid,
+        input.readLong(),
+        input.readLong(),
+        (kindCode & HAS_ATTRIBUTES_FLAG) == 0
+            ? TransactionAttributes.NONE
+            : AttributeCodec.readAttributes(input));
   }
 
   static void writeGenesis(ByteBuf output, Genesis genesis) {
     output.writeLong(genesis.historyId());
     writeGtidSet(output, genesis.baseGtidSet());
     output.writeBoolean(genesis.hasBaseData());
-    writeBytes(output, genesis.catalog().toByteArray());
+    // A genesis can precede the negotiation of format version 2.
+    writeBytes(output, genesis.catalog().withoutTableDefinitions().toByteArray());
   }
 
   static Genesis readGenesis(ByteBuf input, Function<byte[], Catalog> catalogDecoder) {

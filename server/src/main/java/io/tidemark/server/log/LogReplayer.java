@@ -102,7 +102,7 @@ final class LogReplayer {
         }
       }
       case EntryCodec.FIRST_CHUNK -> firstChunkIndex = entry.index();
-      case EntryCodec.MIDDLE_CHUNK -> {}
+      case EntryCodec.MIDDLE_CHUNK, EntryCodec.CORRECTION -> {}
       case EntryCodec.LAST_CHUNK ->
           output.accept(
               commitTransaction(
@@ -119,7 +119,8 @@ final class LogReplayer {
         new TransactionLocation(prefix.position(), info, catalog, firstIndex, payloadOffset);
     TransactionLocation preparedLocation = trackXaTransaction(location);
     return new CommittedTransaction(
-        prefix, new StoredTransaction(location, payload, preparedLocation, entryReader));
+        prefix,
+        new StoredTransaction(location, payload, preparedLocation, lastId.index(), entryReader));
   }
 
   /** Updates the unresolved prepares, and returns the one that {@code location} commits. */

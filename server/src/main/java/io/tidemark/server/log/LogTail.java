@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogTail {
   private static final int ENTRY_OVERHEAD_BYTES = 96;
-  private static final int TRANSACTION_OVERHEAD_BYTES = 384;
+  private static final int TRANSACTION_OVERHEAD_BYTES = 560;
 
   private record TailEntry(StoredEntry entry, int transactionCount) {
     long getHeapBytes() {
@@ -61,6 +61,10 @@ final class LogTail {
 
   synchronized long getFirstIndex() {
     return entriesByIndex.getFirstNumber();
+  }
+
+  synchronized long getLastIndex() {
+    return entriesByIndex.getLastNumber();
   }
 
   synchronized @Nullable StoredEntry getEntry(long index) {

@@ -3,6 +3,7 @@ package io.tidemark.server.log;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.server.log.store.SegmentStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,12 @@ public interface LogWriter {
   /** The largest encoded entry that is accepted. */
   int MAX_ENTRY_BYTES = SegmentStore.MAX_PAYLOAD_BYTES;
 
+  /**
+   * Returns whether all nodes read format version 2, which transaction attributes, table
+   * definitions and corrections need. Once true, it stays true.
+   */
+  boolean supportsFormat2();
+
   /** Appends the first entry. Fails if the log already has a genesis. */
   CompletableFuture<Void> appendGenesis(Genesis genesis);
 
@@ -42,4 +49,9 @@ public interface LogWriter {
 
   /** Appends the catalog that holds for all later transactions. */
   CompletableFuture<Void> appendCatalog(Catalog catalog);
+
+  /**
+   * Appends the result of {@link LoggedTransaction#pollCorrection} for the earlier {@code gtid}.
+   */
+  CompletableFuture<Void> appendCorrection(Gtid gtid, byte[] statement);
 }

@@ -5,7 +5,10 @@ import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A committed transaction. Immutable and thread-safe; it stays usable after its cursor moves. */
@@ -37,6 +40,24 @@ public interface LoggedTransaction {
    * and if the prepare precedes the genesis.
    */
   @Nullable LoggedTransaction getPreparedTransaction();
+
+  /**
+   * Returns a superset of the tables that have events at this position, or null if it is unknown.
+   * For an {@code XA COMMIT} these are its prepare's.
+   */
+  default @Nullable List<TableName> getTables() {
+    LoggedTransaction prepared = getPreparedTransaction();
+    return (prepared == null ? this : prepared).getInfo().attributes().tables();
+  }
+
+  /**
+   * Returns the UTF-8 statement that replaces a generated {@code CREATE TABLE}. The result is empty
+   * if the logged statement is final, as after a term that ended without a correction, and null
+   * while the committed log does not decide that yet.
+   */
+  default byte @Nullable [] pollCorrection() throws IOException {
+    return new byte[0];
+  }
 
   /** Returns the transaction's GTID. */
   default Gtid getGtid() {

@@ -4,6 +4,7 @@ import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class StoredTransaction implements LoggedTransaction {
   private final TransactionLocation location;
   private final byte @Nullable [] payload;
   private final @Nullable TransactionLocation preparedLocation;
+  private final long lastIndex;
   private final EntryReader entryReader;
 
   StoredTransaction(
@@ -19,6 +21,17 @@ final class StoredTransaction implements LoggedTransaction {
       byte @Nullable [] payload,
       @Nullable TransactionLocation preparedLocation,
       EntryReader entryReader) {
+    this(location, payload, preparedLocation, location.firstIndex(), entryReader);
+  }
+
+  /** Creates a transaction whose correction, if any, follows the entry {@code lastIndex}. */
+  StoredTransaction(
+      TransactionLocation location,
+      byte @Nullable [] payload,
+      @Nullable TransactionLocation preparedLocation,
+      long lastIndex,
+      EntryReader entryReader) {
+    this.lastIndex = lastIndex;
     this.location = location;
     this.payload = payload;
     this.preparedLocation = preparedLocation;
@@ -64,6 +77,13 @@ final class StoredTransaction implements LoggedTransaction {
     return preparedLocation == null
         ? null
         : new StoredTransaction(preparedLocation, null, null, entryReader);
+  }
+
+  @Override
+  public byte @Nullable [] pollCorrection() throws IOException {
+    return getInfo().attributes().awaitsCorrection()
+        ? entryReader.findCorrection(lastIndex, location)
+        : new byte[0];
   }
 
   @Override

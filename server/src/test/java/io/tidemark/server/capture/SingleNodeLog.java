@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.server.log.ApplyResult;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.EntryCodec;
@@ -31,6 +32,7 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
   private final List<Watermarks> watermarksOfNodes = new ArrayList<>();
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private boolean isPaused;
+  volatile boolean supportsFormat2 = true;
 
   SingleNodeLog(Path directory) throws IOException {
     log = new TestLog(directory, new LogSettings(16 << 20, 1 << 30, Duration.ofDays(1), 1 << 20));
@@ -89,6 +91,11 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
   }
 
   @Override
+  public boolean supportsFormat2() {
+    return supportsFormat2;
+  }
+
+  @Override
   public CompletableFuture<Void> appendGenesis(Genesis genesis) {
     return CompletableFuture.allOf(propose(EntryCodec.encodeGenesis(genesis), 0));
   }
@@ -111,6 +118,11 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
   @Override
   public CompletableFuture<Void> appendCatalog(Catalog catalog) {
     return CompletableFuture.allOf(propose(EntryCodec.encodeCatalog(catalog), 0));
+  }
+
+  @Override
+  public CompletableFuture<Void> appendCorrection(Gtid gtid, byte[] statement) {
+    return CompletableFuture.allOf(propose(EntryCodec.encodeCorrection(gtid, statement), 0));
   }
 
   @Override

@@ -136,7 +136,9 @@ final class RaftNode {
       JraftThreads.getWorkers().execute(() -> internals.stepDownLeader(term));
       return;
     }
-    writer = new TermWriter(term, proposal -> proposal.submitTo(node, term), this::getStoredIndex);
+    writer =
+        new TermWriter(
+            term, proposal -> proposal.submitTo(node, term), this::getStoredIndex, () -> false);
     context.tracker().recordLeaderCommit(context.log().getAppliedId());
     context.tracker().setLeader(term, context.config().nodeId());
   }

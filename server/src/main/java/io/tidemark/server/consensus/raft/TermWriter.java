@@ -3,6 +3,7 @@ package io.tidemark.server.consensus.raft;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.server.log.ApplyResult;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.Genesis;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class TermWriter implements LogWriter {
   private final long term;
   private final Consumer<Proposal> submitter;
   private final LongSupplier storedIndex;
+  private final BooleanSupplier supportsFormat2;
   private final Queue<Proposal> delayed = new ArrayDeque<>();
 
   /** The submitted proposals that are not yet both applied and stored locally. */
@@ -38,7 +41,12 @@ final class TermWriter implements LogWriter {
   private long nextSequence;
   private @Nullable String failure;
 
-  TermWriter(long term, Consumer<Proposal> submitter, LongSupplier storedIndex) {
+  TermWriter(
+      long term,
+      Consumer<Proposal> submitter,
+      LongSupplier storedIndex,
+      BooleanSupplier supportsFormat2) {
+    this.supportsFormat2 = supportsFormat2;
     this.term = term;
     this.submitter = submitter;
     this.storedIndex = storedIndex;
@@ -46,13 +54,18 @@ final class TermWriter implements LogWriter {
 
   /** Returns the writer of a term that this node does not lead. */
   static TermWriter createClosed(long term) {
-    TermWriter writer = new TermWriter(term, proposal -> {}, () -> 0);
+    TermWriter writer = new TermWriter(term, proposal -> {}, () -> 0, () -> false);
     writer.close("this node does not lead term " + term);
     return writer;
   }
 
   long getTerm() {
     return term;
+  }
+
+  @Override
+  public boolean supportsFormat2() {
+    return supportsFormat2.getAsBoolean();
   }
 
   @Override
@@ -80,6 +93,11 @@ final class TermWriter implements LogWriter {
   @Override
   public CompletableFuture<Void> appendCatalog(Catalog catalog) {
     return appendPayload(EntryCodec.encodeCatalog(catalog)).thenAccept(result -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> appendCorrection(Gtid gtid, byte[] statement) {
+    return appendPayload(EntryCodec.encodeCorrection(gtid, statement)).thenAccept(result -> {});
   }
 
   /** Submits the delayed proposals that fit now. Also called periodically, for a lagging disk. */

@@ -14,7 +14,8 @@ class TermWriterTest {
 
   private final List<Proposal> submitted = new ArrayList<>();
   private long storedIndex;
-  private final TermWriter writer = new TermWriter(1, submitted::add, () -> storedIndex);
+  private final TermWriter writer =
+      new TermWriter(1, submitted::add, () -> storedIndex, () -> true);
 
   @Test
   void delaysAppendsUntilLocalDiskHasStoredEarlierOnes() {

@@ -1,0 +1,30 @@
+package io.tidemark.mysql.binlog;
+
+import io.tidemark.protocol.row.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the primary knew about a transaction beyond its binlog events. Immutable.
+ *
+ * @param tables the tables that it can change, with cascade descendants, or null if unknown. An
+ *     empty table name stands for a database
+ * @param timeZone the writer's {@code time_zone}, or null for the first query event's own or else
+ *     the server's default
+ * @param divergenceRisk why the copies of {@code tables} must be compared, or null
+ * @param awaitsCorrection whether a later log entry replaces its generated {@code CREATE TABLE}
+ */
+public record TransactionAttributes(
+    @Nullable List<TableName> tables,
+    @Nullable String timeZone,
+    @Nullable DivergenceRisk divergenceRisk,
+    boolean awaitsCorrection) {
+
+  /** The attributes of a transaction in log format 1. */
+  public static final TransactionAttributes NONE =
+      new TransactionAttributes(null, null, null, false);
+
+  public TransactionAttributes {
+    tables = tables == null ? null : List.copyOf(tables);
+  }
+}

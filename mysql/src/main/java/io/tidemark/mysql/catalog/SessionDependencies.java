@@ -1,0 +1,133 @@
+package io.tidemark.mysql.catalog;
+
+import io.tidemark.mysql.sql.SqlTokenizer;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds which expressions of one table can depend on session variables. It errs on that side: an
+ * expression is independent only if all of its functions and operand types are known to be. Not
+ * thread-safe.
+ */
+final class SessionDependencies {
+  private static final Set<ColumnType> TEMPORAL_TYPES =
+      Set.of(ColumnType.DATE, ColumnType.TIME, ColumnType.DATETIME, ColumnType.TIMESTAMP);
+
+  /** Values of these types can hold a time with a zone offset. */
+  private static final Set<ColumnType> TEXT_TYPES =
+      Set.of(
+          ColumnType.CHAR,
+          ColumnType.VARCHAR,
+          ColumnType.TEXT,
+          ColumnType.ENUM,
+          ColumnType.BINARY,
+          ColumnType.VARBINARY,
+          ColumnType.BLOB,
+          ColumnType.JSON);
+
+  private static final Pattern TEMPORAL_KEYWORD =
+      Pattern.compile(".*(DATE|TIME|YEAR|QUARTER|MONTH|WEEK|DAY|HOUR|MINUTE|SECOND).*|CONVERT_TZ");
+
+  /** A quoted token, an operator other than division, a number, or a character set or collation. */
+  private static final Pattern INDEPENDENT_TOKEN =
+      Pattern.compile("[\\p{Punct}&&[^/]]?|([\\d_]|UTF8MB|LATIN1|ASCII)\\w*");
+
+  private static final Set<String> INDEPENDENT_KEYWORDS =
+      Set.of(
+          """
+          ABS AND ARRAY AS BETWEEN BINARY CASE CAST CEILING CHAR CHARACTER CHARSET CHAR_LENGTH
+          COALESCE COLLATE CONCAT CONCAT_WS CONVERT CRC32 DECIMAL DIV DOUBLE ELSE END FALSE FLOOR
+          GREATEST HEX IF IFNULL IN IS JSON JSON_CONTAINS JSON_CONTAINS_PATH JSON_DEPTH
+          JSON_EXTRACT JSON_KEYS JSON_LENGTH JSON_SCHEMA_VALID JSON_TYPE JSON_UNQUOTE JSON_VALID
+          JSON_VALUE LEAST LEFT LENGTH LOCATE LOWER LPAD LTRIM MD5 NOT NULL NULLIF OR REGEXP_LIKE
+          REPLACE RETURNING REVERSE RIGHT ROUND RPAD RTRIM SET SHA SHA2 SIGN SIGNED SUBSTR
+          SUBSTRING_INDEX THEN TRIM TRUE UNHEX UNSIGNED UPPER USING WHEN XOR
+          """
+              .split("\\s"));
+
+  private static final Pattern UNSIGNED_OPERATION = Pattern.compile("unsigned|crc32|[&|^~]|<<|>>");
+
+  private final Map<String, Column> columnsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Set<Column> dependentColumns = new LinkedHashSet<>();
+  private final Set<Column> zoneDependentColumns = new HashSet<>();
+
+  SessionDependencies(List<Column> columns) {
+    columns.forEach(column -> columnsByName.put(column.name(), column));
+  }
+
+  /** Returns the names of the analyzed generated columns that can depend on any variable. */
+  List<String> listDependentColumns() {
+    return dependentColumns.stream().map(Column::name).toList();
+  }
+
+  /**
+   * Analyzes the dictionary's form of an expression. Pass generated columns first, in table order.
+   *
+   * @param target the generated column, or null for an index expression or a constraint
+   * @return whether the result can depend on {@code time_zone}
+   */
+  boolean analyzeExpression(String sql, @Nullable Column target) {
+    List<Column> columns = new ArrayList<>();
+    Set<String> keywords = new HashSet<>();
+    for (SqlTokenizer tokens = new SqlTokenizer(sql, 0); !tokens.isAtEnd(); ) {
+      // After DDL with sql_quote_show_create = 0, column names are not quoted.
+      Column column = columnsByName.get(tokens.peekIdentifier());
+      if (column != null && (tokens.isBacktickQuoted() || !tokens.peekKeyword().isEmpty())) {
+        columns.add(column);
+      }
+      keywords.add(tokens.readKeyword());
+    }
+    if (target == null) {
+      return dependsOnTimeZone(columns, keywords);
+    }
+    boolean canSubtractUnsigned = keywords.contains("-") && hasUnsignedOperand(sql, columns);
+    boolean hasPaddedOperand = hasType(columns, Set.of(ColumnType.CHAR));
+    columns.add(target);
+    if (canSubtractUnsigned // NO_UNSIGNED_SUBTRACTION
+        || hasPaddedOperand // PAD_CHAR_TO_FULL_LENGTH
+        || sql.contains("\\") // NO_BACKSLASH_ESCAPES
+        || hasType(columns, TEMPORAL_TYPES) // TIME_TRUNCATE_FRACTIONAL and the date modes
+        || !Collections.disjoint(dependentColumns, columns)
+        || !keywords.stream().allMatch(SessionDependencies::isIndependent)) {
+      dependentColumns.add(target);
+    }
+    if (dependsOnTimeZone(columns, keywords)) {
+      zoneDependentColumns.add(target);
+    }
+    return zoneDependentColumns.contains(target);
+  }
+
+  private boolean dependsOnTimeZone(List<Column> columns, Set<String> keywords) {
+    boolean hasTemporalValue =
+        hasType(columns, TEMPORAL_TYPES)
+            || keywords.stream().anyMatch(TEMPORAL_KEYWORD.asMatchPredicate());
+    return hasType(columns, Set.of(ColumnType.TIMESTAMP))
+        || keywords.stream().anyMatch(keyword -> keyword.contains("UNIX"))
+        || (hasTemporalValue && hasType(columns, TEXT_TYPES))
+        || !Collections.disjoint(zoneDependentColumns, columns);
+  }
+
+  private static boolean hasUnsignedOperand(String sql, List<Column> operands) {
+    return operands.stream().anyMatch(Column::unsigned)
+        || hasType(operands, Set.of(ColumnType.YEAR, ColumnType.BIT))
+        || UNSIGNED_OPERATION.matcher(sql).find();
+  }
+
+  private static boolean isIndependent(String keyword) {
+    return INDEPENDENT_KEYWORDS.contains(keyword) || INDEPENDENT_TOKEN.matcher(keyword).matches();
+  }
+
+  private static boolean hasType(List<Column> columns, Set<ColumnType> types) {
+    return columns.stream().map(Column::type).anyMatch(types::contains);
+  }
+}

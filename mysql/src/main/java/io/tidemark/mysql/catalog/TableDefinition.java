@@ -1,0 +1,68 @@
+package io.tidemark.mysql.catalog;
+
+import io.tidemark.protocol.row.RowWriter;
+import io.tidemark.protocol.row.ValueReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The facts about one table that its row metadata lacks. Immutable.
+ *
+ * @param hasUniqueIndex whether it has a unique index although it declares no primary key
+ * @param unindexedStoredColumns the stored generated columns that are in no index
+ * @param sessionDependentColumns the stored and virtual generated columns whose value can depend on
+ *     the variables of the session that computes it
+ * @param needsTimeZone whether an applier evaluates an expression that can depend on the time zone
+ * @param hasExpressions whether it has a generated column, an index expression or a constraint
+ */
+public record TableDefinition(
+    boolean hasUniqueIndex,
+    List<String> unindexedStoredColumns,
+    List<String> sessionDependentColumns,
+    boolean needsTimeZone,
+    boolean hasExpressions) {
+
+  /** The definition of an ordinary table, which a catalog does not store. */
+  public static final TableDefinition DEFAULT =
+      new TableDefinition(false, List.of(), List.of(), false, false);
+
+  /** What is assumed of each table under a catalog of format version 1. */
+  static final TableDefinition UNKNOWN =
+      new TableDefinition(true, List.of(), List.of(), false, false);
+
+  public TableDefinition {
+    unindexedStoredColumns = List.copyOf(unindexedStoredColumns);
+    sessionDependentColumns = List.copyOf(sessionDependentColumns);
+  }
+
+  /** A later release may append fields, which {@link #fromByteArray} ignores. */
+  byte[] toByteArray() {
+    RowWriter writer = new RowWriter();
+    writer.writeBoolean(hasUniqueIndex);
+    for (List<String> names : List.of(unindexedStoredColumns, sessionDependentColumns)) {
+      writer.writeLong(names.size());
+      names.forEach(writer::writeString);
+    }
+    writer.writeBoolean(needsTimeZone);
+    writer.writeBoolean(hasExpressions);
+    return writer.toByteArray();
+  }
+
+  static TableDefinition fromByteArray(byte[] bytes) {
+    ValueReader reader = new ValueReader(bytes);
+    return new TableDefinition(
+        reader.readBoolean(),
+        readNames(reader),
+        readNames(reader),
+        reader.readBoolean(),
+        reader.readBoolean());
+  }
+
+  private static List<String> readNames(ValueReader reader) {
+    List<String> names = new ArrayList<>();
+    for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
+      names.add(reader.readString());
+    }
+    return names;
+  }
+}

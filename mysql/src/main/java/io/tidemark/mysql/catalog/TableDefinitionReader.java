@@ -1,0 +1,202 @@
+package io.tidemark.mysql.catalog;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.protocol.row.TableName;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads {@link TableDefinition}s from {@code information_schema}. Each instance reads once. */
+final class TableDefinitionReader {
+  private static final String GENERATED_COLUMNS_SQL =
+      "SELECT TABLE_SCHEMA, TABLE_NAME, COLUMN_NAME, GENERATION_EXPRESSION"
+          + " FROM information_schema.COLUMNS WHERE GENERATION_EXPRESSION <> '' AND ";
+  private static final String KEY_PARTS_SQL =
+      "SELECT TABLE_SCHEMA, TABLE_NAME, INDEX_NAME, NON_UNIQUE, COLUMN_NAME, EXPRESSION"
+          + " FROM information_schema.STATISTICS WHERE ";
+  private static final String CONSTRAINTS_SQL =
+      "SELECT TABLE_SCHEMA, TABLE_NAME, CONSTRAINT_NAME FROM information_schema.TABLE_CONSTRAINTS"
+          + " WHERE CONSTRAINT_TYPE = 'CHECK' AND ENFORCED = 'YES' AND ";
+
+  /** MySQL's join with TABLE_CONSTRAINTS is quadratic in the number of a database's tables. */
+  private static final String CHECK_CLAUSES_SQL =
+      "SELECT CONSTRAINT_NAME, CHECK_CLAUSE FROM information_schema.CHECK_CONSTRAINTS"
+          + " WHERE CONSTRAINT_SCHEMA = ?";
+
+  private interface RowHandler {
+    void handleRow(ResultSet row) throws SQLException;
+  }
+
+  /** The dictionary's rows about one table. */
+  private static final class TableRows {
+    final Map<String, String> expressionsByColumn = new HashMap<>();
+    final List<String> otherExpressions = new ArrayList<>();
+    final Set<String> indexedColumns = new HashSet<>();
+    final Set<String> uniqueIndexes = new HashSet<>();
+
+    boolean hasExpressions() {
+      return !expressionsByColumn.isEmpty() || !otherExpressions.isEmpty();
+    }
+  }
+
+  private final Connection connection;
+  private final Map<TableName, TableRows> rowsByTable = new HashMap<>();
+
+  TableDefinitionReader(Connection connection) {
+    this.connection = connection;
+  }
+
+  /**
+   * Reads {@code table}, which need not exist, or all user tables if it is null. Adds the
+   * definitions other than the default to {@code definitions}.
+   */
+  void readTables(
+      @Nullable TableName table,
+      Map<TableName, TableDefinition> definitions,
+      Set<TableName> virtualColumnTables)
+      throws SQLException {
+    if (table == null) {
+      readRows("TABLE_SCHEMA NOT IN " + SystemDatabases.SQL_LIST, List.of());
+    } else {
+      readRows("TABLE_SCHEMA = ? AND TABLE_NAME = ?", List.of(table.database(), table.table()));
+    }
+    Map<TableName, List<ColumnDefinition>> columnsByTable = readColumns();
+    rowsByTable.forEach(
+        (name, rows) -> {
+          List<ColumnDefinition> columns = columnsByTable.getOrDefault(name, List.of());
+          TableDefinition definition = createDefinition(rows, columns);
+          if (!definition.equals(TableDefinition.DEFAULT)) {
+            definitions.put(name, definition);
+          }
+          if (columns.stream().anyMatch(ColumnDefinition::isVirtual)) {
+            virtualColumnTables.add(name);
+          }
+        });
+  }
+
+  private void readRows(String condition, List<String> parameters) throws SQLException {
+    executeQuery(
+        GENERATED_COLUMNS_SQL + condition,
+        parameters,
+        row ->
+            getTableRows(row)
+                .expressionsByColumn
+                .put(row.getString(3), decodeExpression(row.getString(4))));
+    executeQuery(KEY_PARTS_SQL + condition, parameters, this::addKeyPart);
+    Map<String, Map<String, TableRows>> constraintsByDatabase = new HashMap<>();
+    executeQuery(
+        CONSTRAINTS_SQL + condition,
+        parameters,
+        row ->
+            constraintsByDatabase
+                .computeIfAbsent(row.getString(1), database -> new HashMap<>())
+                .put(row.getString(3), getTableRows(row)));
+    for (var constraints : constraintsByDatabase.entrySet()) {
+      executeQuery(
+          CHECK_CLAUSES_SQL,
+          List.of(constraints.getKey()),
+          row -> {
+            TableRows rows = constraints.getValue().get(row.getString(1));
+            if (rows != null) {
+              rows.otherExpressions.add(decodeExpression(row.getString(2)));
+            }
+          });
+    }
+  }
+
+  private void addKeyPart(ResultSet row) throws SQLException {
+    TableRows rows = getTableRows(row);
+    if (!row.getBoolean("NON_UNIQUE")) {
+      rows.uniqueIndexes.add(row.getString("INDEX_NAME"));
+    }
+    String expression = row.getString("EXPRESSION");
+    if (expression == null) {
+      rows.indexedColumns.add(row.getString("COLUMN_NAME"));
+    } else {
+      rows.otherExpressions.add(decodeExpression(expression));
+    }
+  }
+
+  /** Reads the columns of the tables with expressions, with one query for each database. */
+  private Map<TableName, List<ColumnDefinition>> readColumns() throws SQLException {
+    Map<String, List<String>> namesByDatabase = new HashMap<>();
+    rowsByTable.forEach(
+        (table, rows) -> {
+          if (rows.hasExpressions()) {
+            namesByDatabase
+                .computeIfAbsent(table.database(), database -> new ArrayList<>())
+                .add(table.table());
+          }
+        });
+    Map<TableName, List<ColumnDefinition>> columnsByTable = new HashMap<>();
+    for (var names : namesByDatabase.entrySet()) {
+      ColumnDefinition.readColumnsByTable(connection, names.getKey(), names.getValue())
+          .forEach(
+              (name, columns) -> columnsByTable.put(new TableName(names.getKey(), name), columns));
+    }
+    return columnsByTable;
+  }
+
+  private static TableDefinition createDefinition(TableRows rows, List<ColumnDefinition> columns) {
+    SessionDependencies dependencies =
+        new SessionDependencies(columns.stream().map(ColumnDefinition::column).toList());
+    List<String> unindexedStoredColumns = new ArrayList<>();
+    boolean needsTimeZone = false;
+    for (ColumnDefinition column : columns) {
+      String name = column.column().name();
+      String expression = rows.expressionsByColumn.get(name);
+      boolean isIndexed = rows.indexedColumns.contains(name);
+      if (expression != null && dependencies.analyzeExpression(expression, column.column())) {
+        needsTimeZone |= isIndexed || column.isStoredGenerated();
+      }
+      if (column.isStoredGenerated() && !isIndexed) {
+        unindexedStoredColumns.add(name);
+      }
+    }
+    for (String expression : rows.otherExpressions) {
+      needsTimeZone |= dependencies.analyzeExpression(expression, null);
+    }
+    return new TableDefinition(
+        !rows.uniqueIndexes.isEmpty() && !rows.uniqueIndexes.contains("PRIMARY"),
+        unindexedStoredColumns,
+        dependencies.listDependentColumns(),
+        needsTimeZone,
+        rows.hasExpressions());
+  }
+
+  /**
+   * The dictionary escapes an expression once more, and has one character for each of its bytes.
+   */
+  private static String decodeExpression(String stored) {
+    return new String(stored.replaceAll("\\\\(['\\\\])", "$1").getBytes(ISO_8859_1), UTF_8);
+  }
+
+  private TableRows getTableRows(ResultSet row) throws SQLException {
+    return rowsByTable.computeIfAbsent(
+        new TableName(row.getString(1), row.getString(2)), table -> new TableRows());
+  }
+
+  private void executeQuery(String sql, List<String> parameters, RowHandler handler)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.size(); index++) {
+        statement.setString(index + 1, parameters.get(index));
+      }
+      try (ResultSet result = statement.executeQuery()) {
+        while (result.next()) {
+          handler.handleRow(result);
+        }
+      }
+    }
+  }
+}

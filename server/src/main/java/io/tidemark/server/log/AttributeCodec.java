@@ -1,0 +1,76 @@
+package io.tidemark.server.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.mysql.binlog.DivergenceRisk;
+import io.tidemark.mysql.binlog.TransactionAttributes;
+import io.tidemark.protocol.row.TableName;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes a transaction's attributes, each as a tag and {@code bytes}, and then the end tag. A
+ * reader skips a tag that it does not know, so an attribute that a node must not ignore needs a
+ * capability of its own. Stateless.
+ */
+@SuppressWarnings("EnumOrdinal") // DivergenceRisk documents that its ordinals are stored.
+final class AttributeCodec {
+  private static final int END_TAG = 0;
+  private static final int TABLES_TAG = 1;
+  private static final int TIME_ZONE_TAG = 2;
+  private static final int DIVERGENCE_RISK_TAG = 3;
+  private static final int AWAITS_CORRECTION_TAG = 4;
+
+  private AttributeCodec() {}
+
+  static void writeAttributes(ByteBuf output, TransactionAttributes attributes) {
+    if (attributes.tables() != null) {
+      int valueOffset = output.writeByte(TABLES_TAG).writeInt(0).writerIndex();
+      for (TableName table : attributes.tables()) {
+        FieldCodec.writeName(output, table.database());
+        FieldCodec.writeName(output, table.table());
+      }
+      output.setInt(valueOffset - Integer.BYTES, output.writerIndex() - valueOffset);
+    }
+    if (attributes.timeZone() != null) {
+      FieldCodec.writeBytes(output.writeByte(TIME_ZONE_TAG), attributes.timeZone().getBytes(UTF_8));
+    }
+    if (attributes.divergenceRisk() != null) {
+      output
+          .writeByte(DIVERGENCE_RISK_TAG)
+          .writeInt(1)
+          .writeByte(attributes.divergenceRisk().ordinal());
+    }
+    if (attributes.awaitsCorrection()) {
+      output.writeByte(AWAITS_CORRECTION_TAG).writeInt(0);
+    }
+    output.writeByte(END_TAG);
+  }
+
+  static TransactionAttributes readAttributes(ByteBuf input) {
+    List<TableName> tables = null;
+    String timeZone = null;
+    DivergenceRisk risk = null;
+    boolean awaitsCorrection = false;
+    for (int tag = input.readUnsignedByte(); tag != END_TAG; tag = input.readUnsignedByte()) {
+      ByteBuf value = input.readSlice(input.readInt());
+      switch (tag) {
+        case TABLES_TAG -> tables = readTables(value);
+        case TIME_ZONE_TAG -> timeZone = value.toString(UTF_8);
+        case DIVERGENCE_RISK_TAG -> risk = DivergenceRisk.values()[value.readByte()];
+        case AWAITS_CORRECTION_TAG -> awaitsCorrection = true;
+        default -> {}
+      }
+    }
+    return new TransactionAttributes(tables, timeZone, risk, awaitsCorrection);
+  }
+
+  private static List<TableName> readTables(ByteBuf value) {
+    List<TableName> tables = new ArrayList<>(2);
+    while (value.isReadable()) {
+      tables.add(new TableName(FieldCodec.readName(value), FieldCodec.readName(value)));
+    }
+    return tables;
+  }
+}
