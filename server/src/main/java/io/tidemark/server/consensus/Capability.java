@@ -5,6 +5,12 @@ package io.tidemark.server.consensus;
  * all of its constants. Peers exchange and store the names, so a constant is never renamed.
  */
 public enum Capability {
+  /** The replicated state {@code forks-v1}. */
+  FORKS,
+
+  /** Consumer groups' tables, creation times and first offsets. */
+  GROUP_ORIGINS,
+
   /** Requests to a {@link PeerService}. */
   PEER_SERVICES,
 }

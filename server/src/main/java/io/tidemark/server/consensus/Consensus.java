@@ -40,6 +40,18 @@ public interface Consensus {
    */
   boolean transferLeadership(String nodeId);
 
+  /**
+   * Completes once a quorum has confirmed, after this call, that no later term than {@code term}
+   * has a leader. Fails if it does not. Callbacks must not block.
+   */
+  CompletableFuture<Void> confirmLeadership(long term);
+
+  /**
+   * Forks the log if a recovery may have lost committed transactions since its last fork. The
+   * leader of {@code term} must await success before it appends a transaction.
+   */
+  CompletableFuture<?> forkLogAfterLoss(long term);
+
   /** Gives up leadership, if this node has it, which forces an election in a new term. */
   void stepDown();
 

@@ -3,17 +3,20 @@ package io.tidemark.server.role;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.log.LogPrefix;
+import java.util.concurrent.CompletableFuture;
 
 /** The node leads a term and applies the rest of the log. It goes on answering reads. */
 final class Promoting implements RoleState {
   private final RoleContext context;
   private final long term;
   private final Deadline leadershipDeadline;
+  private CompletableFuture<?> fork;
 
   private Promoting(RoleContext context, long term) {
     this.context = context;
     this.term = term;
     leadershipDeadline = context.startDeadline(CatchingUp.LEADERSHIP_TIMEOUT);
+    fork = context.consensus().forkLogAfterLoss(term);
   }
 
   static Promoting start(RoleContext context, long term) throws DatabaseException {
@@ -29,6 +32,13 @@ final class Promoting implements RoleState {
       return Replica.start(context);
     }
     context.checkReplica();
+    if (fork.isCompletedExceptionally()) {
+      fork = context.consensus().forkLogAfterLoss(term);
+    }
+    // No position that a recovery has lost is assigned again within the same history.
+    if (!fork.isDone() || fork.isCompletedExceptionally()) {
+      return this;
+    }
     // An entry of this term is committed, so no transaction can be added to the log but by us.
     LogPrefix end = context.getLog().getEnd();
     if (context.watermarks().visible().get() < end.position()) {

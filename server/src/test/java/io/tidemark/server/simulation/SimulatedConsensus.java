@@ -276,4 +276,15 @@ final class SimulatedConsensus implements Consensus {
         new PeerStatus(
             machine.id, currentRole, currentHasBase, visiblePosition, ageMillis, currentAttributes);
   }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership(long term) {
+    throw new UnsupportedOperationException("the simulation has no consumer groups");
+  }
+
+  /** The simulation never loses two disks at once. */
+  @Override
+  public CompletableFuture<?> forkLogAfterLoss(long term) {
+    return CompletableFuture.completedFuture(null);
+  }
 }

@@ -11,10 +11,12 @@ import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.consensus.PeerService;
 import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.transport.PeerTransport;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.EntryCodec;
+import io.tidemark.server.log.ForkStore;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.log.PersistentLog;
 import io.tidemark.server.log.ReplicatedState;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -34,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /** Consensus by SOFAJRaft, over the segmented log and the peer transport. Thread-safe. */
 public final class RaftConsensus implements Consensus, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftConsensus.class);
-  private static final int MAX_COMMAND_BYTES = 16 << 10;
+  private static final int MAX_COMMAND_BYTES = 1 << 20;
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
   private static final CompletableFuture<byte[]> NO_RESPONSE =
       CompletableFuture.completedFuture(new byte[0]);
@@ -131,6 +134,40 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   public boolean transferLeadership(String nodeId) {
     RaftNode node = supervisor.getNode();
     return node != null && node.transferLeadership(nodeId);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership(long term) {
+    return statusExchange.confirmTerm(term);
+  }
+
+  @Override
+  public CompletableFuture<?> forkLogAfterLoss(long term) {
+    // Every quorum has a node that knows of the loss, and its confirmation carries that report.
+    return confirmLeadership(term)
+        .thenCompose(
+            unused -> {
+              PeerReport report =
+                  Objects.requireNonNull(supervisor.getReport(), "Raft has stopped");
+              long forkTerm = getLog().getLineage().getLastForkTerm();
+              if (report.lossTerm() == 0 || forkTerm > report.lossTerm() || forkTerm == term) {
+                return NO_RESPONSE;
+              }
+              if (!isEnabled(Capability.FORKS)) {
+                LOGGER.warn(
+                    "A recovery may have lost writes, and a peer is too old for a fork of the log");
+                return NO_RESPONSE;
+              }
+              LOGGER.warn(
+                  "A recovery may have lost writes; the log forks after position {}",
+                  getLog().getLastPosition());
+              return proposeCommand(
+                  context
+                      .log()
+                      .encodeCommand(
+                          ForkStore.STATE_NAME,
+                          ForkStore.encodeCommand(term, System.currentTimeMillis())));
+            });
   }
 
   @Override

@@ -93,10 +93,20 @@ final class RaftSupervisor {
     if (current == null) {
       return null;
     }
+    boolean isRecovering = current.votes().getRecovery() != null;
     RaftNode node = current.node();
     EntryId lastId = node == null ? current.store().getLastId() : node.getLastId();
     long term = Math.max(lastId.term(), current.votes().getVote().term());
-    return tracker.getState().failure() == null ? new PeerReport(term, lastId) : null;
+    return tracker.getState().failure() == null
+        ? new PeerReport(term, lastId, isRecovering, current.votes().getLossTerm())
+        : null;
+  }
+
+  void raiseLossTerm(long term) {
+    Session current = session;
+    if (current != null) {
+      current.votes().raiseLossTerm(term);
+    }
   }
 
   void stop() throws InterruptedException {
@@ -166,6 +176,7 @@ final class RaftSupervisor {
       current.votes().endRecoveryIfComplete();
       tracker.setRecovering(current.votes().getRecovery() != null);
     }
+    current.votes().storeLossTerm();
     log.maintainCheckpoints(getSyncedMysqlPosition());
     node.maintain();
     // JRaft treats a missing entry as fatal, so reads that began before the base moved get time.

@@ -13,11 +13,14 @@ import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.log.store.EntryId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,9 @@ final class StatusExchange {
    * 1. Format 2 prefixes both with this byte, and the response also with a {@link NodeDescription}.
    */
   private static final byte FORMAT_VERSION = 2;
+
+  private static final String RECOVERING_ATTRIBUTE = "recovering";
+  private static final String LOSS_TERM_ATTRIBUTE = "loss_term";
 
   private record LocalStatus(NodeRole role, boolean hasBase) {}
 
@@ -79,6 +85,32 @@ final class StatusExchange {
         .toList();
   }
 
+  /**
+   * Polls the peers now, and completes once one of them and this node are still in {@code term}.
+   */
+  CompletableFuture<Void> confirmTerm(long term) {
+    var result = new CompletableFuture<Void>();
+    Consumer<@Nullable PeerReport> confirm =
+        report -> {
+          if (isInTerm(report, term) && isInTerm(supervisor.getReport(), term)) {
+            result.complete(null);
+          }
+        };
+    CompletableFuture.allOf(
+            context.config().peerIds().stream()
+                .map(peerId -> pollPeer(peerId).thenAccept(confirm))
+                .toArray(CompletableFuture[]::new))
+        .whenComplete(
+            (unused, error) ->
+                result.completeExceptionally(
+                    Proposal.createUnavailableError("no quorum confirmed term " + term)));
+    return result;
+  }
+
+  private static boolean isInTerm(@Nullable PeerReport report, long term) {
+    return report != null && !report.isRecovering() && report.term() == term;
+  }
+
   byte[] encodeLocalStatus(byte[] request) {
     LocalStatus status = localStatus;
     // Read before the attributes, which are thus at least as new as this position.
@@ -86,12 +118,17 @@ final class StatusExchange {
     PeerReport report = supervisor.getReport();
     ByteBuf output = Unpooled.buffer();
     if (request.length > 0) {
+      Map<String, String> attributes = new HashMap<>(localAttributes);
+      if (report != null) {
+        attributes.put(RECOVERING_ATTRIBUTE, Boolean.toString(report.isRecovering()));
+        attributes.put(LOSS_TERM_ATTRIBUTE, Long.toString(report.lossTerm()));
+      }
       byte[] description =
           Json.toBytes(
               new NodeDescription(
                   CapabilityNegotiator.SUPPORTED_NAMES,
                   context.capabilities().getEnabledNames(),
-                  Map.copyOf(localAttributes)));
+                  attributes));
       output.writeByte(FORMAT_VERSION).writeInt(description.length).writeBytes(description);
     }
     output.writeBoolean(report != null);
@@ -105,25 +142,29 @@ final class StatusExchange {
     return ByteBufUtil.getBytes(output);
   }
 
-  private void pollPeer(String peerId) {
+  private CompletableFuture<@Nullable PeerReport> pollPeer(String peerId) {
     RecoveryRule recovery = supervisor.getRecovery();
     long round = recovery == null ? 0 : recovery.getRound();
-    context
+    return context
         .transport()
         .sendRequest(peerId, MessageType.STATUS, new byte[] {FORMAT_VERSION}, POLL_TIMEOUT)
-        .thenAccept(
+        .<@Nullable PeerReport>thenApply(
             body -> {
               ByteBuf input = Unpooled.wrappedBuffer(body);
               NodeDescription description = decodeDescription(input);
-              PeerReport report = decodeReport(input);
+              PeerReport report = decodeReport(input, description.attributes());
               statusesByPeer.put(peerId, decodeStatus(input, description.attributes()));
               context.capabilities().recordDescription(peerId, description);
               if (description.supported().contains(Capability.PEER_SERVICES.name())) {
                 context.transport().openServiceLink(peerId);
               }
+              if (report != null) {
+                supervisor.raiseLossTerm(report.lossTerm());
+              }
               if (recovery != null && report != null) {
                 recovery.recordReport(round, peerId, report);
               }
+              return report;
             });
   }
 
@@ -135,9 +176,13 @@ final class StatusExchange {
     return Json.fromBytes(ByteBufUtil.getBytes(input.readSlice(length)), NodeDescription.class);
   }
 
-  private static @Nullable PeerReport decodeReport(ByteBuf input) {
+  private static @Nullable PeerReport decodeReport(ByteBuf input, Map<String, String> attributes) {
     return input.readBoolean()
-        ? new PeerReport(input.readLong(), new EntryId(input.readLong(), input.readLong()))
+        ? new PeerReport(
+            input.readLong(),
+            new EntryId(input.readLong(), input.readLong()),
+            Boolean.parseBoolean(attributes.get(RECOVERING_ATTRIBUTE)),
+            Long.parseLong(attributes.getOrDefault(LOSS_TERM_ATTRIBUTE, "0")))
         : null;
   }
 

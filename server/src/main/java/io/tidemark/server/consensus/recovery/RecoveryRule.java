@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * an entry with that follower's acknowledgment and this node's old one, crash before its own fsync,
  * and then report without the entry. The follower's second report has it.
  *
+ * <p>If a peer is silent or recovering too, the forgotten entries may be in no log. The node then
+ * reports a possible loss, and spends its vote one term later, so that a new leader forks the log.
+ *
  * <p>Rounds continue until recovery ends, because an uncommitted entry that was reported can vanish
  * from all logs. Thread-safe; it has no clock, network or storage.
  */
@@ -35,6 +38,8 @@ public final class RecoveryRule {
   private @Nullable EntryId previousRoundBestId;
   private @Nullable EntryId requiredId;
   private boolean isForced;
+  private long lastIncompleteRound = Long.MIN_VALUE;
+  private long lossTerm;
 
   /** Starts the recovery of {@code nodeId}, whose disk has reached {@code localTerm}. */
   public RecoveryRule(String nodeId, Collection<String> peerIds, long localTerm) {
@@ -55,6 +60,9 @@ public final class RecoveryRule {
     }
     highestTerm = Math.max(highestTerm, report.term());
     roundBestId = selectBetter(roundBestId, report.lastId());
+    if (report.isRecovering()) {
+      lastIncompleteRound = round;
+    }
     int reportCount = reportCounts.merge(peerId, 1, Integer::sum);
     if (reportCounts.keySet().containsAll(peerIds)
         || (isForced && reportCount >= FORCED_ROUND_REPORT_COUNT)) {
@@ -74,7 +82,12 @@ public final class RecoveryRule {
 
   /** Returns a vote that replaces every vote that the node may have forgotten. */
   public synchronized Vote getSpentVote() {
-    return new Vote(highestTerm, nodeId);
+    return new Vote(Math.max(highestTerm, lossTerm == 0 ? 0 : lossTerm + 1), nodeId);
+  }
+
+  /** Returns the last term in which this recovery may have lost committed entries, or 0. */
+  public synchronized long getLossTerm() {
+    return lossTerm;
   }
 
   /**
@@ -86,9 +99,17 @@ public final class RecoveryRule {
   }
 
   private void completeRound() {
+    if (!reportCounts.keySet().containsAll(peerIds)) {
+      lastIncompleteRound = round;
+    }
     if (previousRoundBestId != null) {
       EntryId bestId = selectBetter(previousRoundBestId, roundBestId);
       if (requiredId == null || requiredId.isAtLeast(bestId)) {
+        if (lastIncompleteRound >= round - 1
+            && !bestId.equals(requiredId)
+            && !bestId.equals(EntryId.NONE)) {
+          lossTerm = highestTerm;
+        }
         requiredId = bestId;
       }
     }

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,9 @@ public final class VoteStore implements Closeable {
 
   private final Path voteFile;
   private final Path markerFile;
+  private final Path lossTermFile;
+  private final AtomicLong lossTerm = new AtomicLong();
+  private long storedLossTerm;
   private volatile Vote vote;
   private volatile @Nullable RecoveryRule recovery;
   private EntryId lastId;
@@ -42,6 +46,10 @@ public final class VoteStore implements Closeable {
     this.lastId = lastId;
     ByteBuffer content = LogFiles.readEnvelope(voteFile);
     this.vote = content == null ? Vote.NONE : decodeVote(content);
+    this.lossTermFile = config.logDirectory().resolve("loss-term");
+    ByteBuffer lossContent = LogFiles.readEnvelope(lossTermFile);
+    storedLossTerm = lossContent == null ? 0 : lossContent.getLong();
+    lossTerm.set(storedLossTerm);
   }
 
   /** Reads the vote, and starts a recovery unless it and {@code store} satisfy the marker. */
@@ -74,9 +82,30 @@ public final class VoteStore implements Closeable {
   public synchronized void endRecoveryIfComplete() throws IOException {
     RecoveryRule rule = recovery;
     if (rule != null && rule.isCompleteLog(lastId)) {
+      storeLossTerm();
       createMarker();
       recovery = null;
       LOGGER.info("Recovery has ended at {}", lastId);
+    }
+  }
+
+  /** Returns the highest {@link PeerReport#lossTerm} of this node and of its peers' reports. */
+  public long getLossTerm() {
+    RecoveryRule rule = recovery;
+    return lossTerm.accumulateAndGet(rule == null ? 0 : rule.getLossTerm(), Math::max);
+  }
+
+  /** Records a peer's loss term, without waiting for the disk. */
+  public void raiseLossTerm(long term) {
+    lossTerm.accumulateAndGet(term, Math::max);
+  }
+
+  /** Stores the loss term durably if it has risen. */
+  public synchronized void storeLossTerm() throws IOException {
+    long term = getLossTerm();
+    if (term > storedLossTerm) {
+      LogFiles.writeEnvelope(lossTermFile, ByteBuffer.allocate(Long.BYTES).putLong(term).array());
+      storedLossTerm = term;
     }
   }
 
