@@ -6,8 +6,9 @@ import io.tidemark.protocol.ChangeEvent;
 @FunctionalInterface
 public interface EventHandler {
   /**
-   * Processes one event. An exception retries the event and holds back later events of its key.
-   * Delivery is at least once, so the effect must be idempotent.
+   * Processes one event. An exception retries the event and holds back later events of its key. An
+   * interrupted call is repeated too, even if it returns normally. Delivery is at least once, so
+   * the effect must be idempotent.
    */
   void handleEvent(ChangeEvent event) throws Exception;
 }

@@ -7,6 +7,7 @@ import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -14,6 +15,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,8 +24,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists, resets and deletes consumer groups. A null {@code shard} means all shards. Each shard
- * answers independently, and a non-retryable error from any of them fails the result. Thread-safe.
+ * Sends consumer group requests to several shards. A null {@code shard} means all shards. Each
+ * shard answers independently, and a non-retryable error from any of them fails the result.
+ * Thread-safe.
  */
 public final class GroupAdmin {
   /**
@@ -65,6 +68,29 @@ public final class GroupAdmin {
     return sendRequests(selectedShard, each -> GroupRequest.reset(each, group, position));
   }
 
+  /**
+   * Replaces the tables that a group's members must name, and keeps its offsets. Running members
+   * with other tables stop with an error.
+   *
+   * @param tables empty for all tables
+   */
+  public CompletableFuture<Report> setTables(String group, List<TableName> tables) {
+    return sendRequests(null, shard -> GroupRequest.setTables(shard, group, tables));
+  }
+
+  /**
+   * Sends a member's heartbeat to all shards, and sets the first offset of each one that it owns. A
+   * shard counts as unavailable while that offset depends on a shard that did not answer. {@link
+   * GroupConsumer} does this by itself.
+   *
+   * @param start the member's start, or null if it chooses one itself
+   */
+  public CompletableFuture<Report> sendHeartbeats(
+      IntFunction<GroupRequest> heartbeats, StartPosition.@Nullable Named start) {
+    return sendRequests(null, heartbeats)
+        .thenCompose(report -> setFirstOffsets(report, heartbeats, start));
+  }
+
   /** Deletes a group that has no members. */
   public CompletableFuture<Report> deleteGroup(String group) {
     return sendRequests(null, shard -> GroupRequest.delete(shard, group));
@@ -78,6 +104,36 @@ public final class GroupAdmin {
         shard == null ? IntStream.range(0, client.getShardCount()) : IntStream.of(shard);
     shards.forEach(
         each -> results.put(each, client.sendGroupRequest(requestFactory.apply(each), timeout)));
+    return collectResults(results);
+  }
+
+  private CompletableFuture<Report> setFirstOffsets(
+      Report report, IntFunction<GroupRequest> heartbeats, StartPosition.@Nullable Named start) {
+    var origin = new GroupOrigin(client.getShardCount());
+    report.groups().forEach(origin::recordStatus);
+    boolean canStart = origin.isKnown() || (start != null && start != StartPosition.Named.LATEST);
+    CompletableFuture<List<GroupStatus>> unavailable =
+        CompletableFuture.failedFuture(
+            TidemarkException.of(ErrorCode.UNAVAILABLE, "a shard did not answer"));
+    Map<Integer, CompletableFuture<List<GroupStatus>>> results = new TreeMap<>();
+    report.unavailableShards().forEach(shard -> results.put(shard, unavailable));
+    for (GroupStatus status : report.groups()) {
+      GroupRequest request = heartbeats.apply(status.shard());
+      var result = CompletableFuture.completedFuture(List.of(status));
+      if (status.offset() == null && Objects.equals(status.owner(), request.member())) {
+        result =
+            canStart
+                ? client.sendGroupRequest(
+                    request.withStart(start, origin.getCreationTimeMs()), timeout)
+                : unavailable;
+      }
+      results.put(status.shard(), result);
+    }
+    return collectResults(results);
+  }
+
+  private static CompletableFuture<Report> collectResults(
+      Map<Integer, CompletableFuture<List<GroupStatus>>> results) {
     return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
         .handle((unused, error) -> mergeResults(results));
   }

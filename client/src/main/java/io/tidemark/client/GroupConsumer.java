@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One member of a consumer group, created by {@link TidemarkClient#joinGroup}. The members share
  * the shards, and the cluster stores each shard's offset. Events of one key are handled in commit
- * order, at least once. An offset never passes an event whose handler has not returned normally.
- * Thread-safe.
+ * order, at least once. An offset never passes an event whose handler has not returned normally, or
+ * was interrupted. Thread-safe.
  */
 public final class GroupConsumer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupConsumer.class);
@@ -73,6 +73,7 @@ public final class GroupConsumer implements AutoCloseable {
             handler,
             this::runOnCoordinator,
             handlerPool,
+            new GroupOrigin(starts.size()),
             this::requestStop);
     starts.forEach((shard, start) -> memberships.add(new ShardMembership(context, shard, start)));
     coordinator.scheduleWithFixedDelay(() -> runGuarded(this::onTick), 0, TICK_MS, MILLISECONDS);

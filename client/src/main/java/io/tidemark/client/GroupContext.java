@@ -8,6 +8,7 @@ import java.util.function.Consumer;
  *
  * @param coordinator the single thread that owns the consumer's state
  * @param workers the threads that call the handler
+ * @param origin confined to the coordinator
  * @param onFailure stops the consumer with an error; thread-safe
  */
 record GroupContext(
@@ -18,4 +19,5 @@ record GroupContext(
     EventHandler handler,
     Executor coordinator,
     HandlerPool workers,
+    GroupOrigin origin,
     Consumer<Throwable> onFailure) {}

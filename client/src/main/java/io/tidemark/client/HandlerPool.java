@@ -43,6 +43,11 @@ final class HandlerPool {
     }
   }
 
+  /** Returns true from before the running handlers are interrupted. */
+  boolean isStopped() {
+    return workers.isShutdown();
+  }
+
   synchronized void submitTask(int shard, Runnable task) {
     shards.get(shard).waitingTasks.add(task);
     admitTasks(shards.get(shard));

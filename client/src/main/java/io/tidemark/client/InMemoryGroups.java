@@ -4,6 +4,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import java.util.List;
@@ -20,6 +21,7 @@ final class InMemoryGroups {
   private static final class Group {
     @Nullable String owner;
     @Nullable String offset;
+    @Nullable List<String> tables;
     long epoch;
   }
 
@@ -45,6 +47,7 @@ final class InMemoryGroups {
     boolean isOwner = Objects.equals(group.owner, request.member());
     switch (request.action()) {
       case HEARTBEAT -> {
+        declareTables(name, group, request);
         if (group.owner == null) {
           group.owner = request.member();
           group.epoch++;
@@ -54,22 +57,37 @@ final class InMemoryGroups {
         if (!isOwner || group.epoch != request.epoch()) {
           throw TidemarkException.of(ErrorCode.OWNERSHIP_LOST, "the shard has another owner");
         }
+        declareTables(name, group, request);
         group.offset = request.offset() == null ? group.offset : request.offset();
         group.owner = request.action() == GroupRequest.Action.RELEASE ? null : group.owner;
       }
       case LEAVE -> group.owner = isOwner ? null : group.owner;
       case RESET -> {
         group.owner = null;
-        group.offset = resolveResetOffset(request);
+        group.offset = resolveResetOffset(request, group.offset);
+        group.tables = request.tables();
       }
       case DELETE -> groups.remove(name);
       case LIST -> {}
     }
   }
 
-  private @Nullable String resolveResetOffset(GroupRequest request) {
+  private static void declareTables(String name, Group group, GroupRequest request) {
+    TableSets.checkGroupTables(name, group.tables, request.tables());
+    group.tables = group.tables == null ? request.tables() : group.tables;
+  }
+
+  private @Nullable String resolveResetOffset(GroupRequest request, @Nullable String storedOffset) {
     if (request.timeMs() != null) {
       return shard.findTokenBeforeTime(request.timeMs()).toString();
+    }
+    if (request.offset() == null) {
+      return storedOffset;
+    }
+    Token storedToken =
+        storedOffset == null ? null : StartPosition.parse(storedOffset).getLogToken();
+    if (storedToken != null && StartPosition.snapshot().toString().equals(request.offset())) {
+      return StartPosition.snapshotAfter(storedToken).toString();
     }
     boolean isLatest = StartPosition.latest().toString().equals(request.offset());
     return isLatest ? shard.getEndToken().toString() : request.offset();
@@ -81,6 +99,17 @@ final class InMemoryGroups {
     Long lag = token == null ? null : end.position() - token.position();
     int memberCount = group.owner == null ? 0 : 1;
     return new GroupStatus(
-        name, end.shard(), group.owner, group.epoch, group.offset, false, memberCount, lag, null);
+        name,
+        end.shard(),
+        group.owner,
+        group.epoch,
+        group.offset,
+        false,
+        memberCount,
+        lag,
+        null,
+        group.tables,
+        null,
+        null);
   }
 }

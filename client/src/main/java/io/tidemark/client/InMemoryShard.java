@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows, log and subscribers of one shard of an {@link InMemoryClient}. Not thread-safe. */
@@ -102,7 +103,12 @@ final class InMemoryShard {
   private List<ChangeEvent> listInitialEvents(StartPosition start) {
     Token token = start.getLogToken();
     if (token != null) {
-      return log.stream().filter(event -> event.token().isAfter(token)).toList();
+      Stream<Row> snapshotRows =
+          start instanceof StartPosition.AfterCursor ? rows.values().stream() : Stream.empty();
+      return Stream.concat(
+              log.stream().filter(event -> event.token().isAfter(token)),
+              snapshotRows.map(this::createSnapshotEvent))
+          .toList();
     }
     return switch ((StartPosition.Named) start) {
       case EARLIEST -> log;

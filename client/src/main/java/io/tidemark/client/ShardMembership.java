@@ -9,6 +9,7 @@ import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,8 @@ final class ShardMembership {
   private @Nullable ShardProcessor processor;
   private volatile boolean consuming;
   private boolean isOwner;
+  private boolean needsFirstOffset;
+  private final long joinTimeNs = System.nanoTime();
   private boolean isRequestInFlight;
   private boolean leaving;
   private boolean hasLeft;
@@ -81,6 +84,10 @@ final class ShardMembership {
       }
     } else if (current == null && leaving) {
       sendRequest(GroupRequest.leave(shard, group, member));
+    } else if (needsFirstOffset && canRequestFirstOffset()) {
+      sendRequest(
+          GroupRequest.heartbeat(shard, group, member)
+              .withStart(initialStart, context.origin().getCreationTimeMs()));
     } else if (System.nanoTime() - nextHeartbeatNs >= 0) {
       StartPosition offset = current == null || !isOwner ? null : current.getOffset();
       sendRequest(
@@ -90,13 +97,21 @@ final class ShardMembership {
     }
   }
 
+  /** For earliest, the origin only turns an expired start into an error, so it is not awaited. */
+  private boolean canRequestFirstOffset() {
+    return context.origin().isKnown()
+        || initialStart.equals(StartPosition.snapshot())
+        || (initialStart.equals(StartPosition.earliest())
+            && System.nanoTime() - joinTimeNs > HEARTBEAT_INTERVAL_NS);
+  }
+
   private void sendRequest(GroupRequest request) {
     long sendTimeNs = System.nanoTime();
     nextHeartbeatNs = sendTimeNs + HEARTBEAT_INTERVAL_NS;
     isRequestInFlight = true;
     context
         .client()
-        .sendGroupRequest(request, REQUEST_TIMEOUT)
+        .sendGroupRequest(request.withTables(context.request().getTables()), REQUEST_TIMEOUT)
         .whenComplete(
             (statuses, error) ->
                 context
@@ -108,27 +123,34 @@ final class ShardMembership {
                           if (error != null) {
                             handleError(error);
                           } else if (!statuses.isEmpty()) {
-                            handleStatus(statuses.get(0), sendTimeNs);
+                            handleStatus(request, statuses.get(0), sendTimeNs);
                           }
                         }));
   }
 
-  private void handleStatus(GroupStatus status, long sendTimeNs) {
+  private void handleStatus(GroupRequest request, GroupStatus status, long sendTimeNs) {
+    context.origin().recordStatus(status);
+    needsFirstOffset = false;
     if (!context.memberId().equals(status.owner())
         || (processor != null && processor.getEpoch() != status.epoch())) {
       endOwnership();
       return;
     }
+    StartPosition storedOffset =
+        status.offset() == null ? null : StartPosition.parse(status.offset());
     if (processor == null && !leaving) {
-      StartPosition start =
-          status.offset() == null ? initialStart : StartPosition.parse(status.offset());
+      if (storedOffset == null && initialStart.getLogToken() == null && request.timeMs() == null) {
+        needsFirstOffset = true;
+        return;
+      }
+      StartPosition start = Objects.requireNonNullElse(storedOffset, initialStart);
       LOGGER.info(
           "Group {}: consuming shard {} at epoch {} from {}", group, shard, status.epoch(), start);
       processor = new ShardProcessor(context, shard, status.epoch(), start);
       isOwner = true;
     }
     if (processor != null && isOwner) {
-      processor.renewLease(sendTimeNs, status.offset() != null);
+      processor.renewLease(sendTimeNs, storedOffset);
       consuming = processor.isStartDurable();
       if (!consuming) {
         nextHeartbeatNs = sendTimeNs;

@@ -38,7 +38,7 @@ final class ShardProcessor {
     this.context = context;
     this.shard = shard;
     this.epoch = epoch;
-    isStartDurable = !start.equals(StartPosition.latest());
+    isStartDurable = start.getLogToken() != null || start.equals(StartPosition.earliest());
     scheduler =
         new EventScheduler(
             (event, onHandled) ->
@@ -55,15 +55,18 @@ final class ShardProcessor {
     return scheduler.getOffset();
   }
 
-  /** Returns whether the next owner would start no later than this one, which latest does not. */
+  /**
+   * Returns whether the next owner would start no later than this one, which latest and snapshot do
+   * not.
+   */
   boolean isStartDurable() {
     return isStartDurable;
   }
 
   /** Records that the leader confirmed this epoch for a request sent at {@code sendTimeNs}. */
-  void renewLease(long sendTimeNs, boolean hasStoredOffset) {
+  void renewLease(long sendTimeNs, @Nullable StartPosition storedOffset) {
     leaseExpiryNs = sendTimeNs + MILLISECONDS.toNanos(GroupRequest.SESSION_TIMEOUT_MS);
-    isStartDurable |= hasStoredOffset;
+    isStartDurable |= storedOffset != null && storedOffset.getLogToken() != null;
     acceptBatches();
   }
 
@@ -117,9 +120,15 @@ final class ShardProcessor {
         return;
       }
       context.handler().handleEvent(event);
+      // The handler may have caught the interrupt, and may have cleared the thread's flag.
+      if (Thread.interrupted() || context.workers().isStopped()) {
+        throw new InterruptedException("the handler was interrupted");
+      }
       context.coordinator().execute(() -> finishEvent(onHandled));
     } catch (Exception e) {
-      retryEvent(event, failureCount + 1, onHandled, e);
+      if (!context.workers().isStopped()) {
+        retryEvent(event, failureCount + 1, onHandled, e);
+      }
     } catch (Error e) {
       context.onFailure().accept(e);
     } finally {

@@ -175,6 +175,16 @@ public final class SubscriptionRequest {
       return this;
     }
 
+    /** Sets the start position of only {@code shard}. */
+    public Builder from(int shard, StartPosition start) {
+      Token token = start.getLogToken();
+      if (token != null && token.shard() != shard) {
+        throw new IllegalArgumentException("start is of shard " + token.shard() + ", not " + shard);
+      }
+      startsByShard.put(shard, start);
+      return this;
+    }
+
     /** Resumes the shard of {@code token} after that event. */
     public Builder from(Token token) {
       return from(StartPosition.after(token));

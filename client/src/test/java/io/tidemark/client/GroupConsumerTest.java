@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.row.Key;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -74,6 +76,44 @@ class GroupConsumerTest {
     started.await();
     blocked.close();
     assertNextMemberHandles(expected);
+  }
+
+  @Test
+  void closeDoesNotCommitAnEventWhoseHandlerCaughtTheInterrupt() throws Exception {
+    CountDownLatch started = new CountDownLatch(1);
+    EventHandler handler =
+        event -> {
+          started.countDown();
+          assertThatThrownBy(() -> Thread.sleep(Long.MAX_VALUE));
+        };
+    GroupConsumer blocked = joinGroup(OPTIONS.withDrainTimeout(Duration.ofMillis(50)), handler);
+    ChangeEvent expected = putOrder(1);
+    started.await();
+    blocked.close();
+    assertNextMemberHandles(expected);
+  }
+
+  @Test
+  void resetToSnapshotDeliversTheBacklogsDeletes() throws Exception {
+    putOrder(1);
+    putOrder(2);
+    joinGroup(OPTIONS, handled::add).close();
+    client.deleteRow(0, "shop.orders", Key.of(1));
+    new GroupAdmin(client, Duration.ZERO).resetOffsets(OPTIONS.group(), "snapshot", null).get();
+    try (GroupConsumer consumer = joinGroup(OPTIONS, handled::add)) {
+      waitUntil("both events are handled", () -> handled.size() == 2);
+    }
+    assertThat(handled)
+        .extracting(ChangeEvent::operation)
+        .containsExactly(Operation.DELETE, Operation.READ);
+  }
+
+  @Test
+  void memberWithOtherTablesFails() throws Exception {
+    joinGroup(OPTIONS, handled::add).close();
+    var request = SubscriptionRequest.builder().table("shop.orders").build();
+    assertThatThrownBy(client.joinGroup(OPTIONS, request, handled::add)::awaitTermination)
+        .hasMessageContaining("omits [*]");
   }
 
   @Test

@@ -62,4 +62,12 @@ public record ChangeEvent(
         ? this
         : new ChangeEvent(token, operation, table, schema, key, null, null, ddl, transaction);
   }
+
+  /**
+   * Returns whether a sink applies this event after one with {@code storedToken}, of the same
+   * shard, table and key. A later snapshot can repeat a row with an equal token.
+   */
+  public boolean supersedes(Token storedToken) {
+    return operation == Operation.READ ? !storedToken.isAfter(token) : token.isAfter(storedToken);
+  }
 }

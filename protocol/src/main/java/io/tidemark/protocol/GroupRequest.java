@@ -1,6 +1,8 @@
 package io.tidemark.protocol;
 
+import io.tidemark.protocol.row.TableName;
 import java.time.Instant;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +11,11 @@ import org.jspecify.annotations.Nullable;
  * Immutable and thread-safe.
  *
  * @param epoch the ownership epoch of a commit or release
- * @param offset the text of a {@link StartPosition}
- * @param timeMs for a reset without {@code offset}, the commit time in Unix milliseconds
+ * @param offset the text of a {@link StartPosition}; in a heartbeat, the member's start
+ * @param timeMs in Unix milliseconds: for a reset, the commit time; in a heartbeat that sets the
+ *     first offset, the group's creation on any shard
+ * @param tables the member's tables, or the group's new ones, as {@link TableSets} lists them; null
+ *     if they are not declared
  */
 public record GroupRequest(
     Action action,
@@ -19,7 +24,8 @@ public record GroupRequest(
     @Nullable String member,
     long epoch,
     @Nullable String offset,
-    @Nullable Long timeMs) {
+    @Nullable Long timeMs,
+    @Nullable List<String> tables) {
 
   /** A member that sends no request for this long loses its shards. */
   public static final long SESSION_TIMEOUT_MS = 3000;
@@ -39,45 +45,67 @@ public record GroupRequest(
 
   /** Joins the group or renews the member's session. */
   public static GroupRequest heartbeat(int shard, String group, String member) {
-    return new GroupRequest(Action.HEARTBEAT, shard, group, member, 0, null, null);
+    return new GroupRequest(Action.HEARTBEAT, shard, group, member, 0, null, null, null);
   }
 
   /** Stores {@code offset} if the member owns the shard at {@code epoch}; renews its session. */
   public static GroupRequest commit(
       int shard, String group, String member, long epoch, StartPosition offset) {
-    return new GroupRequest(Action.COMMIT, shard, group, member, epoch, offset.toString(), null);
+    return new GroupRequest(
+        Action.COMMIT, shard, group, member, epoch, offset.toString(), null, null);
   }
 
   /** Commits {@code offset} unless it is null, and gives up the shard. */
   public static GroupRequest release(
       int shard, String group, String member, long epoch, @Nullable StartPosition offset) {
     String offsetText = offset == null ? null : offset.toString();
-    return new GroupRequest(Action.RELEASE, shard, group, member, epoch, offsetText, null);
+    return new GroupRequest(Action.RELEASE, shard, group, member, epoch, offsetText, null, null);
   }
 
   /** Ends the member's session, so that its shard moves without a session timeout. */
   public static GroupRequest leave(int shard, String group, String member) {
-    return new GroupRequest(Action.LEAVE, shard, group, member, 0, null, null);
+    return new GroupRequest(Action.LEAVE, shard, group, member, 0, null, null, null);
   }
 
   /** Lists the shard's groups with their lag. */
   public static GroupRequest list(int shard) {
-    return new GroupRequest(Action.LIST, shard, null, null, 0, null, null);
+    return new GroupRequest(Action.LIST, shard, null, null, 0, null, null, null);
   }
 
   /** Sets the group's offset and fences its current owner. */
   public static GroupRequest reset(int shard, String group, StartPosition offset) {
-    return new GroupRequest(Action.RESET, shard, group, null, 0, offset.toString(), null);
+    return new GroupRequest(Action.RESET, shard, group, null, 0, offset.toString(), null, null);
   }
 
   /** Resets the group to the first transaction committed at or after {@code time}. */
   public static GroupRequest reset(int shard, String group, Instant time) {
-    return new GroupRequest(Action.RESET, shard, group, null, 0, null, time.toEpochMilli());
+    return new GroupRequest(Action.RESET, shard, group, null, 0, null, time.toEpochMilli(), null);
+  }
+
+  /** Replaces the group's tables, keeps its offset and fences its current owner. */
+  public static GroupRequest setTables(int shard, String group, List<TableName> tables) {
+    return new GroupRequest(Action.RESET, shard, group, null, 0, null, null, null)
+        .withTables(tables);
   }
 
   /** Removes the offset of a group that has no members. */
   public static GroupRequest delete(int shard, String group) {
-    return new GroupRequest(Action.DELETE, shard, group, null, 0, null, null);
+    return new GroupRequest(Action.DELETE, shard, group, null, 0, null, null, null);
+  }
+
+  /** Returns this request with {@code names} as its tables; an empty list means all. */
+  public GroupRequest withTables(List<TableName> names) {
+    return new GroupRequest(
+        action, shard, group, member, epoch, offset, timeMs, TableSets.normalize(names));
+  }
+
+  /**
+   * Returns this heartbeat as one that sets the shard's first offset, if its member is the owner.
+   */
+  public GroupRequest withStart(@Nullable StartPosition start, long groupCreationTimeMs) {
+    String startText = start == null ? null : start.toString();
+    return new GroupRequest(
+        action, shard, group, member, epoch, startText, groupCreationTimeMs, tables);
   }
 
   /** Returns a valid group or member {@code name}, or throws {@link ErrorCode#INVALID_REQUEST}. */

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param memberCount the members with a live session
  * @param lagTransactions committed transactions after the offset; null without a log position
  * @param lagMs in a list, the age of the oldest such transaction; null if it is not retained
+ * @param tables the tables that members must name, empty for all; null until a member declares them
+ * @param creationTimeMs when the group was created on this shard; 0 if that is not recorded, and
+ *     null if the group does not exist
+ * @param history the first history of the shard's log
  */
 public record GroupStatus(
     String group,
@@ -22,4 +27,15 @@ public record GroupStatus(
     boolean releaseRequested,
     int memberCount,
     @Nullable Long lagTransactions,
-    @Nullable Long lagMs) {}
+    @Nullable Long lagMs,
+    @Nullable List<String> tables,
+    @Nullable Long creationTimeMs,
+    @Nullable History history) {
+  /**
+   * What distinguishes a new group from one that a new log does not know yet. Immutable.
+   *
+   * @param creationTimeMs in Unix milliseconds, or 0 if that is not recorded
+   * @param restored whether the log continues a backup, and still retains its first transaction
+   */
+  public record History(long creationTimeMs, boolean restored) {}
+}

@@ -9,8 +9,10 @@ import io.tidemark.client.GroupAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +26,12 @@ import picocli.CommandLine.Parameters;
 /** The {@code groups} commands. Stateless. */
 @Command(
     name = "groups",
-    description = "List consumer groups with their lag, reset their offsets, or delete them.",
+    description =
+        "List consumer groups with their lag, set their offsets or tables, or delete them.",
     subcommands = {
       GroupsCommand.ListCommand.class,
       GroupsCommand.ResetCommand.class,
+      GroupsCommand.SetTablesCommand.class,
       GroupsCommand.DeleteCommand.class
     })
 public final class GroupsCommand {
@@ -114,6 +118,29 @@ public final class GroupsCommand {
     @Override
     CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
       return admin.resetOffsets(group, target, shard);
+    }
+  }
+
+  @Command(
+      name = "set-tables",
+      description = "Change a group's tables and keep its offsets. Members with other tables stop.")
+  static final class SetTablesCommand extends GroupSubcommand {
+    @Parameters(paramLabel = "GROUP", description = "The group, which is created if necessary.")
+    private String group;
+
+    @Option(
+        names = "--table",
+        paramLabel = "DB.TABLE",
+        description = "One of all the group's tables, or DB.*; repeatable.")
+    private final List<TableName> tables = new ArrayList<>();
+
+    @Option(names = "--all-tables", description = "For members that name no table.")
+    private boolean hasAllTables;
+
+    @Override
+    CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
+      checkUsage(tables.isEmpty() == hasAllTables, "give either --table or --all-tables");
+      return admin.setTables(group, tables);
     }
   }
 

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidemark.client.EventHandler;
 import io.tidemark.client.GroupAdmin;
 import io.tidemark.client.GroupConsumer;
@@ -12,11 +15,19 @@ import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.HostPort;
+import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MessageCodec;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +179,68 @@ class ConsumerGroupIT {
   }
 
   @Test
+  void memberWithMoreTablesFailsUntilTheGroupHasThem() throws Exception {
+    cluster.executeSql(1, "CREATE TABLE shop.payments (id INT PRIMARY KEY)");
+    var request = SubscriptionRequest.builder().table("shop.payments").table("shop.orders").build();
+    GroupConsumer old = joinGroup(client, "rolling", handled::add);
+    waitForShardCount(old, 2);
+    assertThatThrownBy(
+            client.joinGroup(GroupOptions.of("rolling"), request, handled::add)::awaitTermination)
+        .hasMessageContaining("adds [shop.payments]");
+    JsonNode response =
+        postRequest(
+            "heartbeat", Map.of("group", "rolling", "member", "m", "tables", List.of("shop.*")));
+    assertThat(response.at("/error/message").asText()).contains("adds [shop.*]");
+
+    cluster
+        .runCommand(
+            "groups", "set-tables", "rolling", "--table=shop.orders", "--table=shop.payments")
+        .assertSuccess();
+    cluster.executeSql(1, "INSERT shop.payments VALUES (1)");
+    assertThatThrownBy(old::awaitTermination).hasMessageContaining("omits [shop.payments]");
+    try (GroupConsumer member =
+        client.joinGroup(GroupOptions.of("rolling"), request, handled::add)) {
+      cluster.waitUntil("the payment is handled", () -> !handled.isEmpty());
+    }
+    assertThat(handled).extracting(event -> event.table().table()).containsExactly("payments");
+  }
+
+  @Test
+  void deposedLeaderDoesNotConfirmItsOwner() throws Exception {
+    cluster.waitUntilHealthy();
+    NodeStatus deposed = cluster.waitForPrimary(0);
+    // A client would leave the paused node, so the heartbeat goes through a plain socket.
+    HostPort address =
+        HostPort.parse(cluster.getLocalCluster().getAdminClient().getNode(deposed.id()).address());
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+      sendMessage(socket, new Message.Hello(1, cluster.getClientConfig().apiKey(), "test"));
+      var heartbeat = new Message.Group(1, GroupRequest.heartbeat(0, "deposed", "first"));
+      sendMessage(socket, heartbeat);
+      assertThat(readResponse(socket)).contains("\"owner\":\"first\"");
+      cluster.signalNode(deposed.id(), "STOP");
+      try {
+        GroupRequest second = GroupRequest.heartbeat(0, "deposed", "second");
+        cluster.waitUntil(
+            "the second member owns shard 0",
+            () ->
+                "second"
+                    .equals(
+                        client
+                            .sendGroupRequest(second, TestCluster.TIMEOUT)
+                            .join()
+                            .get(0)
+                            .owner()));
+        sendMessage(socket, heartbeat);
+      } finally {
+        cluster.signalNode(deposed.id(), "CONT");
+      }
+      assertThat(readResponse(socket)).contains("UNAVAILABLE");
+    }
+    cluster.waitUntilHealthy();
+  }
+
+  @Test
   void groupBelongsToItsApiKeyUntilTheKeyIsRevoked() throws Exception {
     String key =
         cluster
@@ -183,7 +256,25 @@ class ConsumerGroupIT {
         .isEqualTo("PERMISSION_DENIED");
     cluster.runCommand("keys", "revoke", "billing").assertSuccess();
     assertThat(postRequest("reset", reset).findValuesAsText("offset"))
-        .containsExactly("snapshot", "snapshot");
+        .hasSize(2)
+        .allMatch(offset -> StartPosition.parse(offset) instanceof StartPosition.AfterCursor);
+  }
+
+  private static void sendMessage(Socket socket, Message message) throws IOException {
+    ByteBuf frame = Unpooled.buffer();
+    MessageCodec.writeMessage(frame, message);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(frame));
+  }
+
+  /** Returns the payload of the next frame that answers a request, as text. */
+  private static String readResponse(Socket socket) throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    while (true) {
+      ByteBuf frame = Unpooled.wrappedBuffer(input.readNBytes(input.readInt() - Integer.BYTES));
+      if (frame.skipBytes(1).readInt() != 0) {
+        return frame.toString(StandardCharsets.ISO_8859_1);
+      }
+    }
   }
 
   private static GroupConsumer joinGroup(

@@ -121,7 +121,20 @@ class WireCodecTest {
     values.add(new Message.WaitResult(id, TOKEN, text));
     values.add(
         new Message.Group(id, GroupRequest.commit(1, text, "m", id, StartPosition.after(TOKEN))));
-    var status = new GroupStatus(text, 1, null, id, "snapshot", true, 2, 3L, null);
+    var status =
+        new GroupStatus(
+            text,
+            1,
+            null,
+            id,
+            "snapshot",
+            true,
+            2,
+            3L,
+            null,
+            List.of(text),
+            4L,
+            new GroupStatus.History(5, true));
     values.add(new Message.GroupResult(id, List.of(status)));
     values.add(new Message.Schema(SCHEMA));
     values.add(new Message.Failure(id, ErrorCode.OVERLOADED, text));

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class CommandBatcher {
   private static final long LINGER_MS = 25;
   private static final int MAX_BATCH_SIZE = 128;
+
+  /** A batch ends with the command that reaches this size. */
+  private static final int TARGET_BATCH_BYTES = 64 << 10;
+
   private static final int MAX_QUEUED_PER_GROUP = 4;
 
   /** The groups of one API key can fill half of the queue. */
@@ -67,9 +71,11 @@ final class CommandBatcher {
 
   private synchronized List<Submission> removeBatch() {
     List<Submission> batch = new ArrayList<>();
-    while (batch.size() < MAX_BATCH_SIZE && !queue.isEmpty()) {
+    int batchBytes = 0;
+    while (batch.size() < MAX_BATCH_SIZE && batchBytes < TARGET_BATCH_BYTES && !queue.isEmpty()) {
       Submission submission = queue.remove();
       batch.add(submission);
+      batchBytes += Json.toBytes(submission.command()).length;
       queuedCountsByGroup.computeIfPresent(
           submission.command().group(), (group, count) -> count == 1 ? null : count - 1);
     }

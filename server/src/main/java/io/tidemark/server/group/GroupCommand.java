@@ -1,11 +1,14 @@
 package io.tidemark.server.group;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A validated change to one group, as the log stores it. Immutable.
  *
  * @param epoch the group's expected current epoch, 0 for a new group; a reset ignores it
+ * @param tables replace the group's tables in a reset, and otherwise only unknown ones
+ * @param timeMs the creation time of a group that this command creates
  */
 record GroupCommand(
     CommandType type,
@@ -13,10 +16,18 @@ record GroupCommand(
     @Nullable String keyName,
     @Nullable String member,
     long epoch,
-    @Nullable String offset) {
+    @Nullable String offset,
+    @Nullable List<String> tables,
+    long timeMs) {
+  /** Returns this command without the fields that need {@code Capability.GROUP_ORIGINS}. */
+  GroupCommand withoutOrigin() {
+    return new GroupCommand(type, group, keyName, member, epoch, offset, null, 0);
+  }
 
   enum CommandType {
     ASSIGN,
+    /** Stores the offset only if the group has none. */
+    INITIALIZE,
     COMMIT,
     RELEASE,
     RESET,

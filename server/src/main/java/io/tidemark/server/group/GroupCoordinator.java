@@ -2,9 +2,11 @@ package io.tidemark.server.group;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.group.GroupCommand.CommandType;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -40,19 +42,30 @@ final class GroupCoordinator {
   }
 
   synchronized CompletableFuture<?> handleHeartbeat(
-      String group, String member, @Nullable String keyName) {
+      String group, String member, @Nullable String keyName, @Nullable List<String> tables) {
+    GroupRecord current = store.getGroup(group);
+    TableSets.checkGroupTables(group, current.tables(), tables);
     GroupSessions sessions = getSessions(group);
     sessions.renewSession(member, clockMs.getAsLong());
-    GroupRecord current = store.getGroup(group);
-    return sessions.shouldAssign(member, current.owner(), clockMs.getAsLong())
-        ? log.apply(
-            new GroupCommand(CommandType.ASSIGN, group, keyName, member, current.epoch(), null))
+    if (!member.equals(current.owner())) {
+      sessions.notifyNonOwner(member);
+    }
+    if (sessions.shouldAssign(member, current.owner(), clockMs.getAsLong())) {
+      return submitCommand(CommandType.ASSIGN, current, keyName, member, null, tables);
+    }
+    return member.equals(current.owner()) && current.tables() == null && tables != null
+        ? submitCommand(CommandType.COMMIT, current, null, member, null, tables)
         : CompletableFuture.completedFuture(null);
+  }
+
+  /** Stores {@code offset} if {@code current} still has its owner and no offset. */
+  CompletableFuture<?> initializeOffset(GroupRecord current, String offset) {
+    return submitCommand(CommandType.INITIALIZE, current, null, current.owner(), offset, null);
   }
 
   /** Handles a commit or release whose offset is validated. */
   synchronized CompletableFuture<?> commitOffset(
-      String group, String member, GroupRequest request) {
+      String group, String member, GroupRequest request, @Nullable List<String> tables) {
     GroupRecord current = store.getGroup(group);
     checkOwnership(current.isOwnedBy(member, request.epoch()), request);
     getSessions(group).renewSession(member, clockMs.getAsLong());
@@ -61,7 +74,7 @@ final class GroupCoordinator {
     if (type == CommandType.COMMIT && Objects.equals(request.offset(), current.offset())) {
       return CompletableFuture.completedFuture(null);
     }
-    return log.apply(new GroupCommand(type, group, null, member, request.epoch(), request.offset()))
+    return submitCommand(type, current, null, member, request.offset(), tables)
         .thenAccept(isApplied -> checkOwnership(isApplied, request));
   }
 
@@ -72,13 +85,21 @@ final class GroupCoordinator {
     }
     GroupRecord current = store.getGroup(group);
     return member.equals(current.owner())
-        ? log.apply(
-            new GroupCommand(CommandType.RELEASE, group, null, member, current.epoch(), null))
+        ? submitCommand(CommandType.RELEASE, current, null, member, null, null)
         : CompletableFuture.completedFuture(null);
   }
 
-  CompletableFuture<?> resetOffset(String group, String offset, @Nullable String keyName) {
-    return log.apply(new GroupCommand(CommandType.RESET, group, keyName, null, 0, offset));
+  /** Fences the owner and replaces the tables, and the offset unless that is null. */
+  synchronized CompletableFuture<?> resetGroup(
+      String group,
+      @Nullable String offset,
+      @Nullable List<String> tables,
+      @Nullable String keyName) {
+    GroupRecord current = store.getGroup(group);
+    if (current.owner() != null) {
+      getSessions(group).fenceOwner(current.owner());
+    }
+    return submitCommand(CommandType.RESET, current, keyName, null, offset, tables);
   }
 
   /** A live member would recreate the group at its initial position and so skip events. */
@@ -90,7 +111,7 @@ final class GroupCoordinator {
       throw TidemarkException.of(
           ErrorCode.UNAVAILABLE, "the new leader does not know the members of '" + group + "' yet");
     }
-    return log.apply(new GroupCommand(CommandType.DELETE, group, null, null, current.epoch(), null))
+    return submitCommand(CommandType.DELETE, current, null, null, null, null)
         .thenAccept(isApplied -> checkUnused(isApplied, group));
   }
 
@@ -107,6 +128,19 @@ final class GroupCoordinator {
   synchronized void expireSessions() {
     sessionsByGroup.values().forEach(sessions -> sessions.expireSessions(clockMs.getAsLong()));
     sessionsByGroup.values().removeIf(sessions -> sessions.getMemberCount() == 0);
+  }
+
+  private CompletableFuture<Boolean> submitCommand(
+      CommandType type,
+      GroupRecord current,
+      @Nullable String keyName,
+      @Nullable String member,
+      @Nullable String offset,
+      @Nullable List<String> tables) {
+    long timeMs = System.currentTimeMillis();
+    return log.apply(
+        new GroupCommand(
+            type, current.group(), keyName, member, current.epoch(), offset, tables, timeMs));
   }
 
   private GroupSessions getSessions(String group) {

@@ -1,7 +1,9 @@
 package io.tidemark.server.group;
 
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.Token;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param keyName the API key that uses the group
  * @param epoch unique among all ownerships on this shard, also of deleted groups
  * @param offset the text of a {@link StartPosition}
+ * @param tables the tables that the offset is for, as {@link TableSets} lists them; null if unknown
+ * @param creationTimeMs 0 if the group is older than this field
  */
 record GroupRecord(
     String group,
     @Nullable String keyName,
     @Nullable String owner,
     long epoch,
-    @Nullable String offset) {
+    @Nullable String offset,
+    @Nullable List<String> tables,
+    long creationTimeMs) {
 
   boolean isOwnedBy(@Nullable String member, long memberEpoch) {
     return owner != null && owner.equals(member) && epoch == memberEpoch;

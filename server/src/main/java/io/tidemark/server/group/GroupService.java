@@ -10,12 +10,16 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -29,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupService implements AutoCloseable {
   private static final int MAX_GROUP_COUNT = 2048;
   static final int MAX_GROUPS_PER_KEY = 512;
+  private static final int MAX_TABLES_LENGTH = 64 << 10;
 
   private final int shard;
   private final int shardCount;
@@ -38,6 +43,7 @@ public final class GroupService implements AutoCloseable {
   private final OffsetResolver offsets;
   private final MultiGauge lagGauge;
   private final CommandBatcher batcher;
+  private final LeadershipCheck leadership;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("group-timer", true));
   private final DiskTaskQueue diskTasks = new DiskTaskQueue();
@@ -65,6 +71,7 @@ public final class GroupService implements AutoCloseable {
     offsets = new OffsetResolver(shard, consensus.getLog());
     batcher =
         new CommandBatcher(batch -> consensus.submitCommand(GroupStore.STATE_NAME, batch), timer);
+    leadership = new LeadershipCheck(consensus, timer);
     lagGauge =
         MultiGauge.builder("tidemark.group.lag.transactions")
             .description("Committed transactions after a consumer group's offset; leader only")
@@ -81,17 +88,14 @@ public final class GroupService implements AutoCloseable {
             ErrorCode.INVALID_REQUEST,
             "a group request to this node needs an action and shard " + shard);
       }
-      GroupCoordinator coordinator = findCoordinator();
-      if (coordinator == null) {
-        throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node does not lead shard " + shard);
-      }
-      if (request.action() == GroupRequest.Action.LIST) {
-        return diskTasks.submitTask(principal, () -> listGroups(coordinator, principal));
-      }
-      String group = GroupRequest.checkName("group", request.group());
-      checkAccess(principal, store.getGroup(group));
-      return changeGroup(coordinator, principal, group, request)
-          .thenApply(unused -> List.of(describeGroup(coordinator, store.getGroup(group), null)));
+      getCoordinator(consensus.getState().term());
+      return leadership
+          .confirmTerm()
+          .exceptionally(
+              error -> {
+                throw createNotLeaderError();
+              })
+          .thenCompose(term -> answerRequest(getCoordinator(term), principal, request));
 
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
@@ -104,25 +108,97 @@ public final class GroupService implements AutoCloseable {
     diskTasks.close();
   }
 
+  private CompletableFuture<List<GroupStatus>> answerRequest(
+      GroupCoordinator coordinator, Principal principal, GroupRequest request) {
+    if (request.action() == GroupRequest.Action.LIST) {
+      return diskTasks.submitTask(principal, () -> listGroups(coordinator, principal));
+    }
+    String group = GroupRequest.checkName("group", request.group());
+    checkAccess(principal, store.getGroup(group));
+    return changeGroup(coordinator, principal, group, request)
+        .thenApply(unused -> List.of(describeGroup(coordinator, store.getGroup(group), null)));
+  }
+
   private CompletableFuture<?> changeGroup(
       GroupCoordinator coordinator, Principal principal, String group, GroupRequest request) {
     String keyName = principal.isAdmin() ? null : principal.getName();
+    List<String> tables = getTables(request);
     return switch (request.action()) {
-      case HEARTBEAT -> coordinator.handleHeartbeat(group, getMember(request), keyName);
+      case HEARTBEAT ->
+          coordinator
+              .handleHeartbeat(group, getMember(request), keyName, tables)
+              .thenCompose(
+                  unused ->
+                      initializeOffset(coordinator, principal, store.getGroup(group), request));
       case COMMIT, RELEASE -> {
         if (request.offset() != null || request.action() == GroupRequest.Action.COMMIT) {
           offsets.checkOffset(request.offset());
         }
-        yield coordinator.commitOffset(group, getMember(request), request);
+        yield coordinator.commitOffset(group, getMember(request), request, tables);
       }
       case LEAVE -> coordinator.removeMember(group, getMember(request));
-      case RESET ->
-          diskTasks
-              .submitTask(principal, () -> offsets.resolveResetOffset(request))
-              .thenCompose(offset -> coordinator.resetOffset(group, offset, keyName));
+      case RESET -> {
+        if (request.tables() != null && tables == null) {
+          throw TidemarkException.of(
+              ErrorCode.INVALID_REQUEST,
+              "upgrade all nodes of shard " + shard + " before setting a group's tables");
+        }
+        yield diskTasks
+            .submitTask(
+                principal,
+                () ->
+                    Optional.ofNullable(offsets.resolveResetOffset(request, store.getGroup(group))))
+            .thenCompose(
+                offset -> coordinator.resetGroup(group, offset.orElse(null), tables, keyName));
+      }
       case DELETE -> coordinator.deleteGroup(group);
       case LIST -> throw new IllegalArgumentException("LIST changes no group");
     };
+  }
+
+  private CompletableFuture<?> initializeOffset(
+      GroupCoordinator coordinator, Principal principal, GroupRecord group, GroupRequest request) {
+    if (request.timeMs() == null
+        || group.offset() != null
+        || !getMember(request).equals(group.owner())
+        || !storesOrigins()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long groupTimeMs = Math.min(request.timeMs(), group.creationTimeMs());
+    return diskTasks
+        .submitTask(
+            principal,
+            () ->
+                Optional.ofNullable(
+                    offsets.resolveFirstOffset(group, request.offset(), groupTimeMs)))
+        .thenCompose(
+            offset ->
+                offset.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : coordinator.initializeOffset(group, offset.get()).thenRun(() -> {}));
+  }
+
+  /** Returns the request's validated tables, or null if it has none or they cannot be stored. */
+  private @Nullable List<String> getTables(GroupRequest request) {
+    List<String> names = request.tables();
+    if (names == null || !storesOrigins()) {
+      return null;
+    }
+    if (String.join("", names).length() > MAX_TABLES_LENGTH) {
+      throw TidemarkException.of(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "'tables' exceeds " + MAX_TABLES_LENGTH + " characters; use DATABASE.*");
+    }
+    try {
+      return TableSets.normalize(
+          names.stream().map(String::valueOf).map(TableName::parse).toList());
+    } catch (IllegalArgumentException e) {
+      throw TidemarkException.of(ErrorCode.INVALID_REQUEST, "'tables': " + e.getMessage(), e);
+    }
+  }
+
+  private boolean storesOrigins() {
+    return consensus.isEnabled(Capability.GROUP_ORIGINS);
   }
 
   private static String getMember(GroupRequest request) {
@@ -173,7 +249,22 @@ public final class GroupService implements AutoCloseable {
         coordinator.shouldRelease(group),
         coordinator.countMembers(group.group()),
         offsets.computeLagTransactions(group),
-        lagMs);
+        lagMs,
+        group.tables(),
+        group.epoch() == 0 ? null : group.creationTimeMs(),
+        offsets.describeHistory());
+  }
+
+  private synchronized GroupCoordinator getCoordinator(long term) {
+    GroupCoordinator coordinator = findCoordinator();
+    if (coordinator == null || coordinatorTerm != term) {
+      throw createNotLeaderError();
+    }
+    return coordinator;
+  }
+
+  private TidemarkException createNotLeaderError() {
+    return TidemarkException.of(ErrorCode.UNAVAILABLE, "this node does not lead shard " + shard);
   }
 
   /** Returns the coordinator of the term that this node leads, or null on a follower. */
@@ -188,7 +279,7 @@ public final class GroupService implements AutoCloseable {
               shard,
               shardCount,
               store,
-              batcher::submitCommand,
+              command -> batcher.submitCommand(storesOrigins() ? command : command.withoutOrigin()),
               () -> NANOSECONDS.toMillis(System.nanoTime()));
     }
     return currentCoordinator;

@@ -2,6 +2,7 @@ package io.tidemark.server.group;
 
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.server.group.GroupCommand.CommandType;
 import io.tidemark.server.log.ReplicatedState;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ public final class GroupStore implements ReplicatedState {
 
   /** Returns the record of {@code group}, with epoch 0 if the group does not exist. */
   synchronized GroupRecord getGroup(String group) {
-    return groups.getOrDefault(group, new GroupRecord(group, null, null, 0, null));
+    return groups.getOrDefault(group, new GroupRecord(group, null, null, 0, null, null, 0));
   }
 
   synchronized List<GroupRecord> listGroups() {
@@ -61,7 +62,7 @@ public final class GroupStore implements ReplicatedState {
     boolean isAllowed =
         switch (command.type()) {
           case ASSIGN, DELETE -> current.epoch() == command.epoch();
-          case COMMIT, RELEASE -> current.isOwnedBy(command.member(), command.epoch());
+          case INITIALIZE, COMMIT, RELEASE -> current.isOwnedBy(command.member(), command.epoch());
           case RESET -> true;
         };
     if (isAllowed) {
@@ -71,16 +72,25 @@ public final class GroupStore implements ReplicatedState {
   }
 
   private @Nullable GroupRecord computeNextRecord(GroupRecord current, GroupCommand command) {
-    String name = current.group();
-    String keyName = command.keyName() == null ? current.keyName() : command.keyName();
-    String offset = selectLaterOffset(current.offset(), command.offset());
-    return switch (command.type()) {
-      case ASSIGN -> new GroupRecord(name, keyName, command.member(), ++lastEpoch, offset);
-      case COMMIT -> new GroupRecord(name, keyName, current.owner(), current.epoch(), offset);
-      case RELEASE -> new GroupRecord(name, keyName, null, ++lastEpoch, offset);
-      case RESET -> new GroupRecord(name, keyName, null, ++lastEpoch, command.offset());
-      case DELETE -> null;
-    };
+    CommandType type = command.type();
+    if (type == CommandType.DELETE) {
+      return null;
+    }
+    String offset =
+        switch (type) {
+          case INITIALIZE -> current.offset() == null ? command.offset() : current.offset();
+          case RESET -> command.offset() == null ? current.offset() : command.offset();
+          default -> selectLaterOffset(current.offset(), command.offset());
+        };
+    boolean keepsEpoch = type == CommandType.INITIALIZE || type == CommandType.COMMIT;
+    return new GroupRecord(
+        current.group(),
+        command.keyName() == null ? current.keyName() : command.keyName(),
+        keepsEpoch || type == CommandType.ASSIGN ? command.member() : null,
+        keepsEpoch ? current.epoch() : ++lastEpoch,
+        offset,
+        type == CommandType.RESET || current.tables() == null ? command.tables() : current.tables(),
+        current.epoch() == 0 ? command.timeMs() : current.creationTimeMs());
   }
 
   /** A retried commit can arrive after a newer one. */

@@ -5,18 +5,23 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.log.CommittedLog;
-import io.tidemark.server.log.Genesis;
+import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.log.PositionExpiredException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Relates group offsets to one shard's log. Thread-safe. */
 record OffsetResolver(int shard, CommittedLog log) {
   private static final int MAX_OFFSET_LENGTH = 20_000;
+
+  /** A shard that a new group reaches later than this starts at the group's creation time. */
+  private static final long MAX_JOIN_DURATION_MS = 1000;
 
   /** Throws unless {@code offset} is a token or cursor within this shard's history. */
   void checkOffset(@Nullable String offset) {
@@ -30,10 +35,11 @@ record OffsetResolver(int shard, CommittedLog log) {
           ErrorCode.INVALID_REQUEST, "'offset' must be a token or a snapshot cursor");
     }
     Token end = createToken(log.getLastPosition());
-    if (token.shard() != shard || token.historyId() != end.historyId()) {
+    if (token.shard() != shard) {
       throw TidemarkException.of(
           ErrorCode.INVALID_TOKEN, "'offset' is not a position in the log of shard " + shard);
     }
+    log.getLineage().checkToken(token.historyId(), token.position());
     if (token.isAfter(end)) {
       // A leader learns late that it is deposed, and its successor may have issued the token.
       throw TidemarkException.of(
@@ -43,18 +49,53 @@ record OffsetResolver(int shard, CommittedLog log) {
     }
   }
 
-  /** Returns the offset that a reset stores. It may read from disk. */
-  String resolveResetOffset(GroupRequest request) {
+  /**
+   * Returns the first offset of a group on this shard, or null if its member may choose one. It may
+   * read from disk.
+   *
+   * @param start the member's named start, or null if it does not declare one
+   * @param groupTimeMs when the group was created on any shard
+   */
+  @Nullable String resolveFirstOffset(GroupRecord group, @Nullable String start, long groupTimeMs) {
+    boolean precedesLog = groupTimeMs < HistoryIds.getCreationTimeMs(log.getLineage().genesisId());
+    if (start == null) {
+      if (precedesLog && Objects.requireNonNull(log.getGenesis()).hasBaseData()) {
+        throw TidemarkException.of(
+            ErrorCode.INVALID_REQUEST,
+            "group '%s' has no offset on shard %d, which was restored or added; send 'from' with the heartbeat, or reset the group on that shard"
+                .formatted(group.group(), shard));
+      }
+      return precedesLog ? createToken(0).toString() : null;
+    }
+    if (!(StartPosition.parse(start) instanceof StartPosition.Named named)) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST, "a member's start must be earliest, latest or snapshot");
+    }
+    if (precedesLog && named != StartPosition.Named.SNAPSHOT) {
+      return createToken(0).toString();
+    }
+    boolean isLate =
+        groupTimeMs > 0 && System.currentTimeMillis() - groupTimeMs > MAX_JOIN_DURATION_MS;
+    return isLate && named == StartPosition.Named.LATEST
+        ? findTokenBeforeTime(groupTimeMs).toString()
+        : resolveNamedOffset(named, group);
+  }
+
+  /**
+   * Returns the offset that a reset stores, or null if it sets only tables. It may read from disk.
+   */
+  @Nullable String resolveResetOffset(GroupRequest request, GroupRecord group) {
     if (request.timeMs() != null) {
       return findTokenBeforeTime(request.timeMs()).toString();
     }
     if (request.offset() == null) {
+      if (request.tables() != null) {
+        return null;
+      }
       throw TidemarkException.of(ErrorCode.INVALID_REQUEST, "a reset needs an offset or a time");
     }
     if (StartPosition.parse(request.offset()) instanceof StartPosition.Named named) {
-      return named == StartPosition.Named.LATEST
-          ? createToken(log.getLastPosition()).toString()
-          : request.offset();
+      return resolveNamedOffset(named, group);
     }
     checkOffset(request.offset());
     return request.offset();
@@ -82,6 +123,37 @@ record OffsetResolver(int shard, CommittedLog log) {
     }
   }
 
+  GroupStatus.History describeHistory() {
+    long genesisId = log.getLineage().genesisId();
+    return new GroupStatus.History(
+        HistoryIds.getCreationTimeMs(genesisId),
+        HistoryIds.isRestored(genesisId) && log.getFirstPosition() == 1);
+  }
+
+  private String resolveNamedOffset(StartPosition.Named named, GroupRecord group) {
+    return switch (named) {
+      case EARLIEST -> named.toString();
+      case LATEST -> createToken(log.getLastPosition()).toString();
+      case SNAPSHOT -> StartPosition.snapshotAfter(findBacklogStart(group)).toString();
+    };
+  }
+
+  /** A snapshot omits deleted rows, so only the backlog can remove them from the group's sink. */
+  private Token findBacklogStart(GroupRecord group) {
+    Token token = GroupRecord.parseToken(group.offset());
+    if (token == null) {
+      boolean isEarliest = StartPosition.earliest().toString().equals(group.offset());
+      return createToken(isEarliest ? log.getFirstPosition() - 1 : log.getLastPosition());
+    }
+    if (token.position() + (token.isEndOfPosition() ? 1 : 0) < log.getFirstPosition()) {
+      throw TidemarkException.of(
+          ErrorCode.POSITION_EXPIRED,
+          "shard %d no longer retains the deletes after the offset of group '%s'; clear the group's sink, reset to latest, and then to snapshot"
+              .formatted(shard, group.group()));
+    }
+    return token;
+  }
+
   private Token findTokenBeforeTime(long timeMs) {
     long position = log.findPositionBeforeTime(MILLISECONDS.toMicros(timeMs));
     if (position > 0 && position < log.getFirstPosition()) {
@@ -93,10 +165,6 @@ record OffsetResolver(int shard, CommittedLog log) {
   }
 
   private Token createToken(long position) {
-    Genesis genesis = log.getGenesis();
-    if (genesis == null) {
-      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "shard " + shard + " has no genesis yet");
-    }
-    return Token.endOf(genesis.historyId(), shard, position);
+    return Token.endOf(log.getLineage().getHistoryId(position), shard, position);
   }
 }

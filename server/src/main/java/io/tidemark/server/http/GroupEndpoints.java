@@ -4,11 +4,15 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.client.GroupAdmin;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupRequest.Action;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.http.HttpRouter.Access;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The routes under {@code /v1/groups}, which forward to the shards' leaders. Thread-safe. */
 public final class GroupEndpoints {
@@ -29,12 +33,20 @@ public final class GroupEndpoints {
     router.addRoute(HttpMethod.GET, "/v1/groups", Access.API_KEY, endpoints::listGroups);
     Map<String, HttpRouter.Handler> handlers =
         Map.of(
-            "heartbeat", request -> endpoints.updateSession(request, Action.HEARTBEAT),
-            "leave", request -> endpoints.updateSession(request, Action.LEAVE),
-            "commit", request -> endpoints.commitOffset(request, Action.COMMIT),
-            "release", request -> endpoints.commitOffset(request, Action.RELEASE),
-            "reset", endpoints::resetOffsets,
-            "delete", endpoints::deleteGroup);
+            "heartbeat",
+            endpoints::sendHeartbeats,
+            "leave",
+            endpoints::leaveGroup,
+            "commit",
+            request -> endpoints.commitOffset(request, Action.COMMIT),
+            "release",
+            request -> endpoints.commitOffset(request, Action.RELEASE),
+            "reset",
+            endpoints::resetOffsets,
+            "set-tables",
+            endpoints::setTables,
+            "delete",
+            endpoints::deleteGroup);
     handlers.forEach(
         (name, handler) ->
             router.addRoute(HttpMethod.POST, "/v1/groups/" + name, Access.API_KEY, handler));
@@ -48,12 +60,27 @@ public final class GroupEndpoints {
     return createAdmin(request, FAN_OUT_TIMEOUT).listGroups(shard).thenApply(ApiResponse::ofJson);
   }
 
-  private CompletableFuture<ApiResponse> updateSession(ApiRequest request, Action action) {
+  private CompletableFuture<ApiResponse> sendHeartbeats(ApiRequest request) {
+    JsonBody body = request.parseBody(List.of("group", "member", "tables", "from"));
+    String group = getName(body, "group");
+    String member = getName(body, "member");
+    List<TableName> tables = body.hasField("tables") ? getTables(body) : null;
+    return createAdmin(request, FAN_OUT_TIMEOUT)
+        .sendHeartbeats(
+            shard -> {
+              GroupRequest heartbeat = GroupRequest.heartbeat(shard, group, member);
+              return tables == null ? heartbeat : heartbeat.withTables(tables);
+            },
+            findStart(body))
+        .thenApply(ApiResponse::ofJson);
+  }
+
+  private CompletableFuture<ApiResponse> leaveGroup(ApiRequest request) {
     JsonBody body = request.parseBody(List.of("group", "member"));
     String group = getName(body, "group");
     String member = getName(body, "member");
     return createAdmin(request, FAN_OUT_TIMEOUT)
-        .sendRequests(null, shard -> new GroupRequest(action, shard, group, member, 0, null, null))
+        .sendRequests(null, shard -> GroupRequest.leave(shard, group, member))
         .thenApply(ApiResponse::ofJson);
   }
 
@@ -67,7 +94,8 @@ public final class GroupEndpoints {
     String group = getName(body, "group");
     String member = getName(body, "member");
     var commit =
-        new GroupRequest(action, shard, group, member, epoch, body.findString("offset"), null);
+        new GroupRequest(
+            action, shard, group, member, epoch, body.findString("offset"), null, null);
     shards.checkServing();
     return shards
         .getClient(request)
@@ -82,6 +110,13 @@ public final class GroupEndpoints {
         .thenApply(ApiResponse::ofJson);
   }
 
+  private CompletableFuture<ApiResponse> setTables(ApiRequest request) {
+    JsonBody body = request.parseBody(List.of("group", "tables"));
+    return createAdmin(request, CHANGE_TIMEOUT)
+        .setTables(getName(body, "group"), getTables(body))
+        .thenApply(ApiResponse::ofJson);
+  }
+
   private CompletableFuture<ApiResponse> deleteGroup(ApiRequest request) {
     String group = getName(request.parseBody(List.of("group")), "group");
     return createAdmin(request, CHANGE_TIMEOUT).deleteGroup(group).thenApply(ApiResponse::ofJson);
@@ -90,6 +125,24 @@ public final class GroupEndpoints {
   private GroupAdmin createAdmin(ApiRequest request, Duration timeout) {
     shards.checkServing();
     return new GroupAdmin(shards.getClient(request), timeout);
+  }
+
+  private static List<TableName> getTables(JsonBody body) {
+    List<String> names = body.getStrings("tables");
+    return ApiRequest.parseValue("tables", () -> names.stream().map(TableName::parse).toList());
+  }
+
+  private static StartPosition.@Nullable Named findStart(JsonBody body) {
+    String text = body.findString("from");
+    return text == null
+        ? null
+        : Stream.of(StartPosition.Named.values())
+            .filter(named -> named.toString().equals(text))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    ApiRequest.createInvalidError(
+                        "field 'from' must be earliest, latest or snapshot"));
   }
 
   private static String getName(JsonBody body, String field) {

@@ -9,6 +9,7 @@ import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -46,7 +47,7 @@ class GroupCoordinatorTest {
     GroupStore staleStore = new GroupStore();
     staleStore.restoreSnapshot(store.saveSnapshot());
     assertThat(staleStore.listGroups()).isEqualTo(store.listGroups());
-    leader.resetOffset(GROUP, createOffset(2).toString(), null);
+    leader.resetGroup(GROUP, createOffset(2).toString(), null, null);
     leader = createLeader(staleStore);
     assertThatThrownBy(() -> commitOffset(PREFERRED, epoch, 9))
         .hasMessageContaining("does not own");
@@ -92,6 +93,37 @@ class GroupCoordinatorTest {
     assertThat(sendHeartbeat(OTHER).epoch()).isGreaterThan(epoch);
   }
 
+  @Example
+  void resetKeepsTheShardFromOthersUntilItsOwnerKnows() {
+    sendHeartbeat(OTHER);
+    leader.resetGroup(GROUP, createOffset(2).toString(), null, null);
+    assertThat(sendHeartbeat(PREFERRED).owner()).isNull();
+    assertThat(sendHeartbeat(OTHER).owner()).isNull();
+    assertThat(sendHeartbeat(PREFERRED).owner()).isEqualTo(PREFERRED);
+  }
+
+  @Example
+  void repeatedInitializationKeepsTheFirstOffset() {
+    GroupRecord group = sendHeartbeat(OTHER);
+    leader.initializeOffset(group, createOffset(3).toString());
+    leader.initializeOffset(group, createOffset(8).toString());
+    assertOffset(3);
+  }
+
+  @Example
+  void groupWithoutStoredTablesAdoptsThoseOfItsOwner() {
+    store.restoreSnapshot(
+        """
+      {"last_epoch": 1, "groups": [{"group": "dispatch", "owner": "a", "epoch": 1}]}
+      """
+            .getBytes(StandardCharsets.UTF_8));
+    assertThat(sendHeartbeat("a"))
+        .isEqualTo(new GroupRecord(GROUP, null, "a", 1, null, List.of("shop.orders"), 0));
+    assertThatThrownBy(() -> leader.handleHeartbeat(GROUP, "b", "key", List.of("shop.*")))
+        .hasMessageContaining("adds [shop.*] and omits []");
+    assertThat(leader.countMembers(GROUP)).isOne();
+  }
+
   @Property(seed = "1", tries = 200)
   void shardCountsOfMembersDifferByAtMostOne(@ForAll Random random) {
     int shardCount = random.nextInt(1, 65);
@@ -117,13 +149,13 @@ class GroupCoordinatorTest {
   }
 
   private GroupRecord sendHeartbeat(String member) {
-    leader.handleHeartbeat(GROUP, member, "key").join();
+    leader.handleHeartbeat(GROUP, member, "key", List.of("shop.orders")).join();
     return store.getGroup(GROUP);
   }
 
   private void commitOffset(String member, long epoch, long position) {
     GroupRequest request = GroupRequest.commit(0, GROUP, member, epoch, createOffset(position));
-    leader.commitOffset(GROUP, member, request).join();
+    leader.commitOffset(GROUP, member, request, null).join();
   }
 
   private void assertOffset(long position) {
