@@ -6,17 +6,14 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.apache.kafka.connect.source.SourceRecord;
-import org.apache.kafka.connect.storage.OffsetStorageReader;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts one shard's batches to records with offsets. Only a batch's last record advances the
  * offset, so a restart can repeat part of a batch but never skips a record. Not thread-safe.
  */
 final class ShardConverter {
-  private static final String POSITION_FIELD = "position";
+  private final ShardOffsets offsets;
 
   private final Map<String, String> partition;
   private final EventConverter events;
@@ -27,36 +24,24 @@ final class ShardConverter {
   private boolean isInSnapshot;
 
   ShardConverter(
-      int shard, TidemarkSourceConfig config, EventConverter events, InstantSource clock) {
-    // Connect compares partitions by their serialized form, and Map.of has no stable order.
-    this.partition =
-        new TreeMap<>(
-            Map.of(
-                "server",
-                config.getString(TidemarkSourceConfig.TOPIC_PREFIX),
-                "shard",
-                Integer.toString(shard)));
+      ShardOffsets offsets,
+      StartPosition start,
+      TidemarkSourceConfig config,
+      EventConverter events,
+      InstantSource clock) {
+    this.offsets = offsets;
+    this.partition = offsets.getPartition();
     this.events = events;
     this.clock = clock;
     this.heartbeatIntervalMs = config.getLong(TidemarkSourceConfig.HEARTBEAT_INTERVAL_MS);
-    this.offset = createOffset(config.getInitialPosition());
-  }
-
-  /** Returns the shard's stored token or cursor, or null if it has none. */
-  @Nullable StartPosition restorePosition(OffsetStorageReader storage) {
-    Map<String, Object> stored = storage.offset(partition);
-    if (stored == null) {
-      return null;
-    }
-    StartPosition position = StartPosition.parse(String.valueOf(stored.get(POSITION_FIELD)));
-    offset = createOffset(position);
-    return position.getLogToken() == null ? null : position;
+    this.offset = offsets.createOffset(start);
   }
 
   List<SourceRecord> convertBatch(EventBatch batch) {
+    offsets.checkStart(batch);
     List<TopicMessage> messages = new ArrayList<>();
     batch.events().forEach(event -> events.convertEvent(event, messages));
-    Map<String, String> endOffset = createOffset(batch.getResumePosition());
+    Map<String, String> endOffset = offsets.createOffset(batch.getResumePosition());
     boolean endsSnapshot = isInSnapshot && batch.snapshot() == null;
     isInSnapshot = batch.snapshot() != null;
     if (messages.isEmpty()) {
@@ -73,9 +58,5 @@ final class ShardConverter {
     offset = endOffset;
     nextHeartbeatTimeMs = clock.millis() + heartbeatIntervalMs;
     return records;
-  }
-
-  private static Map<String, String> createOffset(StartPosition position) {
-    return Map.of(POSITION_FIELD, position.toString());
   }
 }

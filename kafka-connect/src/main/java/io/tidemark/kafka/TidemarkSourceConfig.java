@@ -22,6 +22,7 @@ final class TidemarkSourceConfig extends AbstractConfig {
   static final String TOPIC_PREFIX = "topic.prefix";
   static final String TABLES = "tables";
   static final String SNAPSHOT_MODE = "snapshot.mode";
+  static final String ADDED_TABLES_MODE = "added.tables.mode";
   static final String KEY_INCLUDE_SHARD = "key.include.shard";
   static final String TOMBSTONES_ON_DELETE = "tombstones.on.delete";
   static final String INCLUDE_SCHEMA_CHANGES = "include.schema.changes";
@@ -67,6 +68,13 @@ final class TidemarkSourceConfig extends AbstractConfig {
               ValidString.in("initial", "no_data", "never"),
               Importance.HIGH,
               "Without an offset: send the existing rows first (initial), or start at the end (no_data) or at the start (never) of the retained log.")
+          .define(
+              ADDED_TABLES_MODE,
+              ConfigDef.Type.STRING,
+              "fail",
+              ValidString.in("fail", "snapshot", "no_data"),
+              Importance.MEDIUM,
+              "When 'tables' has grown since the stored offset: fail, send the rows of all tables again (snapshot), or send only later changes (no_data).")
           .define(
               KEY_INCLUDE_SHARD,
               ConfigDef.Type.BOOLEAN,

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.client.ClientConfigFile;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
@@ -35,23 +36,22 @@ public final class TidemarkSourceTask extends SourceTask {
   @Override
   public void start(Map<String, String> properties) {
     var config = new TidemarkSourceConfig(properties);
+    ClientConfigFile clientConfig = config.loadClientConfig();
     var events = new EventConverter(config, InstantSource.system());
-    SubscriptionRequest.Builder request =
-        SubscriptionRequest.builder().from(config.getInitialPosition());
+    SubscriptionRequest.Builder request = SubscriptionRequest.builder();
     config.getTables().forEach(request::table);
     for (String text :
         Objects.requireNonNull(properties.get(TidemarkSourceConfig.TASK_SHARDS)).split(",", -1)) {
       int shard = Integer.parseInt(text);
-      var converter = new ShardConverter(shard, config, events, InstantSource.system());
-      StartPosition storedPosition = converter.restorePosition(context.offsetStorageReader());
-      request
-          .shard(shard)
-          .from(storedPosition == null ? config.getInitialPosition() : storedPosition);
-      convertersByShard.put(shard, converter);
+      var offsets = new ShardOffsets(shard, clientConfig.get().shards().size(), config);
+      StartPosition start = offsets.restoreStart(context.offsetStorageReader());
+      request.shard(shard).from(shard, start);
+      convertersByShard.put(
+          shard, new ShardConverter(offsets, start, config, events, InstantSource.system()));
     }
     client =
         TidemarkClient.connect(
-            config.loadClientConfig(), ClientOptions.DEFAULTS.withClientName("kafka-connect"));
+            clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
     // A table may exist only on the shards of other tasks.
     subscription = client.subscribe(request.requireTables(false).build());
   }

@@ -66,8 +66,7 @@ class ShardConverterTest {
         .allMatch(record -> record.key().toString().equals("Struct{id=7}"));
     assertThat(records.get(0).sourceOffset()).isEqualTo(startOffset);
     assertThat(records.get(1).value()).isNull();
-    assertThat(records.get(1).sourceOffset())
-        .isEqualTo(Map.of("position", getEndToken().toString()));
+    assertThat(records.get(1).sourceOffset().get("position")).isEqualTo(getEndToken().toString());
   }
 
   @Test
@@ -117,13 +116,22 @@ class ShardConverterTest {
     }
   }
 
-  private ShardConverter createConverter(Map<String, String> overrides) {
+  static TidemarkSourceConfig createConfig(Map<String, String> overrides) {
     var properties =
         new HashMap<>(Map.of("tidemark.client.config", "client.json", "topic.prefix", "p"));
     properties.putAll(overrides);
-    var config = new TidemarkSourceConfig(properties);
+    return new TidemarkSourceConfig(properties);
+  }
+
+  private ShardConverter createConverter(Map<String, String> overrides) {
+    var config = createConfig(overrides);
     InstantSource clock = () -> now;
-    return new ShardConverter(3, config, new EventConverter(config, clock), clock);
+    return new ShardConverter(
+        new ShardOffsets(3, 4, config),
+        config.getInitialPosition(),
+        config,
+        new EventConverter(config, clock),
+        clock);
   }
 
   private List<SourceRecord> convertChange(Operation operation, Row before, Row after) {

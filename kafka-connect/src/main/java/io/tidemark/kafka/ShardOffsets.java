@@ -1,0 +1,111 @@
+package io.tidemark.kafka;
+
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TableSets;
+import io.tidemark.protocol.Token;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
+
+/**
+ * The offsets of one shard in Connect's storage. Beside the position, an offset records the tables
+ * that it is for, and how many shards the connector first had. Not thread-safe.
+ */
+final class ShardOffsets {
+  private static final String POSITION_FIELD = "position";
+  private static final String TABLES_FIELD = "tables";
+  private static final String SHARD_COUNT_FIELD = "initial_shard_count";
+
+  private final int shard;
+  private final int shardCount;
+  private final TidemarkSourceConfig config;
+  private final List<String> tables;
+  private final String tablesText;
+  private int initialShardCount;
+  private boolean requiresWholeLog;
+
+  ShardOffsets(int shard, int shardCount, TidemarkSourceConfig config) {
+    this.shard = shard;
+    this.shardCount = shardCount;
+    this.config = config;
+    tables = TableSets.normalize(config.getTables());
+    tablesText = String.join(",", tables);
+    initialShardCount = shardCount;
+  }
+
+  Map<String, String> getPartition() {
+    return createPartition(shard);
+  }
+
+  Map<String, String> createOffset(StartPosition position) {
+    return Map.of(
+        POSITION_FIELD,
+        position.toString(),
+        TABLES_FIELD,
+        tablesText,
+        SHARD_COUNT_FIELD,
+        Integer.toString(initialShardCount));
+  }
+
+  /** Returns where the shard's subscription starts. */
+  StartPosition restoreStart(OffsetStorageReader storage) {
+    var offsets =
+        storage.offsets(IntStream.range(0, shardCount).mapToObj(this::createPartition).toList());
+    List<Map<String, Object>> existing =
+        offsets.values().stream().filter(Objects::nonNull).toList();
+    for (Map<String, Object> offset : existing) {
+      String count = offset.getOrDefault(SHARD_COUNT_FIELD, existing.size()).toString();
+      initialShardCount = Math.min(initialShardCount, Integer.parseInt(count));
+    }
+    Map<String, Object> stored = offsets.get(getPartition());
+    if (stored != null) {
+      StartPosition position = StartPosition.parse(String.valueOf(stored.get(POSITION_FIELD)));
+      Token token = position.getLogToken();
+      if (token != null) {
+        return needsSnapshot(stored) ? StartPosition.snapshotAfter(token) : position;
+      }
+    }
+    StartPosition initial = config.getInitialPosition();
+    requiresWholeLog = shard >= initialShardCount && !initial.equals(StartPosition.snapshot());
+    return requiresWholeLog ? StartPosition.earliest() : initial;
+  }
+
+  /** Throws if {@code batch} is the first of an added shard whose first events have expired. */
+  void checkStart(EventBatch batch) {
+    if (requiresWholeLog && batch.resumeToken().position() > 0) {
+      throw new ConnectException(
+          "shard %d was added, and no longer retains its first %d transactions; set %s=initial"
+              .formatted(
+                  shard, batch.resumeToken().position(), TidemarkSourceConfig.SNAPSHOT_MODE));
+    }
+    requiresWholeLog = false;
+  }
+
+  private boolean needsSnapshot(Map<String, Object> stored) {
+    String text = stored.getOrDefault(TABLES_FIELD, tablesText).toString();
+    List<String> added =
+        TableSets.subtract(tables, text.isEmpty() ? List.of() : List.of(text.split(",", -1)));
+    String mode = config.getString(TidemarkSourceConfig.ADDED_TABLES_MODE);
+    if (!added.isEmpty() && mode.equals("fail")) {
+      throw new ConnectException(
+          "the offset of shard %d has passed the events of %s; set %s to snapshot, or to no_data for only their later changes"
+              .formatted(shard, added, TidemarkSourceConfig.ADDED_TABLES_MODE));
+    }
+    return !added.isEmpty() && mode.equals("snapshot");
+  }
+
+  private Map<String, String> createPartition(int partitionShard) {
+    // Connect compares partitions by their serialized form, and Map.of has no stable order.
+    return new TreeMap<>(
+        Map.of(
+            "server",
+            config.getString(TidemarkSourceConfig.TOPIC_PREFIX),
+            "shard",
+            Integer.toString(partitionShard)));
+  }
+}
