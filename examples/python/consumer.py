@@ -23,6 +23,8 @@ from typing import Any
 
 GROUP = "order-printer"
 TABLE = "shop.orders"
+START = "earliest"
+SESSION_TIMEOUT_S = 3.0
 HEARTBEAT_INTERVAL_S = 1.0
 COMMIT_INTERVAL_S = 1.0
 RETRY_DELAY_S = 0.1
@@ -91,7 +93,7 @@ def handle_event(api: HttpApi, event: JsonObject) -> None:
 class ShardWorker(threading.Thread):
     """Consumes one shard until it is released or the leader rejects a commit."""
 
-    def __init__(self, config: JsonObject, status: JsonObject) -> None:
+    def __init__(self, config: JsonObject, status: JsonObject, lease_expiry: float) -> None:
         super().__init__(daemon=True)
         self.shard: int = status["shard"]
         self.api = HttpApi(config, config["shards"][self.shard]["nodes"], timeout_s=10)
@@ -101,8 +103,9 @@ class ShardWorker(threading.Thread):
             "shard": self.shard,
             "epoch": status["epoch"],
         }
-        self.offset: str = status["offset"] or "earliest"
+        self.offset: str = status["offset"] or START
         self.is_release_requested = False
+        self.lease_expiry = lease_expiry
 
     def run(self) -> None:
         while True:
@@ -124,6 +127,8 @@ class ShardWorker(threading.Thread):
         with self.api.open_response(f"/v1/events?{query}") as lines:
             for line in lines:
                 event = parse_response(line)
+                if time.monotonic() >= self.lease_expiry:
+                    raise OwnershipLostError(f"the lease of shard {self.shard} has expired")
                 handle_event(self.api, event)
                 self.offset = event.get("cursor", event["token"])
                 commit = {**self.ownership, "offset": self.offset}
@@ -139,9 +144,10 @@ class ShardWorker(threading.Thread):
 def run_member(config: JsonObject) -> None:
     nodes = [node for shard in config["shards"] for node in shard["nodes"]]
     api = HttpApi(config, nodes, timeout_s=1.5)
-    membership = {"group": GROUP, "member": str(uuid.uuid4())}
+    membership = {"group": GROUP, "member": str(uuid.uuid4()), "tables": [TABLE], "from": START}
     workers: dict[int, ShardWorker] = {}
     while True:
+        lease_expiry = time.monotonic() + SESSION_TIMEOUT_S
         try:
             statuses = api.post_json("/v1/groups/heartbeat", membership)["groups"]
         except RETRYABLE_ERRORS as error:
@@ -151,9 +157,15 @@ def run_member(config: JsonObject) -> None:
             if status["owner"] == membership["member"]:
                 shard = status["shard"]
                 if shard not in workers or not workers[shard].is_alive():
-                    workers[shard] = ShardWorker(config, status)
+                    workers[shard] = ShardWorker(config, status, lease_expiry)
                     workers[shard].start()
+                if workers[shard].ownership["epoch"] == status["epoch"]:
+                    workers[shard].lease_expiry = lease_expiry
+                else:
+                    workers[shard].lease_expiry = 0
                 workers[shard].is_release_requested = status["release_requested"]
+            elif status["shard"] in workers:
+                workers[status["shard"]].lease_expiry = 0
         time.sleep(HEARTBEAT_INTERVAL_S)
 
 

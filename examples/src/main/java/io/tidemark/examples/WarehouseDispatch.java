@@ -1,66 +1,128 @@
 package io.tidemark.examples;
 
+import io.tidemark.client.ClientConfigFile;
+import io.tidemark.client.ClientOptions;
 import io.tidemark.client.EventHandler;
 import io.tidemark.client.GroupConsumer;
 import io.tidemark.client.GroupOptions;
+import io.tidemark.client.JdbcClient;
+import io.tidemark.client.JdbcOptions;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Dispatches a paid order after checking its payment row. Instances share the shards as a consumer
- * group. An instruction can repeat, so the warehouse must treat the order id as an idempotency key.
+ * Dispatches each order that is paid in full, and none that was refunded first. Instances share the
+ * shards as a consumer group.
+ *
+ * <p>An order and its payment can commit in either order, so a change of either starts a check. A
+ * read cannot exclude a later refund, so only a conditional update on the primary decides. The
+ * event of that update sends the instruction, which therefore survives a crash and a commit with an
+ * unknown outcome. It can repeat, so the warehouse must treat the order id as an idempotency key.
  * Thread-safe.
  */
 public final class WarehouseDispatch implements EventHandler {
+  private static final TableName ORDERS = TableName.parse("shop.orders");
+  private static final String PAYMENTS = "shop.payments";
+  private static final String CLAIM_SQL =
+      """
+      UPDATE shop.orders JOIN shop.payments ON order_id = id SET status = 'DISPATCHED'
+      WHERE id = ? AND status = 'PAID' AND amount >= total
+      """;
+
+  /** Sets an order to {@code DISPATCHED} on the primary, if it is still paid in full. */
+  interface OrderClaimer {
+    void claimOrder(int shard, long orderId) throws SQLException;
+  }
+
   private final TidemarkClient client;
+  private final OrderClaimer claimer;
   private final Consumer<String> warehouse;
 
-  WarehouseDispatch(TidemarkClient client, Consumer<String> warehouse) {
+  WarehouseDispatch(TidemarkClient client, OrderClaimer claimer, Consumer<String> warehouse) {
     this.client = client;
+    this.claimer = claimer;
     this.warehouse = warehouse;
   }
 
   public static void main(String[] arguments) throws Exception {
-    Path configFile = Path.of(arguments.length > 0 ? arguments[0] : "client.json");
+    var config =
+        ClientConfigFile.load(Path.of(arguments.length > 0 ? arguments[0] : "client.json"));
     GroupOptions options = GroupOptions.of("warehouse-dispatch").withParallelism(8);
     SubscriptionRequest request =
         SubscriptionRequest.builder()
-            .table("shop.orders")
-            .keysOnly(true)
+            .table(ORDERS)
+            .table(PAYMENTS)
             .from(StartPosition.earliest())
             .build();
-    Consumer<String> warehouse = System.out::println;
-    try (TidemarkClient client = TidemarkClient.connect(configFile);
-        GroupConsumer consumer =
-            client.joinGroup(options, request, new WarehouseDispatch(client, warehouse))) {
-      Runtime.getRuntime().addShutdownHook(new Thread(consumer::close));
-      consumer.awaitTermination();
+    try (TidemarkClient client = TidemarkClient.connect(config, ClientOptions.DEFAULTS);
+        JdbcClient jdbc = JdbcClient.connect(config, JdbcOptions.DEFAULTS)) {
+      var handler =
+          new WarehouseDispatch(
+              client, (shard, orderId) -> claimOrder(jdbc, shard, orderId), System.out::println);
+      try (GroupConsumer consumer = client.joinGroup(options, request, handler)) {
+        Runtime.getRuntime().addShutdownHook(new Thread(consumer::close));
+        consumer.awaitTermination();
+      }
     }
   }
 
   @Override
-  public void handleEvent(ChangeEvent event) throws InterruptedException {
-    if (event.key() == null) {
+  public void handleEvent(ChangeEvent event) throws InterruptedException, SQLException {
+    Key key = event.key();
+    if (key == null) {
       return;
     }
-    ReadResult result = client.read(event.token(), event.table(), List.of(event.key()));
+    // A transition is in the event's images. A read could return a later status, and miss it.
+    if (event.table().equals(ORDERS)
+        && hasStatus(event.after(), "DISPATCHED")
+        && !hasStatus(event.before(), "DISPATCHED")) {
+      warehouse.accept("dispatch order " + key.getLong(0));
+    } else {
+      checkOrder(event.token(), key.getLong(0));
+    }
+  }
+
+  /** Reads from a replica, so that the primary sees only the orders that are worth a claim. */
+  private void checkOrder(Token token, long orderId) throws InterruptedException, SQLException {
+    ReadResult result = client.read(token, ORDERS, List.of(Key.of(orderId)));
     Row order = result.getFirstRow();
-    if (order == null || !"PAID".equals(order.getString("status"))) {
+    if (order == null || !hasStatus(order, "PAID")) {
       return;
     }
-    // The order may be newer than the event. With the result's token, the payment is as new as the
-    // order, so an absent payment is really absent.
-    Row payment = client.readRow(result.token(), "shop.payments", event.key());
+    Row payment = client.readRow(result.token(), PAYMENTS, Key.of(orderId));
     BigDecimal amount = payment == null ? null : payment.getBigDecimal("amount");
-    boolean isPaidInFull = amount != null && amount.compareTo(order.getBigDecimal("total")) >= 0;
-    warehouse.accept((isPaidInFull ? "dispatch" : "hold") + " order " + order.getLong("id"));
+    if (amount != null && amount.compareTo(order.getBigDecimal("total")) >= 0) {
+      claimer.claimOrder(token.shard(), orderId);
+    } else {
+      warehouse.accept("hold order " + orderId);
+    }
+  }
+
+  private static boolean hasStatus(@Nullable Row order, String status) {
+    return order != null && status.equals(order.getString("status"));
+  }
+
+  /** A service would wrap each shard's data source in a connection pool. */
+  private static void claimOrder(JdbcClient jdbc, int shard, long orderId) throws SQLException {
+    try (Connection connection = jdbc.getPrimaryDataSource(shard).getConnection();
+        PreparedStatement claim = connection.prepareStatement(CLAIM_SQL)) {
+      claim.setLong(1, orderId);
+      claim.executeUpdate();
+    }
   }
 }

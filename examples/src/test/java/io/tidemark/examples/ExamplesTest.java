@@ -3,6 +3,7 @@ package io.tidemark.examples;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.InMemoryClient;
+import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
@@ -33,18 +34,27 @@ class ExamplesTest {
 
   private final InMemoryClient client = new InMemoryClient(1, ORDERS, PAYMENTS);
 
+  private final List<String> instructions = new ArrayList<>();
+  private final List<Long> claimedIds = new ArrayList<>();
+  private final WarehouseDispatch dispatch =
+      new WarehouseDispatch(client, (shard, orderId) -> claimedIds.add(orderId), instructions::add);
+
   @Test
-  void dispatchesOnlyOrdersThatArePaidInFull() throws Exception {
-    List<String> instructions = new ArrayList<>();
-    WarehouseDispatch dispatch = new WarehouseDispatch(client, instructions::add);
-    client.putRow(0, "shop.payments", 1, "20.00");
-    client.putRow(0, "shop.payments", 2, "5.00");
-
+  void claimsAnOrderOnceItsPaymentIsComplete() throws Exception {
     dispatch.handleEvent(client.putRow(0, "shop.orders", 1, "lamp", "20.00", "PAID"));
-    dispatch.handleEvent(client.putRow(0, "shop.orders", 2, "lamp", "20.00", "PAID"));
-    dispatch.handleEvent(client.putRow(0, "shop.orders", 3, "lamp", "20.00", "NEW"));
+    dispatch.handleEvent(client.putRow(0, "shop.payments", 1, "5.00"));
+    assertThat(claimedIds).isEmpty();
+    dispatch.handleEvent(client.putRow(0, "shop.payments", 1, "20.00"));
+    assertThat(claimedIds).containsExactly(1L);
+    assertThat(instructions).containsOnly("hold order 1");
+  }
 
-    assertThat(instructions).containsExactly("dispatch order 1", "hold order 2");
+  @Test
+  void dispatchesAClaimedOrderWhoseRowHasChangedAgain() throws Exception {
+    ChangeEvent claim = client.putRow(0, "shop.orders", 1, "lamp", "20.00", "DISPATCHED");
+    client.deleteRow(0, "shop.orders", Key.of(1));
+    dispatch.handleEvent(claim);
+    assertThat(instructions).containsExactly("dispatch order 1");
   }
 
   @Test
