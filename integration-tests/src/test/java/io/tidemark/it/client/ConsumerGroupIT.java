@@ -214,7 +214,7 @@ class ConsumerGroupIT {
         HostPort.parse(cluster.getLocalCluster().getAdminClient().getNode(deposed.id()).address());
     try (Socket socket = new Socket(address.host(), address.port())) {
       socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
-      sendMessage(socket, new Message.Hello(1, cluster.getClientConfig().apiKey(), "test"));
+      sendMessage(socket, new Message.Hello(0, 1, cluster.getClientConfig().apiKey(), "test"));
       var heartbeat = new Message.Group(1, GroupRequest.heartbeat(0, "deposed", "first"));
       sendMessage(socket, heartbeat);
       assertThat(readResponse(socket)).contains("\"owner\":\"first\"");
