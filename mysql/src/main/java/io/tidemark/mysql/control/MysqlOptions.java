@@ -23,7 +23,6 @@ public final class MysqlOptions {
           entry("binlog_encryption", "0"),
           entry("binlog_error_action", "ABORT_SERVER"),
           entry("replica_preserve_commit_order", "1"),
-          entry("replica_exec_mode", "STRICT"),
           entry("show_gipk_in_create_table_and_information_schema", "1"),
           // ALTER TABLE numbers rows in the order of its scan threads, and skips a number whenever
           // its buffer is full. See journal/state-outside-row-events.md.
@@ -50,6 +49,8 @@ public final class MysqlOptions {
       Map.ofEntries(
           entry("offline_mode", "1"),
           entry("skip_replica_start", "1"),
+          // The feed changes the mode for single transactions and during a quarantine.
+          entry("replica_exec_mode", "STRICT"),
           entry("persisted_globals_load", "0"),
           entry("log_bin", "binlog"),
           entry("relay_log", "relay"),

@@ -5,11 +5,20 @@ import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.rewrite.RepairTables;
+import io.tidemark.mysql.binlog.rewrite.StatementTracker;
+import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
+import io.tidemark.mysql.binlog.row.ByteCursor;
+import io.tidemark.mysql.binlog.row.RowCursor;
 import io.tidemark.mysql.binlog.row.TableMap;
 import io.tidemark.mysql.binlog.row.TableMapCache;
+import io.tidemark.mysql.binlog.row.TableMapParser;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeReader implements AutoCloseable {
   private final BinlogEventReader events;
   private final Catalog catalog;
-  private final TableMapCache tableMapCache;
+  private final StatementTracker statements;
   private final ValueDecoder valueDecoder;
-  private final List<TableMap> statementTableMaps = new ArrayList<>(2);
   private final Queue<Change> pendingChanges = new ArrayDeque<>(2);
   private @Nullable RowsEventReader rows;
   private long maxRowBytes = HeapLimit.ROW.getMaxBytes();
@@ -40,7 +48,7 @@ public final class ChangeReader implements AutoCloseable {
       ValueDecoder valueDecoder) {
     this.events = events;
     this.catalog = catalog;
-    this.tableMapCache = tableMapCache;
+    this.statements = new StatementTracker(catalog, tableMapCache);
     this.valueDecoder = valueDecoder;
   }
 
@@ -116,9 +124,6 @@ public final class ChangeReader implements AutoCloseable {
   }
 
   private boolean readEvent() {
-    if (rows != null && rows.isStatementEnd()) {
-      statementTableMaps.clear();
-    }
     rows = null;
     refusal = null;
     BinlogEvent event = events.nextPrefix();
@@ -126,13 +131,13 @@ public final class ChangeReader implements AutoCloseable {
       return false;
     }
     switch (event.getType()) {
-      case EventType.TABLE_MAP -> statementTableMaps.add(tableMapCache.getTableMap(event));
+      case EventType.TABLE_MAP -> statements.addTableMap(event);
       case EventType.WRITE_ROWS,
           EventType.UPDATE_ROWS,
           EventType.PARTIAL_UPDATE_ROWS,
           EventType.DELETE_ROWS ->
-          rows =
-              new RowsEventReader(event, events.getUnfinishedEvent(), statementTableMaps, catalog);
+          rows = openRows(event);
+      case EventType.XID, EventType.XA_PREPARE -> reportMissingRows();
       case EventType.QUERY -> {
         if (!QueryEvent.isBegin(event)) {
           StatementDecoder.decodeChanges(QueryEvent.parse(event), catalog, pendingChanges);
@@ -140,8 +145,6 @@ public final class ChangeReader implements AutoCloseable {
       }
       case EventType.GTID,
           EventType.GTID_TAGGED,
-          EventType.XID,
-          EventType.XA_PREPARE,
           EventType.INTVAR,
           EventType.RAND,
           EventType.USER_VAR,
@@ -149,6 +152,34 @@ public final class ChangeReader implements AutoCloseable {
       default -> throw new IllegalArgumentException("unsupported event type " + event.getType());
     }
     return true;
+  }
+
+  private @Nullable RowsEventReader openRows(BinlogEvent event) {
+    RowCursor cursor = statements.openRows(event, events.getUnfinishedEvent());
+    if (cursor == null) {
+      return null;
+    }
+    TableMap tableMap = cursor.getTableMap();
+    if (RepairTables.getRole(cursor.getTable()) == RepairTables.Role.EVENTS) {
+      byte[] body = statements.encodeTableMap(event);
+      tableMap = TableMapParser.parseTableMap(new ByteCursor(body, 0, body.length));
+    }
+    return new RowsEventReader(cursor, tableMap, catalog, statements.getSuspects());
+  }
+
+  /** Adds an undetermined cascade for each table that can have changes without rows events. */
+  private void reportMissingRows() {
+    if (!catalog.hasTableDefinitions()) {
+      return; // Earlier releases share the event indexes of such a log.
+    }
+    for (TableName table : statements.endTransaction()) {
+      if (!table.equals(TransactionAnalysis.UNKNOWN_TABLE)
+          && !SystemDatabases.contains(table.database())) {
+        pendingChanges.add(
+            RowsEventReader.createUndeterminedCascade(
+                new TableSchema(table, List.of(), List.of())));
+      }
+    }
   }
 
   private BinlogFormatException createFormatException(IllegalArgumentException cause) {

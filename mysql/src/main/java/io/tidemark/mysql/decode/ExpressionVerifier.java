@@ -8,11 +8,11 @@ import io.tidemark.mysql.binlog.RowEventListener;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.binlog.row.ByteCursor;
 import io.tidemark.mysql.binlog.row.ColumnFormat;
+import io.tidemark.mysql.binlog.row.RowCursor;
 import io.tidemark.mysql.binlog.row.RowImage;
 import io.tidemark.mysql.binlog.row.TableMap;
 import io.tidemark.mysql.binlog.row.TableMapCache;
 import io.tidemark.mysql.binlog.row.TableMapParser;
-import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.decode.ShadowSession.ApplierVariables;
 import io.tidemark.mysql.decode.ShadowSession.Mismatch;
 import io.tidemark.mysql.expression.ExpressionCatalog;
@@ -98,11 +98,8 @@ public final class ExpressionVerifier implements RowEventListener {
         addRows(
             gtid,
             new BatchKey(table, new ApplierVariables(begin)),
-            new RowsEventReader(
-                prefix,
-                remainder.getRemainingBytes() > 0 ? remainder : null,
-                List.of(table.getTableMap()),
-                Catalog.EMPTY));
+            new RowCursor(
+                prefix, remainder.getRemainingBytes() > 0 ? remainder : null, table.getTableMap()));
       }
     } catch (IllegalArgumentException | TidemarkException e) {
       throw new UnsupportedTransactionException(
@@ -161,7 +158,7 @@ public final class ExpressionVerifier implements RowEventListener {
     statementTables.put(tableMap.id(), table);
   }
 
-  private void addRows(Gtid gtid, BatchKey key, RowsEventReader rows) throws IOException {
+  private void addRows(Gtid gtid, BatchKey key, RowCursor rows) throws IOException {
     boolean readsLargeObjects = key.table().readsLargeObjects();
     while (rows.nextRow(readsLargeObjects ? HeapLimit.ROW.getMaxBytes() : 0)) {
       RowImage before = rows.getBeforeImage();

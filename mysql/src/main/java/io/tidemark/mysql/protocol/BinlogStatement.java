@@ -1,15 +1,11 @@
 package io.tidemark.mysql.protocol;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
-import io.tidemark.mysql.binlog.EventStream;
 import io.tidemark.mysql.binlog.EventType;
-import io.tidemark.mysql.binlog.StreamEventReader;
-import java.io.ByteArrayInputStream;
+import io.tidemark.mysql.binlog.rewrite.EventSink;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.SequenceInputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -19,21 +15,20 @@ import java.sql.SQLException;
 import java.util.Base64;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes events with MySQL's {@code BINLOG} statement in constant memory. It writes to the socket
  * of an idle connection, because the driver would hold several copies of each event. Not
  * thread-safe.
  */
-final class BinlogStatement {
+final class BinlogStatement implements EventSink {
   /** COM_QUERY, an empty list of query attributes, and the start of the statement. */
   private static final byte[] PREFIX = "\3\0\1BINLOG '".getBytes(StandardCharsets.US_ASCII);
 
   private static final byte[] SUFFIX = {'\''};
   private static final int OK_MARKER = 0;
   private static final int ERROR_CODE_AND_STATE_BYTES = 8;
-  private static final int ROWS_FLAGS_OFFSET = 6;
-  private static final byte STATEMENT_END_FLAG = 1;
 
   /** Smaller events share statements of about this size, which saves round trips. */
   private static final int BATCH_BYTES = 128 << 10;
@@ -42,6 +37,12 @@ final class BinlogStatement {
   private final PacketReader reader;
   private final PacketWriter writer;
 
+  /** Encodes the current event, or is null if that event is ignored. */
+  private @Nullable CheckedOutputStream event;
+
+  /** The batch, or the packet of the statement that the current event ends. */
+  private OutputStream target = batch;
+
   BinlogStatement(Connection connection) throws SQLException, IOException {
     Socket socket = DumpClient.getSocket(connection);
     reader = new PacketReader(socket.getInputStream());
@@ -49,54 +50,57 @@ final class BinlogStatement {
   }
 
   /** Declares the format of the events that follow on this connection. */
-  void executeFormatDescription() throws SQLException, IOException {
-    byte[] body = FeedEventWriter.encodeFormatDescription();
-    writeBase64Line(
-        batch,
+  void executeFormatDescription() throws IOException {
+    writeEvent(
         FeedEventWriter.createHeader(EventType.FORMAT_DESCRIPTION),
-        new ByteArrayInputStream(body),
-        body.length);
-    finishStatement(beginStatement(0));
+        FeedEventWriter.encodeFormatDescription());
+    executeBatch();
   }
 
-  /** Executes each rows event of {@code events} after the table maps of its statement. */
-  void executeRows(StreamEventReader events) throws SQLException, IOException {
-    ByteArrayOutputStream tableMaps = new ByteArrayOutputStream();
-    boolean hasRows = false;
-    for (EventStream event = events.openNextEvent();
-        event != null;
-        event = events.openNextEvent()) {
-      if (event.getType() == EventType.TABLE_MAP) {
-        if (hasRows) {
-          tableMaps.reset();
-          hasRows = false;
-        }
-        writeBase64Line(tableMaps, event.getHeader(), event.getBody(), event.getBodyLength());
-
-      } else if (EventType.isRows(event.getType())) {
-        hasRows = true;
-        byte[] start = event.getBody().readNBytes(ROWS_FLAGS_OFFSET + 1);
-        start[ROWS_FLAGS_OFFSET] |= STATEMENT_END_FLAG;
-        InputStream body =
-            new SequenceInputStream(new ByteArrayInputStream(start), event.getBody());
-        tableMaps.writeTo(batch);
-        addEvent(event.getHeader(), body, event.getBodyLength());
-      }
-    }
+  /** Executes the events that are still buffered. */
+  void executeBatch() throws IOException {
     if (batch.size() > 0) {
       finishStatement(beginStatement(0));
     }
   }
 
-  private void addEvent(byte[] header, InputStream body, int bodyLength)
-      throws SQLException, IOException {
+  /** Each rows event must end its statement. Transaction control events are ignored. */
+  @Override
+  public void beginEvent(byte[] header, int bodyLength) throws IOException {
+    int type = header[BinlogEvent.TYPE_OFFSET];
+    if (!EventType.isRows(type)
+        && type != EventType.TABLE_MAP
+        && type != EventType.FORMAT_DESCRIPTION) {
+      return;
+    }
     int lineLength = (getEventLength(bodyLength) + 2) / 3 * 4 + 1;
-    if (batch.size() + lineLength < BATCH_BYTES) {
-      writeBase64Line(batch, header, body, bodyLength);
-    } else {
-      OutputStream payload = beginStatement(lineLength);
-      writeBase64Line(payload, header, body, bodyLength);
-      finishStatement(payload);
+    boolean endsBatch = EventType.isRows(type) && batch.size() + lineLength >= BATCH_BYTES;
+    target = endsBatch ? beginStatement(lineLength) : batch;
+    event = new CheckedOutputStream(Base64.getEncoder().wrap(target), new CRC32());
+    event.write(header, 0, BinlogEvent.LENGTH_OFFSET);
+    writeInt(event, getEventLength(bodyLength));
+    event.write(
+        header, BinlogEvent.END_OFFSET_OFFSET, header.length - BinlogEvent.END_OFFSET_OFFSET);
+  }
+
+  @Override
+  public void writeBody(byte[] bytes, int offset, int length) throws IOException {
+    if (event != null) {
+      event.write(bytes, offset, length);
+    }
+  }
+
+  @Override
+  public void endEvent() throws IOException {
+    if (event == null) {
+      return;
+    }
+    writeInt(event, (int) event.getChecksum().getValue());
+    event.close();
+    event = null;
+    target.write('\n');
+    if (target instanceof PayloadStream) {
+      finishStatement(target);
     }
   }
 
@@ -111,29 +115,16 @@ final class BinlogStatement {
     return payload;
   }
 
-  private void finishStatement(OutputStream payload) throws SQLException, IOException {
+  private void finishStatement(OutputStream payload) throws IOException {
     payload.write(SUFFIX);
     writer.flush();
     reader.beginPacket();
     if (reader.read() != OK_MARKER) {
       reader.skipNBytes(ERROR_CODE_AND_STATE_BYTES);
-      throw new SQLException(
+      throw new IOException(
           "BINLOG statement failed: " + new String(reader.readAllBytes(), StandardCharsets.UTF_8));
     }
     reader.transferTo(OutputStream.nullOutputStream());
-  }
-
-  private static void writeBase64Line(
-      OutputStream target, byte[] header, InputStream body, int bodyLength) throws IOException {
-    try (var event = new CheckedOutputStream(Base64.getEncoder().wrap(target), new CRC32())) {
-      event.write(header, 0, BinlogEvent.LENGTH_OFFSET);
-      writeInt(event, getEventLength(bodyLength));
-      event.write(
-          header, BinlogEvent.END_OFFSET_OFFSET, header.length - BinlogEvent.END_OFFSET_OFFSET);
-      body.transferTo(event);
-      writeInt(event, (int) event.getChecksum().getValue());
-    }
-    target.write('\n');
   }
 
   private static void writeInt(OutputStream target, int value) throws IOException {

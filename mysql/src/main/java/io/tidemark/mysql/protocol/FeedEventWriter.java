@@ -7,9 +7,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.EventType;
-import java.io.ByteArrayInputStream;
+import io.tidemark.mysql.binlog.rewrite.EventSink;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Locale;
@@ -20,7 +19,7 @@ import java.util.zip.CRC32;
  * server id, its offset in the virtual file and a new checksum. Not thread-safe.
  */
 @SuppressWarnings("ByteBufferBackingArray") // All buffers come from allocatePayload.
-final class FeedEventWriter {
+final class FeedEventWriter implements EventSink {
   static final String SERVER_VERSION = "8.4.0-tidemark";
 
   private static final long MAX_FILE_BYTES = 1L << 30;
@@ -39,7 +38,6 @@ final class FeedEventWriter {
   private final PacketWriter writer;
   private final ByteBuffer header = PacketWriter.allocatePayload(HEADER_BYTES);
   private final ByteBuffer trailer = PacketWriter.allocatePayload(CHECKSUM_BYTES);
-  private final byte[] copyBuffer = new byte[16 * 1024];
   private final CRC32 crc = new CRC32();
   private int fileNumber;
   private byte[] fileName = {};
@@ -73,24 +71,33 @@ final class FeedEventWriter {
     writeArtificialEvent(EventType.HEARTBEAT, fileName, offsetBytes);
   }
 
-  void writeEvent(byte[] originalHeader, byte[] body) throws IOException {
-    writeEvent(originalHeader, new ByteArrayInputStream(body), body.length);
+  @Override
+  public void beginEvent(byte[] originalHeader, int bodyLength) throws IOException {
+    offsetBytes += HEADER_BYTES + bodyLength + CHECKSUM_BYTES;
+    beginPacket(originalHeader, bodyLength, offsetBytes);
   }
 
-  /** Writes an event with the time, type and flags of {@code originalHeader}. */
-  void writeEvent(byte[] originalHeader, InputStream body, int bodyLength) throws IOException {
-    offsetBytes += HEADER_BYTES + bodyLength + CHECKSUM_BYTES;
-    writePacket(originalHeader, body, bodyLength, offsetBytes);
+  @Override
+  public void writeBody(byte[] bytes, int offset, int length) throws IOException {
+    crc.update(bytes, offset, length);
+    writer.writePayload(bytes, offset, length);
+  }
+
+  @Override
+  public void endEvent() throws IOException {
+    writer.writePayload(trailer.putInt(0, (int) crc.getValue()).array(), 0, CHECKSUM_BYTES);
   }
 
   /** Writes an event that occupies no space in the virtual file. */
   private void writeArtificialEvent(int type, byte[] body, long endOffset) throws IOException {
     byte[] artificialHeader = createHeader(type);
     artificialHeader[BinlogEvent.FLAGS_OFFSET] = ARTIFICIAL_FLAG;
-    writePacket(artificialHeader, new ByteArrayInputStream(body), body.length, endOffset);
+    beginPacket(artificialHeader, body.length, endOffset);
+    writeBody(body, 0, body.length);
+    endEvent();
   }
 
-  private void writePacket(byte[] originalHeader, InputStream body, int bodyLength, long endOffset)
+  private void beginPacket(byte[] originalHeader, int bodyLength, long endOffset)
       throws IOException {
     int eventLength = HEADER_BYTES + bodyLength + CHECKSUM_BYTES;
     header
@@ -101,16 +108,7 @@ final class FeedEventWriter {
     writer.beginPacket(EVENT_MARKER.length + eventLength);
     writer.writePayload(EVENT_MARKER, 0, EVENT_MARKER.length);
     crc.reset();
-    writeChecksummed(header.array(), HEADER_BYTES);
-    for (int count = body.read(copyBuffer); count >= 0; count = body.read(copyBuffer)) {
-      writeChecksummed(copyBuffer, count);
-    }
-    writer.writePayload(trailer.putInt(0, (int) crc.getValue()).array(), 0, CHECKSUM_BYTES);
-  }
-
-  private void writeChecksummed(byte[] bytes, int length) throws IOException {
-    crc.update(bytes, 0, length);
-    writer.writePayload(bytes, 0, length);
+    writeBody(header.array(), 0, HEADER_BYTES);
   }
 
   static byte[] createHeader(int type) {

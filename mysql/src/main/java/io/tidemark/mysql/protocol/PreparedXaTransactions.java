@@ -1,7 +1,11 @@
 package io.tidemark.mysql.protocol;
 
+import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.QueryEvent;
-import io.tidemark.mysql.binlog.StreamEventReader;
+import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
+import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
+import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
+import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import java.io.IOException;
 import java.sql.Connection;
@@ -12,6 +16,8 @@ import java.sql.Statement;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Lists and recreates the prepared XA transactions of a server. Stateless. */
 public final class PreparedXaTransactions {
@@ -52,31 +58,47 @@ public final class PreparedXaTransactions {
     }
   }
 
-  /** Applies the row changes in {@code events} and leaves them prepared under {@code xid}. */
-  public static void prepareTransaction(Connection connection, String xid, StreamEventReader events)
+  /**
+   * Applies the rewritten row changes of {@code source} and leaves them prepared under {@code xid}.
+   */
+  public static void prepareTransaction(
+      Connection connection,
+      String xid,
+      Supplier<BinlogEventReader> source,
+      Catalog catalog,
+      RewriteOptions options)
       throws SQLException, IOException {
+    TransactionRewriter rewriter = TransactionRewriter.createSplittingStatements();
+    TransactionAnalysis analysis = rewriter.analyzeTransaction(source.get(), catalog);
     BinlogStatement binlogStatement = new BinlogStatement(connection);
     binlogStatement.executeFormatDescription();
-    restoreSession(connection, QueryEvent.parse(events.readNextQuery()));
+    try (BinlogEventReader events = source.get()) {
+      restoreSession(connection, QueryEvent.parse(events.readNextQuery()), options.timeZone());
+    }
     try (Statement statement = connection.createStatement()) {
       // A format description leaves gtid_next undetermined.
       statement.execute("SET gtid_next = AUTOMATIC");
       // Gap locks, which the original may not have taken, could block another prepared transaction.
       statement.execute("SET SESSION transaction_isolation = 'READ-COMMITTED'");
+      statement.execute(
+          "SET SESSION rbr_exec_mode = "
+              + (options.needsIdempotent(analysis) ? "IDEMPOTENT" : "STRICT"));
       statement.execute("XA START " + xid);
-      binlogStatement.executeRows(events);
+      rewriter.rewriteTransaction(source, catalog, analysis, options, binlogStatement);
+      binlogStatement.executeBatch();
       statement.execute("XA END " + xid);
       statement.execute("XA PREPARE " + xid);
     }
   }
 
   /** Sets the variables on which generated columns and constraints can depend. */
-  private static void restoreSession(Connection connection, QueryEvent start) throws SQLException {
+  private static void restoreSession(
+      Connection connection, QueryEvent start, @Nullable String timeZone) throws SQLException {
     try (PreparedStatement statement =
         connection.prepareStatement(
             "SET sql_mode = ?, time_zone = COALESCE(?, @@global.time_zone), lc_time_names = ?")) {
       statement.setLong(1, start.getSqlMode());
-      statement.setString(2, start.getTimeZone());
+      statement.setString(2, start.getTimeZone() == null ? timeZone : start.getTimeZone());
       statement.setInt(3, start.getLocaleId());
       statement.execute();
     }

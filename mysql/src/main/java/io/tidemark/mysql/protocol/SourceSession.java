@@ -1,17 +1,13 @@
 package io.tidemark.mysql.protocol;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
-import io.tidemark.mysql.binlog.EventStream;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.GtidEvent;
-import io.tidemark.mysql.binlog.QueryEvent;
-import io.tidemark.mysql.binlog.StreamEventReader;
+import io.tidemark.mysql.binlog.rewrite.EventSink;
 import io.tidemark.mysql.gtid.GtidSet;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Acts as the replication source of an unmodified MySQL replica on one accepted connection. Not
@@ -34,7 +30,6 @@ public final class SourceSession implements AutoCloseable {
   private final FeedEventWriter writer;
   private final GtidSet replicaGtidSet;
   private final DependencyMapper dependencies = new DependencyMapper();
-  private @Nullable String defaultTimeZone;
 
   private SourceSession(Socket socket, PacketWriter packets, GtidSet replicaGtidSet) {
     this.socket = socket;
@@ -70,74 +65,40 @@ public final class SourceSession implements AutoCloseable {
   }
 
   /**
-   * Sets the time zone of transactions that log none. The applier recomputes generated columns and
-   * checks constraints, and would otherwise use the zone of another writer's earlier transaction.
-   */
-  public void setDefaultTimeZone(String timeZone) {
-    defaultTimeZone = timeZone;
-  }
-
-  /**
-   * Sends the transaction whose events are in {@code input}, uncompressed and in constant memory.
-   * Its last bytes stay buffered until {@link #flush()}.
+   * Sends the GTID event of a transaction, and returns the sink for its other events. The last
+   * bytes stay buffered until {@link #flush()}.
    *
    * @param position the transaction's log position, higher than in any earlier call
+   * @param serverId the server id of the transaction's events, usually {@link #SERVER_ID}
+   * @param isBarrier whether no other transaction may be applied in parallel with this one
    */
-  public void sendTransaction(long position, InputStream input) throws IOException {
-    sendGtidEvent(position, input);
-    try (StreamEventReader events = new StreamEventReader(input)) {
-      String timeZone = defaultTimeZone;
-      for (EventStream event = events.openNextEvent();
-          event != null;
-          event = events.openNextEvent()) {
-        if (event.getType() == EventType.QUERY) {
-          writer.writeEvent(
-              event.getHeader(), QueryEvent.rewriteBody(events.readOpenEvent(), timeZone, null));
-          timeZone = null; // A SAVEPOINT keeps the zone of its BEGIN.
-        } else {
-          sendEvent(event);
-        }
-      }
+  public EventSink beginTransaction(
+      long position, BinlogEvent gtidEvent, int serverId, boolean isBarrier) throws IOException {
+    if (isBarrier) {
+      dependencies.setBarrier(position - 1);
     }
-  }
-
-  /** Like {@link #sendTransaction}, but the events have {@code serverId}. */
-  public void sendTransactionFrom(int serverId, long position, InputStream input)
-      throws IOException {
+    long lastCommitted = dependencies.mapLastCommitted(GtidEvent.parse(gtidEvent), position);
+    if (isBarrier) {
+      dependencies.setBarrier(position);
+    }
+    writer.setServerId(SERVER_ID);
     writer.rotateIfNeeded();
     writer.setServerId(serverId);
-    sendTransaction(position, input);
-    writer.setServerId(SERVER_ID);
+    writer.writeEvent(
+        gtidEvent.copyHeader(), GtidEvent.rewriteBody(gtidEvent, lastCommitted, position));
+    return writer;
   }
 
-  /** Sends a transaction without changes under the GTID of the one in {@code input}. */
-  public void sendEmptyInstead(long position, InputStream input) throws IOException {
-    byte[] header = sendGtidEvent(position, input).getHeader();
-    sendQuery(header, "BEGIN");
-    sendQuery(header, "COMMIT");
-  }
-
-  /** Sends the row changes in {@code rows} under the GTID of the transaction in {@code input}. */
-  public void sendRowsInstead(long position, InputStream input, StreamEventReader rows)
-      throws IOException {
-    // The primary computed no dependencies for these rows at this position.
-    dependencies.setBarrier(position - 1);
-    byte[] header = sendGtidEvent(position, input).getHeader();
-    dependencies.setBarrier(position);
-    // BEGIN gets the session variables of XA START.
-    BinlogEvent start = rows.readNextQuery();
-    writer.writeEvent(start.copyHeader(), QueryEvent.rewriteBody(start, defaultTimeZone, "BEGIN"));
-    for (EventStream event = rows.openNextEvent(); event != null; event = rows.openNextEvent()) {
-      if (event.getType() == EventType.TABLE_MAP || EventType.isRows(event.getType())) {
-        sendEvent(event);
-      }
-    }
-    header[BinlogEvent.TYPE_OFFSET] = EventType.XID;
-    writer.writeEvent(header, new byte[Long.BYTES]);
+  /** Sends a transaction without changes. */
+  public void sendEmptyTransaction(long position, BinlogEvent gtidEvent) throws IOException {
+    beginTransaction(position, gtidEvent, SERVER_ID, /* isBarrier= */ false);
+    sendQuery(gtidEvent.copyHeader(), "BEGIN");
+    sendQuery(gtidEvent.copyHeader(), "COMMIT");
   }
 
   /** Prevents an idle replica from reconnecting, and detects a closed connection. */
   public void sendHeartbeat() throws IOException {
+    writer.setServerId(SERVER_ID);
     writer.writeHeartbeat();
     flush();
   }
@@ -151,21 +112,6 @@ public final class SourceSession implements AutoCloseable {
   @Override
   public void close() throws IOException {
     socket.close();
-  }
-
-  /** Sends the first event of {@code input}, and returns the stream of its remaining events. */
-  private EventStream sendGtidEvent(long position, InputStream input) throws IOException {
-    EventStream events = new EventStream(input);
-    events.readHeader();
-    BinlogEvent event = events.readEvent();
-    long lastCommitted = dependencies.mapLastCommitted(GtidEvent.parse(event), position);
-    writer.rotateIfNeeded();
-    writer.writeEvent(events.getHeader(), GtidEvent.rewriteBody(event, lastCommitted, position));
-    return events;
-  }
-
-  private void sendEvent(EventStream event) throws IOException {
-    writer.writeEvent(event.getHeader(), event.getBody(), event.getBodyLength());
   }
 
   private void sendQuery(byte[] header, String statement) throws IOException {

@@ -3,10 +3,12 @@ package io.tidemark.mysql.decode;
 import static io.tidemark.protocol.row.TableName.quoteIdentifier;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.EventStream;
-import io.tidemark.mysql.binlog.StreamEventReader;
 import io.tidemark.mysql.binlog.TransactionScanner;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
+import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.expression.ExpressionCatalog;
 import io.tidemark.mysql.protocol.PreparedXaTransactions;
@@ -305,11 +307,15 @@ class ExpressionVerifierIT extends RecordingTest {
     List<Row> expectedRows = session.selectRows("all_rows");
     session.recordEvents("DELETE FROM t");
     try (Connection connection = server.openConnection();
-        Statement statement = connection.createStatement();
-        StreamEventReader events = new StreamEventReader(new ByteArrayInputStream(bytes))) {
-      PreparedXaTransactions.prepareTransaction(connection, "'applier'", events);
+        Statement statement = connection.createStatement()) {
+      PreparedXaTransactions.prepareTransaction(
+          connection,
+          "'applier'",
+          () -> BinlogEventReader.of(bytes),
+          Catalog.EMPTY,
+          RewriteOptions.of(null));
       statement.execute("XA COMMIT 'applier'");
-    } catch (SQLException e) {
+    } catch (IOException e) {
       assertThat(e.getMessage()).startsWith("BINLOG statement failed");
       return false;
     }

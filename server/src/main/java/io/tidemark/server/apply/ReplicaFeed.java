@@ -8,12 +8,14 @@ import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Is the replication source of the local MySQL server. It sends only committed transactions, so a
@@ -27,15 +29,22 @@ public final class ReplicaFeed extends ReplicationTask {
   private final MysqlEndpoint endpoint;
   private final CommittedLog log;
   private final Watermarks watermarks;
+  private final FeedPolicy policy;
   private final ReplicationPacer pacer;
   private final AtomicReference<@Nullable SourceSession> currentSession = new AtomicReference<>();
+  private volatile @Nullable Connection currentConnection;
 
   private ReplicaFeed(
-      MysqlEndpoint endpoint, CommittedLog log, Watermarks watermarks, Runnable failureListener) {
+      MysqlEndpoint endpoint,
+      CommittedLog log,
+      Watermarks watermarks,
+      FeedPolicy policy,
+      Runnable failureListener) {
     super("replica-feed", failureListener);
     this.endpoint = endpoint;
     this.log = log;
     this.watermarks = watermarks;
+    this.policy = policy;
     pacer = new ReplicationPacer(this, watermarks);
     Runnable gateListener = this::wakeThread;
     watermarks.getFeedGate().addListener(gateListener);
@@ -53,18 +62,20 @@ public final class ReplicaFeed extends ReplicationTask {
       MysqlEndpoint feedEndpoint,
       CommittedLog log,
       Watermarks watermarks,
+      FeedPolicy policy,
       Runnable failureListener)
       throws IOException {
-    ReplicaFeed feed = new ReplicaFeed(endpoint, log, watermarks, failureListener);
+    ReplicaFeed feed = new ReplicaFeed(endpoint, log, watermarks, policy, failureListener);
     FeedServer server = feed.addResource(new FeedServer(feedEndpoint));
     feed.addResource(() -> feed.replaceSession(null));
+    feed.addResource(feed::abortConnection);
     server.start(feed::replaceSession, feed::reportFailure);
     feed.startThread();
     return feed;
   }
 
   @Override
-  protected void run() throws SQLException, RebuildRequiredException {
+  protected void run() throws RebuildRequiredException {
     while (isRunning()) {
       SourceSession session = currentSession.get();
       if (session == null) {
@@ -75,8 +86,12 @@ public final class ReplicaFeed extends ReplicationTask {
         serveSession(session);
       } catch (IOException e) {
         LOGGER.debug("The replica's connection to the feed ended", e);
-        currentSession.compareAndSet(session, null);
+      } catch (SQLException e) {
+        LOGGER
+            .atLevel(isRunning() ? Level.INFO : Level.DEBUG)
+            .log("The feed disconnects the replica after a failed statement: {}", e.getMessage());
       }
+      currentSession.compareAndSet(session, null);
     }
   }
 
@@ -94,15 +109,23 @@ public final class ReplicaFeed extends ReplicationTask {
   private void serveSession(SourceSession session)
       throws IOException, SQLException, RebuildRequiredException {
     LogCursor cursor = openCursorAfter(log, session.getReplicaGtidSet());
-    XaTranslator translator = createTranslator(session);
+    try (Connection connection = openControlConnection()) {
+      currentConnection = connection;
+      followLog(session, new TransactionSender(session, endpoint, connection, log, policy), cursor);
+    }
+  }
+
+  private void followLog(SourceSession session, TransactionSender sender, LogCursor cursor)
+      throws IOException, SQLException {
     long heartbeatTimeNs = System.nanoTime();
     while (session.equals(currentSession.get())) {
       if (cursor.getPosition() < watermarks.durable().get()) {
-        sendCommitted(session, translator, cursor);
+        sendCommitted(session, sender, cursor);
         session.flush();
         pacer.awaitBatch();
       } else if (System.nanoTime() - heartbeatTimeNs >= 0) {
         session.sendHeartbeat();
+        sender.getApplier().refreshMode();
         heartbeatTimeNs = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
       } else {
         pacer.awaitCommit(cursor.getPosition() + 1, HEARTBEAT_INTERVAL);
@@ -110,19 +133,27 @@ public final class ReplicaFeed extends ReplicationTask {
     }
   }
 
-  private XaTranslator createTranslator(SourceSession session) throws SQLException {
+  private Connection openControlConnection() throws SQLException {
     try {
-      return new XaTranslator(endpoint, session);
+      return openTimedConnection(endpoint);
     } catch (SQLException e) {
       // Setting offline_mode also ends the node's own connections while they log in.
       LOGGER.debug("Connecting to MySQL again", e);
-      return new XaTranslator(endpoint, session);
+      return openTimedConnection(endpoint);
     }
   }
 
-  private void sendCommitted(SourceSession session, XaTranslator translator, LogCursor cursor)
+  private void abortConnection() throws SQLException {
+    Connection connection = currentConnection;
+    if (connection != null) {
+      connection.abort(Runnable::run);
+    }
+  }
+
+  private void sendCommitted(SourceSession session, TransactionSender sender, LogCursor cursor)
       throws IOException, SQLException {
     for (LoggedTransaction next = cursor.poll(); next != null; next = cursor.poll()) {
+      TransactionSender.Plan plan = sender.planTransaction(next);
       while (!watermarks.getFeedGate().tryAdvance(next.getPosition())) {
         session.flush();
         if (!isRunning()) {
@@ -130,7 +161,9 @@ public final class ReplicaFeed extends ReplicationTask {
         }
         parkThread(HEARTBEAT_INTERVAL);
       }
-      translator.sendTransaction(next);
+      if (plan != null) {
+        sender.sendTransaction(plan);
+      }
     }
   }
 }

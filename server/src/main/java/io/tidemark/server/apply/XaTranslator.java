@@ -1,22 +1,21 @@
 package io.tidemark.server.apply;
 
-import io.tidemark.mysql.binlog.StreamEventReader;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.protocol.PreparedXaTransactions;
-import io.tidemark.mysql.protocol.SourceSession;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.capture.BinlogCapture;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LoggedTransaction;
 import java.io.IOException;
-import java.io.InputStream;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps prepared XA transactions away from a replica's applier.
@@ -25,33 +24,21 @@ import java.util.Set;
  * at a restart, and after a promotion it confirms that transaction's {@code XA COMMIT} without
  * logging it. So a replica gets an empty transaction for a prepare or a rollback, and the rows as
  * an ordinary transaction at the commit. A new primary prepares the unresolved transactions again.
- * Not thread-safe.
+ * Stateless.
  */
 public final class XaTranslator {
-  private final SourceSession session;
-  private final ScheduledEventMarker eventMarker;
 
-  /** What the server prepared while it was the primary. Only an XA statement can resolve these. */
-  private final Set<String> localXids;
-
-  XaTranslator(MysqlEndpoint endpoint, SourceSession session) throws SQLException {
-    this.session = session;
-    eventMarker = new ScheduledEventMarker(endpoint, session);
-    try (Connection connection = ReplicationTask.openTimedConnection(endpoint);
-        Statement statement = connection.createStatement();
-        ResultSet timeZone = statement.executeQuery("SELECT @@global.time_zone")) {
-      timeZone.next();
-      session.setDefaultTimeZone(timeZone.getString(1));
-      localXids = PreparedXaTransactions.readXids(connection);
-    }
-  }
+  private XaTranslator() {}
 
   /**
    * Prepares each unresolved transaction of {@code log} that the server lacks, which logs it a
    * second time. Call this after {@link BinlogCapture#start} and before admitting users. It may
    * turn {@code super_read_only} off, and has no timeout.
+   *
+   * @param quarantinedTables the tables in which this copy can differ from the previous primary
    */
-  public static void restorePreparedTransactions(MysqlEndpoint endpoint, CommittedLog log)
+  public static void restorePreparedTransactions(
+      MysqlEndpoint endpoint, CommittedLog log, Set<TableName> quarantinedTables)
       throws SQLException, IOException {
     List<LoggedTransaction> unresolved = log.listPreparedTransactions();
     if (unresolved.isEmpty()) {
@@ -64,39 +51,28 @@ public final class XaTranslator {
       for (LoggedTransaction transaction : unresolved) {
         String xid = Objects.requireNonNull(transaction.getInfo().xid());
         if (!existingXids.contains(xid)) {
-          try (StreamEventReader events = new StreamEventReader(transaction.openStream())) {
-            PreparedXaTransactions.prepareTransaction(connection, xid, events);
-          }
+          RewriteOptions options =
+              new RewriteOptions(
+                  transaction.getInfo().attributes().timeZone(), quarantinedTables, Set.of());
+          PreparedXaTransactions.prepareTransaction(
+              connection, xid, transaction::openEvents, transaction.getCatalog(), options);
         }
       }
     }
   }
 
-  /** Sends the next transaction of the log, of any kind, unless the replica has it. */
-  void sendTransaction(LoggedTransaction transaction) throws IOException, SQLException {
+  /**
+   * Returns the transaction whose events the replica applies at the position of {@code
+   * transaction}, or null if it applies none.
+   */
+  static @Nullable LoggedTransaction selectContent(LoggedTransaction transaction) {
     String xid = transaction.getInfo().xid();
-    boolean isUnchanged =
-        xid == null
-            || (transaction.getKind() != TransactionKind.XA_PREPARE && localXids.remove(xid));
-    if (session.getReplicaGtidSet().contains(transaction.getGtid())) {
-      return;
+    if (xid == null) {
+      return transaction;
     }
-    try (InputStream events = transaction.openStream()) {
-      if (transaction.getKind() == TransactionKind.DDL) {
-        session.sendTransactionFrom(
-            eventMarker.chooseServerId(transaction), transaction.getPosition(), events);
-      } else if (isUnchanged) {
-        session.sendTransaction(transaction.getPosition(), events);
-      } else if (transaction.getKind() == TransactionKind.XA_COMMIT) {
-        LoggedTransaction prepared =
-            Objects.requireNonNull(
-                transaction.getPreparedTransaction(), "The log lacks the XA PREPARE of " + xid);
-        try (StreamEventReader rows = new StreamEventReader(prepared.openStream())) {
-          session.sendRowsInstead(transaction.getPosition(), events, rows);
-        }
-      } else {
-        session.sendEmptyInstead(transaction.getPosition(), events);
-      }
-    }
+    return transaction.getKind() == TransactionKind.XA_COMMIT
+        ? Objects.requireNonNull(
+            transaction.getPreparedTransaction(), "The log lacks the XA PREPARE of " + xid)
+        : null;
   }
 }

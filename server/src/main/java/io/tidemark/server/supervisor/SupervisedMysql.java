@@ -19,6 +19,7 @@ import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.server.apply.FeedPolicy;
 import io.tidemark.server.apply.ReplicaFeed;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.apply.VisibilityTracker;
@@ -346,7 +347,9 @@ public final class SupervisedMysql implements Database {
         "starting the applier",
         () -> {
           applier.recordWriterXids();
-          feed = ReplicaFeed.start(getEndpoint(), source, log, watermarks, changeListener);
+          feed =
+              ReplicaFeed.start(
+                  getEndpoint(), source, log, watermarks, FeedPolicy.STRICT, changeListener);
           admin.startReplica(source);
         });
   }
@@ -385,7 +388,8 @@ public final class SupervisedMysql implements Database {
     return runAsync(
         "restoring XA transactions and scheduled events",
         () -> {
-          XaTranslator.restorePreparedTransactions(getEndpoint(), log);
+          XaTranslator.restorePreparedTransactions(
+              getEndpoint(), log, watermarks.quarantine().getState().marks().keySet());
           try (AdminSession eventSession = new AdminSession(getEndpoint())) {
             new ScheduledEvents(eventSession).enableEventsOn(getEndpoint());
           }

@@ -1,6 +1,7 @@
 package io.tidemark.server.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.linesOf;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -15,11 +16,14 @@ import io.tidemark.server.apply.XaTranslator;
 import io.tidemark.server.role.RoleSettings;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,7 @@ final class ReplicatedServer implements AutoCloseable {
   final Watermarks watermarks;
   final MysqlEndpoint feedEndpoint =
       new MysqlEndpoint("127.0.0.1", TestPorts.reservePort(), "feed", "feed-password");
+  final TestFeedPolicy policy = new TestFeedPolicy();
   private final SingleNodeLog log;
   private @Nullable VisibilityTracker tracker;
   private @Nullable BinlogCapture capture;
@@ -51,7 +56,7 @@ final class ReplicatedServer implements AutoCloseable {
   void startReplica() throws Exception {
     feed =
         ReplicaFeed.start(
-            mysql.getEndpoint(), feedEndpoint, log.getCommitted(), watermarks, () -> {});
+            mysql.getEndpoint(), feedEndpoint, log.getCommitted(), watermarks, policy, () -> {});
     mysql.getAdmin().startReplica(feedEndpoint);
   }
 
@@ -70,7 +75,7 @@ final class ReplicatedServer implements AutoCloseable {
             watermarks,
             new SimpleMeterRegistry(),
             () -> {});
-    XaTranslator.restorePreparedTransactions(mysql.getEndpoint(), log.getCommitted());
+    XaTranslator.restorePreparedTransactions(mysql.getEndpoint(), log.getCommitted(), Set.of());
     mysql.getAdmin().allowWrites();
   }
 
@@ -104,7 +109,7 @@ final class ReplicatedServer implements AutoCloseable {
         () -> {
           getTasks().forEach(task -> assertThat(task.getFailure()).doesNotThrowAnyException());
           for (ResultRow status : query("SHOW REPLICA STATUS")) {
-            assertThat(status.get("Last_SQL_Error")).isEmpty();
+            assertThat(status.get("Last_SQL_Error")).as(this::readLoggedErrors).isEmpty();
           }
           return watermarks.visible().get() >= position;
         });
@@ -130,6 +135,12 @@ final class ReplicatedServer implements AutoCloseable {
   public void close() throws IOException {
     kill();
     mysql.close();
+  }
+
+  private String readLoggedErrors() {
+    return linesOf(Path.of(mysql.getDataDirectory() + ".log")).stream()
+        .filter(line -> line.contains("[ERROR]"))
+        .collect(Collectors.joining("\n"));
   }
 
   private void startTracker() throws SQLException {

@@ -10,8 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The location of each value of one before or after image in a rows event. Not thread-safe. */
 public final class RowImage {
+  /**
+   * A large object that was not loaded.
+   *
+   * @param remainingBytes the distance from its first byte to the end of the event's body
+   */
+  public record SkippedValue(long remainingBytes, int length) {}
+
   private static final int NULL_LENGTH = -1;
-  private static final int PARTIAL_JSON_OPTION = 1;
+
+  /** The {@code binlog_row_value_options} of a partial update. */
+  public static final int PARTIAL_JSON_OPTION = 1;
 
   private final ColumnFormat[] columns;
   private final ByteCursor body;
@@ -21,6 +30,8 @@ public final class RowImage {
 
   /** The values of a streamed image, each in an array of its own. */
   private @Nullable ByteCursor @Nullable [] streamedValues;
+
+  private @Nullable SkippedValue @Nullable [] skippedValues;
 
   public RowImage(ColumnFormat[] columns, ByteCursor body) {
     this.columns = columns;
@@ -49,6 +60,7 @@ public final class RowImage {
    */
   public long readImage(StreamedBody input, long maxBytes, List<Integer> keyIndexes) {
     streamedValues = new ByteCursor[columns.length];
+    skippedValues = null;
     ByteCursor nullBitmap = input.readSlice((columns.length + 7L) / Byte.SIZE);
     long imageBytes = 0;
     for (int index = 0; index < columns.length; index++) {
@@ -60,6 +72,8 @@ public final class RowImage {
       long length = readLength(layout, input.readSlice(layout.prefixBytes()));
       imageBytes += length;
       if (imageBytes > maxBytes && isOmittable(index, keyIndexes)) {
+        skippedValues = skippedValues == null ? new SkippedValue[columns.length] : skippedValues;
+        skippedValues[index] = new SkippedValue(input.getRemainingBytes(), (int) length);
         input.skipBytes(length);
       } else {
         streamedValues[index] = input.readSlice(length);
@@ -105,6 +119,11 @@ public final class RowImage {
 
   public boolean isNull(int index) {
     return lengths[index] == NULL_LENGTH;
+  }
+
+  /** Returns the location of a value that reads as NULL because it was skipped, or else null. */
+  public @Nullable SkippedValue findSkippedValue(int index) {
+    return skippedValues == null ? null : skippedValues[index];
   }
 
   public boolean isJsonDiff(int index) {

@@ -20,6 +20,11 @@ public final class StreamedBody {
     remainingBytes = (long) prefix.getRemaining() + event.getRemainingBytes();
   }
 
+  /** Returns the distance to the end of the event's body. */
+  public long getRemainingBytes() {
+    return remainingBytes;
+  }
+
   public boolean hasRemaining() {
     return remainingBytes > 0;
   }

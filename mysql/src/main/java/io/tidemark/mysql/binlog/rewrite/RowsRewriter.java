@@ -1,0 +1,143 @@
+package io.tidemark.mysql.binlog.rewrite;
+
+import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.EventStream;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.row.ColumnFormat;
+import io.tidemark.mysql.binlog.row.RowCursor;
+import io.tidemark.mysql.binlog.row.RowImage;
+import io.tidemark.mysql.binlog.row.TableMapCache;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the form of each row of one transaction that needs a rewrite. Not thread-safe. */
+final class RowsRewriter implements AutoCloseable {
+  private static final long MAX_LOADED_IMAGE_BYTES = 1 << 20;
+
+  private final Catalog catalog;
+  private final RewriteOptions options;
+  private final EventSink sink;
+  private final StatementTracker statements;
+  private final LargeValueCopier copier;
+
+  /** A logged flag can be false where it varies, and IDEMPOTENT skips a row that fails a check. */
+  private final boolean checksOnlyCascades;
+
+  RowsRewriter(
+      Supplier<BinlogEventReader> source,
+      TableMapCache cache,
+      Catalog catalog,
+      TransactionAnalysis analysis,
+      RewriteOptions options,
+      EventSink sink) {
+    this.catalog = catalog;
+    this.options = options;
+    this.sink = sink;
+    statements = new StatementTracker(catalog, cache);
+    copier = new LargeValueCopier(source);
+    checksOnlyCascades = analysis.hasVaryingChecks() || !analysis.suspectTables().isEmpty();
+  }
+
+  /** Returns whether the table of {@code rows} needs a rewrite of such events in any statement. */
+  static boolean isRequiredByTable(RowCursor rows, Catalog catalog) {
+    if (RepairTables.getRole(rows.getTable()) != RepairTables.Role.NONE) {
+      return true;
+    }
+    return rows.getTableMap().schema().hasPrimaryKey()
+        ? rows.getAfterImage() != null
+            && !catalog.getTableDefinition(rows.getTable()).unindexedStoredColumns().isEmpty()
+        : rows.getBeforeImage() != null;
+  }
+
+  void addTableMap(BinlogEvent event) {
+    statements.addTableMap(event);
+  }
+
+  /** Writes the statements that replace the transaction's rows event at {@code eventIndex}. */
+  void rewriteEvent(BinlogEvent event, @Nullable EventStream remainder, long eventIndex)
+      throws IOException {
+    RowCursor rows = statements.openRows(event, remainder);
+    if (rows == null) {
+      return;
+    }
+    RepairTables.Role role = RepairTables.getRole(rows.getTable());
+    TableName table =
+        switch (role) {
+          case NONE -> rows.getTable();
+          case KEYS, ROWS ->
+              rows.getType() == EventType.WRITE_ROWS ? statements.getRepairTarget() : null;
+          case TARGET, EVENTS -> null;
+        };
+    if (table == null) {
+      return;
+    }
+    byte[] tableMapBody = statements.encodeTableMap(event);
+    ColumnFormat[] columns = rows.getTableMap().columns();
+    RowChangeWriter writer =
+        new RowChangeWriter(
+            rows,
+            catalog.getTableDefinition(table),
+            new StatementBuilder(event, eventIndex, columns, tableMapBody, copier, sink));
+    while (rows.nextRow(MAX_LOADED_IMAGE_BYTES)) {
+      rewriteRow(rows, table, role, writer);
+    }
+    writer.endStatement();
+  }
+
+  @Override
+  public void close() {
+    copier.close();
+  }
+
+  private void rewriteRow(
+      RowCursor rows, TableName table, RepairTables.Role role, RowChangeWriter writer)
+      throws IOException {
+    boolean isSuspect = statements.getSuspects().findSuspectKey(rows) != null;
+    boolean canCascade = statements.getSuspects().addRow(rows);
+    if (options.isOmitted(table)) {
+      return;
+    }
+    writer.beginRow(isSuspect || canCascade);
+    boolean hasKey = rows.getTableMap().schema().hasPrimaryKey();
+    boolean isQuarantined = options.isQuarantined(table);
+    if (role == RepairTables.Role.KEYS) {
+      writer.deleteUnchecked(Objects.requireNonNull(rows.getAfterImage()));
+      return;
+    } else if (role == RepairTables.Role.ROWS || (isQuarantined && hasKey && !isSuspect)) {
+      overwriteRow(rows, canCascade, writer);
+    } else {
+      // The applier deletes an event's keyless rows in its own order, which a check could refuse.
+      boolean omitsChecks =
+          checksOnlyCascades || isQuarantined || (!hasKey && rows.getAfterImage() == null);
+      writer.applyChange(omitsChecks ? canCascade : rows.isChecked(), isSuspect);
+    }
+    writer.forceStoredColumns();
+  }
+
+  /** Gives a keyed row its logged state, whatever state the copy has. */
+  private static void overwriteRow(RowCursor rows, boolean canCascade, RowChangeWriter writer)
+      throws IOException {
+    RowImage before = rows.getBeforeImage();
+    RowImage after = rows.getAfterImage();
+    boolean isPartial = rows.getType() == EventType.PARTIAL_UPDATE_ROWS;
+    if (before != null && (canCascade || isPartial)) {
+      writer.upsertUnchecked(before);
+      writer.applyChange(canCascade, /* isSuspect= */ false);
+    }
+    if (isPartial) {
+      return; // Its after image cannot be inserted.
+    }
+    // IDEMPOTENT skips a checked change that a differing child row restricts.
+    if (before != null && (after == null || rows.isKeyChanged())) {
+      writer.deleteUnchecked(before);
+    }
+    if (after != null) {
+      writer.upsertUnchecked(after);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.tidemark.server.apply;
+
+import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.rewrite.EventSink;
+import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
+import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
+import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.protocol.SourceSession;
+import io.tidemark.server.change.QuarantineCauseFinder;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LoggedTransaction;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the transactions of one feed session, in their rewritten form. Not thread-safe. */
+final class TransactionSender {
+  /**
+   * How to send a transaction.
+   *
+   * @param content the transaction whose events follow the GTID, or null for none
+   */
+  record Plan(
+      LoggedTransaction transaction,
+      @Nullable LoggedTransaction content,
+      TransactionAnalysis analysis,
+      FeedMode mode) {}
+
+  private final SourceSession session;
+  private final ApplierControl applier;
+  private final FeedPolicy policy;
+  private final ScheduledEventMarker eventMarker;
+  private final QuarantineCauseFinder causeFinder;
+  private final TransactionRewriter rewriter = new TransactionRewriter();
+  private final String defaultTimeZone;
+
+  /** The caller owns {@code connection}, which is to the replica at {@code endpoint}. */
+  TransactionSender(
+      SourceSession session,
+      MysqlEndpoint endpoint,
+      Connection connection,
+      CommittedLog log,
+      FeedPolicy policy)
+      throws SQLException {
+    this.session = session;
+    this.policy = policy;
+    applier = new ApplierControl(session, connection);
+    eventMarker = new ScheduledEventMarker(endpoint, applier);
+    causeFinder = new QuarantineCauseFinder(log);
+    defaultTimeZone = applier.readGlobalVariable("time_zone");
+  }
+
+  ApplierControl getApplier() {
+    return applier;
+  }
+
+  /** Returns the plan for the next transaction of the log, or null if the replica has it. */
+  @Nullable Plan planTransaction(LoggedTransaction transaction) {
+    if (session.getReplicaGtidSet().contains(transaction.getGtid())) {
+      return null;
+    }
+    if (policy.isSkipped(transaction)) {
+      return new Plan(transaction, null, TransactionAnalysis.EMPTY, FeedMode.STRICT);
+    }
+    LoggedTransaction content = XaTranslator.selectContent(transaction);
+    TransactionAnalysis analysis =
+        content == null
+            ? TransactionAnalysis.EMPTY
+            : rewriter.analyzeTransaction(content.openEvents(), content.getCatalog());
+    FeedMode mode = policy.chooseMode(transaction, causeFinder.findCauses(transaction, analysis));
+    return new Plan(transaction, content, analysis, mode);
+  }
+
+  void sendTransaction(Plan plan) throws IOException, SQLException {
+    LoggedTransaction transaction = plan.transaction;
+    if (plan.content == null) {
+      session.sendEmptyTransaction(transaction.getPosition(), readGtidEvent(transaction));
+    } else {
+      sendContent(plan, plan.content);
+    }
+    applier.recordSent(transaction.getGtid());
+  }
+
+  private void sendContent(Plan plan, LoggedTransaction content) throws IOException, SQLException {
+    LoggedTransaction transaction = plan.transaction;
+    applier.setIdempotent(
+        plan.analysis.needsIdempotent() || !plan.mode.quarantinedTables().isEmpty());
+    int serverId =
+        transaction.getKind() == TransactionKind.DDL
+            ? eventMarker.chooseServerId(transaction)
+            : SourceSession.SERVER_ID;
+    // The primary computed no dependencies for prepared rows at the position of their commit.
+    boolean isBarrier = transaction.getKind() == TransactionKind.XA_COMMIT;
+    EventSink sink =
+        session.beginTransaction(
+            transaction.getPosition(), readGtidEvent(transaction), serverId, isBarrier);
+    RewriteOptions options =
+        new RewriteOptions(
+            Objects.requireNonNullElse(content.getInfo().attributes().timeZone(), defaultTimeZone),
+            plan.mode.quarantinedTables(),
+            plan.mode.omittedTables());
+    rewriter.rewriteTransaction(
+        content::openEvents, content.getCatalog(), plan.analysis, options, sink);
+  }
+
+  private static BinlogEvent readGtidEvent(LoggedTransaction transaction) {
+    try (BinlogEventReader events = transaction.openEvents()) {
+      return Objects.requireNonNull(events.next());
+    }
+  }
+}
