@@ -3,18 +3,16 @@ package io.tidemark.it.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.client.ClientConfig;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.MysqlPrograms;
 import io.tidemark.it.support.TestCluster;
-import io.tidemark.mysql.control.MysqlInstallation;
 import io.tidemark.mysql.testing.RandomTable;
 import io.tidemark.mysql.testing.RandomValues;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
-import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
@@ -297,19 +295,8 @@ class SchemaVarietyIT {
   }
 
   private static void runMysqlProgram(String name, String... arguments) throws Exception {
-    HostPort primary = HostPort.parse(cluster.waitForPrimary(0).mysqlAddress());
-    ClientConfig.MysqlAccount account = cluster.getClientConfig().mysql();
-    Path program = MysqlInstallation.locate().getProgram(name);
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            program.toString(),
-            "--no-defaults",
-            "--host=" + primary.host(),
-            "--port=" + primary.port(),
-            "--user=" + account.user());
-    builder.command().addAll(List.of(arguments));
-    builder.environment().put("MYSQL_PWD", account.password());
-    Launcher.runProcess(builder).assertSuccess();
+    Launcher.runProcess(MysqlPrograms.createProcessBuilder(cluster, name, arguments))
+        .assertSuccess();
   }
 
   private static void createEndMarkerTable() throws Exception {

@@ -224,8 +224,14 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns the rows of {@code query} on {@code node}, each with its values joined by spaces. */
   public List<String> queryRows(NodeStatus node, String query) throws IOException {
-    try (Connection connection = openConnection(node.mysqlAddress());
-        ResultSet result = connection.createStatement().executeQuery(query)) {
+    return queryRows(node, "information_schema", query);
+  }
+
+  /** Like {@link #queryRows(NodeStatus, String)}, with a default database. */
+  public List<String> queryRows(NodeStatus node, String database, String query) throws IOException {
+    try (Connection connection = openConnection(node.mysqlAddress())) {
+      connection.setCatalog(database);
+      ResultSet result = connection.createStatement().executeQuery(query);
       List<String> rows = new ArrayList<>();
       while (result.next()) {
         StringJoiner row = new StringJoiner(" ");
