@@ -3,7 +3,8 @@ package io.tidemark.cli.adoption;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.mysql.adoption.Adoption;
-import io.tidemark.mysql.adoption.Obstacle;
+import io.tidemark.mysql.adoption.AdoptionOptions;
+import io.tidemark.mysql.adoption.Findings;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlInstallation;
@@ -11,14 +12,20 @@ import io.tidemark.mysql.control.MysqlLocator;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.supervisor.MysqlConfigs;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.yaml.snakeyaml.reader.UnicodeReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,13 +64,20 @@ public final class AdoptCommand extends BaseCommand {
       description = "A file whose first line is that account's password.")
   private Path passwordFile;
 
-  @Option(names = "--check", description = "Only list the obstacles and their fixes.")
+  @Option(names = "--check", description = "Only list the obstacles, their fixes, and the changes.")
   private boolean isCheckOnly;
 
   @Option(
       names = "--revoke-privileges",
       description = "In the copy, revoke the privileges that only a node may hold.")
   private boolean revokesPrivileges;
+
+  @Option(
+      names = "--accept",
+      paramLabel = "NAME",
+      description =
+          "A variable, plugin or USER@HOST account that may differ on the nodes; repeatable.")
+  private final List<String> acceptedNames = new ArrayList<>();
 
   @Override
   protected void run() throws IOException, InterruptedException, SQLException {
@@ -77,9 +91,16 @@ public final class AdoptCommand extends BaseCommand {
             source,
             MysqlConfigs.createServerConfig(seed, locateInstallation(source)),
             workDirectory,
-            revokesPrivileges)) {
-      List<Obstacle> obstacles = adoption.findObstacles();
-      obstacles.forEach(obstacle -> printResult(obstacle.toString()));
+            new AdoptionOptions(revokesPrivileges, Set.copyOf(acceptedNames)))) {
+      Path existingDirectory = findExistingAncestor(seed.self().dataDirectory());
+      Findings findings =
+          adoption.examineSource(Files.getFileStore(existingDirectory).getUsableSpace());
+      if (isCheckOnly) {
+        checkDataDirectory(seed, existingDirectory, findings);
+      }
+      findings.getChanges().forEach(change -> printResult("Change: " + change));
+      List<String> obstacles = findings.getObstacles();
+      obstacles.forEach(this::printResult);
       if (!obstacles.isEmpty()) {
         throw new CommandException(
             "obstacles found: " + obstacles.size() + "; nothing was changed");
@@ -91,6 +112,22 @@ public final class AdoptCommand extends BaseCommand {
       GtidSet executed = adoption.takeOver(mysqlDirectory, this::printProgress);
       printResult("Node " + seed.self().id() + " has the data of GTID set '" + executed + "'.");
       printProgress("Writes are stopped. Stop the source and start the shard's three nodes.");
+    }
+  }
+
+  private static Path findExistingAncestor(Path path) {
+    return Files.exists(path) ? path : findExistingAncestor(PrivateFiles.getDirectory(path));
+  }
+
+  private static void checkDataDirectory(NodeConfig seed, Path existingDirectory, Findings findings)
+      throws IOException {
+    if (!Files.isDirectory(existingDirectory) || !Files.isWritable(existingDirectory)) {
+      findings.addObstacle(
+          existingDirectory + " is not a writable directory",
+          "create the seed's data directory, and run the command as its owner");
+    } else if (SeedOptions.hasData(seed)) {
+      findings.addObstacle(
+          seed.self().dataDirectory() + " is not empty", SeedOptions.EXISTING_DATA_FIX);
     }
   }
 
@@ -107,11 +144,15 @@ public final class AdoptCommand extends BaseCommand {
   }
 
   private MysqlEndpoint readSourceEndpoint() throws IOException {
-    String password = Files.readString(passwordFile).lines().findFirst().orElse("");
+    String password;
+    try (BufferedReader reader =
+        new BufferedReader(new UnicodeReader(Files.newInputStream(passwordFile)))) {
+      password = Objects.requireNonNullElse(reader.readLine(), "");
+    }
     checkUsage(sourcePort >= 1 && sourcePort <= 65_535, "--source-port must be from 1 to 65535");
     checkUsage(
         password.getBytes(StandardCharsets.UTF_8).length <= MAX_PASSWORD_BYTES,
         "MySQL cannot replicate with a password of more than " + MAX_PASSWORD_BYTES + " bytes");
-    return new MysqlEndpoint(MysqlAccounts.LOOPBACK_HOST, sourcePort, user, password);
+    return new MysqlEndpoint(MysqlAccounts.LOOPBACK_HOST, sourcePort, user, password, true);
   }
 }

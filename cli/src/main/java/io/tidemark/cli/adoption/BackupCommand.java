@@ -2,14 +2,24 @@ package io.tidemark.cli.adoption;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.CommandException;
-import io.tidemark.mysql.adoption.Backups;
+import io.tidemark.cli.support.Polling;
+import io.tidemark.mysql.adoption.Backup;
+import io.tidemark.mysql.adoption.BackupSource;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.Token;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.supervisor.MysqlConfigs;
+import io.tidemark.server.supervisor.MysqlDataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -32,14 +42,110 @@ public final class BackupCommand extends BaseCommand {
       description = "The directory to create.")
   private Path outputDirectory;
 
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "30s",
+      description = "How long to wait until the node has all acknowledged writes. Default: 30s.")
+  private Duration timeout;
+
+  @Option(
+      names = "--allow-stale",
+      description =
+          "Back up the node even if it may lack acknowledged writes, as without a leader.")
+  private boolean allowsStale;
+
+  private @Nullable Long requiredPosition;
+
   @Override
-  protected void run() throws IOException, SQLException {
+  protected void run() throws IOException, InterruptedException, SQLException {
     NodeConfig node = NodeConfig.load(configFile, nodeId);
-    NodeStatus status = new AdminClient(node.cluster().createClientConfig()).fetchStatus(nodeId);
-    if (!status.role().isServing()) {
+    AdminClient client = new AdminClient(node.cluster().createClientConfig());
+    fetchServingStatus(client);
+    boolean isCurrent =
+        Polling.waitUntil(
+            allowsStale ? Duration.ZERO : timeout, () -> hasAcknowledgedWrites(client));
+    NodeStatus status = fetchServingStatus(client);
+    if (!isCurrent && !allowsStale) {
+      String reason =
+          requiredPosition == null
+              ? "no primary and replica of its shard answer"
+              : "it has applied position " + status.visiblePosition() + " of " + requiredPosition;
+      throw new CommandException(
+          "node %s may lack acknowledged writes, because %s; pass --allow-stale to back it up anyway"
+              .formatted(nodeId, reason));
+    }
+    boolean mayBeStale = !isCurrent || !status.quarantinedTables().isEmpty();
+    Backup.create(
+        MysqlConfigs.createNodeEndpoint(node),
+        describeSource(node, status, mayBeStale),
+        outputDirectory,
+        () -> checkUnchanged(client, status));
+    printResult(outputDirectory + " holds at least position " + status.visiblePosition() + ".");
+    if (mayBeStale) {
+      printProgress("Warning: the backup may lack acknowledged writes.");
+    }
+  }
+
+  private NodeStatus fetchServingStatus(AdminClient client) {
+    NodeStatus status = client.fetchStatus(nodeId);
+    if (!status.role().isServing() || status.visiblePosition() == null) {
       throw new CommandException("node " + nodeId + " does not serve: " + status.detail());
     }
-    Backups.createBackup(MysqlConfigs.createServerConfig(node).getNodeEndpoint(), outputDirectory);
-    printResult(outputDirectory + " holds at least position " + status.visiblePosition() + ".");
+    if (!allowsStale && !status.quarantinedTables().isEmpty()) {
+      throw new CommandException(
+          "node %s has the quarantined tables %s; back up another node, or pass --allow-stale"
+              .formatted(nodeId, status.quarantinedTables()));
+    }
+    return status;
+  }
+
+  private boolean hasAcknowledgedWrites(AdminClient client) throws InterruptedException {
+    if (requiredPosition == null) {
+      requiredPosition = findCommittedPosition(client.fetchStatuses(client.getShardOf(nodeId)));
+    }
+    Long visiblePosition = client.fetchStatus(nodeId).visiblePosition();
+    return requiredPosition != null
+        && visiblePosition != null
+        && visiblePosition >= requiredPosition;
+  }
+
+  /**
+   * A primary may have been deposed, unless a majority is in its term and no node in a later one.
+   */
+  private static @Nullable Long findCommittedPosition(List<NodeStatus> statuses) {
+    Long term =
+        statuses.stream().map(NodeStatus::term).filter(Objects::nonNull).reduce(0L, Math::max);
+    List<NodeStatus> members =
+        statuses.stream().filter(status -> term.equals(status.term())).toList();
+    return members.size() <= statuses.size() / 2
+        ? null
+        : members.stream()
+            .filter(status -> status.role() == NodeRole.PRIMARY)
+            .findAny()
+            .map(NodeStatus::durablePosition)
+            .orElse(null);
+  }
+
+  /** A server that restarts can lose its latest transactions, and a table can enter quarantine. */
+  private void checkUnchanged(AdminClient client, NodeStatus previous)
+      throws IOException, InterruptedException {
+    if (!Polling.waitUntil(
+        timeout,
+        () -> Objects.equals(client.fetchStatus(nodeId).mysqlPid(), previous.mysqlPid()))) {
+      throw new CommandException(
+          "MySQL of node " + nodeId + " restarted; delete " + outputDirectory + " and try again");
+    }
+    fetchServingStatus(client);
+  }
+
+  private BackupSource describeSource(NodeConfig node, NodeStatus status, boolean mayBeStale)
+      throws IOException {
+    DatabaseState state =
+        Objects.requireNonNull(new MysqlDataDirectory(node.self().dataDirectory()).readState());
+    long position = Objects.requireNonNull(status.visiblePosition());
+    Token token = Token.endOf(state.historyId(), status.shard(), position);
+    return new BackupSource(
+        status.shard(), nodeId, position, token.toString(), mayBeStale, node.getMysqlOptions());
   }
 }

@@ -13,6 +13,9 @@ import picocli.CommandLine.Option;
 
 /** The options that name the seed node whose data a command creates. Not thread-safe. */
 final class SeedOptions {
+  static final String EXISTING_DATA_FIX =
+      "stop the shard's three nodes and move their data directories away";
+
   @Option(names = "--config", required = true, paramLabel = "FILE", description = "cluster.yaml.")
   private Path configFile;
 
@@ -31,13 +34,18 @@ final class SeedOptions {
   static Path prepareMysqlDirectory(NodeConfig seed) throws IOException {
     Path directory = seed.self().dataDirectory();
     PrivateFiles.createDirectories(directory);
-    try (Stream<Path> entries = Files.list(directory)) {
-      if (entries.findAny().isPresent()) {
-        throw new CommandException(
-            directory
-                + " is not empty; stop the shard's three nodes and move their data directories away");
-      }
+    if (hasData(seed)) {
+      throw new CommandException(directory + " is not empty; " + EXISTING_DATA_FIX);
     }
     return new MysqlDataDirectory(directory).getPath();
+  }
+
+  static boolean hasData(NodeConfig seed) throws IOException {
+    if (Files.notExists(seed.self().dataDirectory())) {
+      return false;
+    }
+    try (Stream<Path> entries = Files.list(seed.self().dataDirectory())) {
+      return entries.findAny().isPresent();
+    }
   }
 }

@@ -16,6 +16,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeSpec;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -51,8 +53,22 @@ class AdoptionIT {
   @BeforeAll
   void startSource(@TempDir Path temporaryDirectory) throws Exception {
     directory = temporaryDirectory;
-    Files.writeString(directory.resolve("password"), PASSWORD + "\n");
-    cluster = TestCluster.builder().create();
+    Files.writeString(directory.resolve("password"), "\ufeff" + PASSWORD + "\r\n");
+    cluster =
+        TestCluster.builder()
+            .mysqlOption("require_secure_transport", "ON")
+            .mysqlOption("loose_validate_password.length", "12")
+            .create();
+    // Passwords of one character class, which the source's policy refuses.
+    Credentials generated = Credentials.load(cluster.getConfig().credentialsDirectory());
+    new Credentials(
+            Credentials.generateSecret(),
+            generated.feedPassword(),
+            generated.applicationUser(),
+            Credentials.generateSecret(),
+            generated.apiKey(),
+            generated.adminKey())
+        .save(cluster.getConfig().credentialsDirectory());
     source = StockMysql.create(directory, PASSWORD);
     source.execute(
         "SET GLOBAL character_set_server = utf8mb4, GLOBAL time_zone = '+02:00'",
@@ -65,7 +81,16 @@ class AdoptionIT {
         "GRANT OPTIMIZE_LOCAL_TABLE ON *.* TO maintenance",
         // An upgrade from MySQL 8.0 adds these grants.
         "GRANT OPTIMIZE_LOCAL_TABLE ON *.* TO 'mysql.sys'@localhost, 'mysql.infoschema'@localhost",
-        "GRANT ALL ON `sh%`.* TO clerk");
+        "GRANT ALL ON `sh%`.* TO clerk",
+        "GRANT SELECT ON `sho_`.* TO clerk",
+        "CREATE USER reports@'app.example', cron@localhost, office@'10.0.0.0/8'",
+        "CREATE USER partner REQUIRE X509",
+        "INSTALL COMPONENT 'file://component_validate_password'",
+        "INSTALL PLUGIN mysql_no_login SONAME 'mysql_no_login.so'",
+        "CREATE USER owner IDENTIFIED WITH mysql_no_login",
+        "SET GLOBAL event_scheduler = OFF, GLOBAL group_concat_max_len = 99999",
+        "SET GLOBAL validate_password.length = 13, GLOBAL sql_safe_updates = ON",
+        "SET GLOBAL max_allowed_packet = 1048576, GLOBAL require_secure_transport = ON");
   }
 
   @AfterAll
@@ -89,11 +114,29 @@ class AdoptionIT {
             "column `day` of shop.visits converts a TIMESTAMP",
             "INSTALL PLUGIN clone",
             "default_time_zone: '+02:00'",
-            "pattern `sh%`")
-        .doesNotContain("mysql.sys", "mysql.infoschema");
+            "pattern `sh%`",
+            "pattern `sho_`",
+            "add event_scheduler: 'OFF'",
+            "Change: group_concat_max_len is '99999'",
+            "add loose_validate_password.length: '13'",
+            "--accept 'sql_safe_updates'",
+            "max_allowed_packet of at least 2 MiB",
+            "Change: Account `reports`@`app.example` could not log in",
+            "--accept 'cron@localhost'",
+            "--accept 'partner@%'",
+            "Change: Account `root`@`localhost`",
+            "Change: sync_binlog is '1'")
+        .doesNotContain(
+            "add sql_safe_updates", "`office`", "`owner`", "mysql.sys", "mysql.infoschema");
     assertThat(result.exitStatus()).isOne();
     assertThat(source.queryValue("@@gtid_executed")).isEqualTo(executed);
     assertThat(getNode("s0-a").dataDirectory()).doesNotExist();
+
+    source.execute("REVOKE BACKUP_ADMIN ON *.* FROM admin");
+    assertThat(runAdopt("--check").stdout()).contains("lacks BACKUP_ADMIN");
+    source.execute(
+        "INSERT INTO mysql.global_grants VALUES ('admin', '%', 'BACKUP_ADMIN', 'Y')",
+        "FLUSH PRIVILEGES");
   }
 
   @Test
@@ -105,10 +148,21 @@ class AdoptionIT {
         "INSTALL PLUGIN clone SONAME 'mysql_clone.so'",
         "SET GLOBAL time_zone = '+00:00'",
         "REVOKE ALL ON `sh%`.* FROM clerk",
+        "REVOKE ALL ON `sho_`.* FROM clerk",
+        "DROP USER cron@localhost, partner",
+        "SET GLOBAL event_scheduler = ON, GLOBAL max_allowed_packet = DEFAULT",
+        "SET GLOBAL validate_password.length = 12, GLOBAL sql_safe_updates = OFF",
         "GRANT ALL ON shop.* TO clerk");
     source.execute("XA START 'x'", INSERT, "XA END 'x'", "XA PREPARE 'x'");
 
-    CommandResult result = runAdopt("--revoke-privileges");
+    assertThat(runAdopt("--check").stdout()).contains("The XA transaction");
+    source.execute("XA ROLLBACK 'x'");
+
+    FutureTask<CommandResult> adoption = new FutureTask<>(() -> runAdopt("--revoke-privileges"));
+    new Thread(adoption).start();
+    cluster.waitUntil("the clone has started", () -> adoption.isDone() || hasStagedCopy());
+    source.execute("XA START 'x'", INSERT, "XA END 'x'", "XA PREPARE 'x'");
+    CommandResult result = adoption.get();
 
     assertThat(result.stderr()).as(result.stdout()).contains("prepared XA transactions");
     assertThat(getNode("s0-a").dataDirectory()).isEmptyDirectory();
@@ -142,6 +196,8 @@ class AdoptionIT {
     orderCount++;
     assertThat(readFirstEvent().at("/source/table").asText()).isEqualTo("orders");
     assertThat(runAdopt("--revoke-privileges").stderr()).contains("is not empty");
+    assertThat(runAdopt("--check").stdout()).contains("is not empty");
+    cluster.runCommand("passwords", "rotate", "--application-only").assertSuccess();
   }
 
   @Test
@@ -188,16 +244,25 @@ class AdoptionIT {
     try (StockMysql primary = startWithoutNode("s0-b");
         StockMysql replica = startWithoutNode("s0-a")) {
       primary.execute(
-          "ALTER USER replicator IDENTIFIED BY 'secret'",
+          "ALTER USER replicator IDENTIFIED BY 'Replica-secret-1'",
           "GRANT REPLICATION SLAVE ON *.* TO replicator",
           INSERT);
       replica.execute(
           "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_SSL = 1,"
               + " SOURCE_AUTO_POSITION = 1, SOURCE_PORT = "
               + primary.getEndpoint().port(),
-          "START REPLICA USER = 'replicator' PASSWORD = 'secret'",
+          "START REPLICA USER = 'replicator' PASSWORD = 'Replica-secret-1'",
           "DO WAIT_FOR_EXECUTED_GTID_SET('" + primary.queryValue("@@gtid_executed") + "', 30)");
       assertThat(replica.queryValue(COUNT)).isEqualTo(Integer.toString(orderCount + 2));
+    }
+  }
+
+  private boolean hasStagedCopy() throws IOException {
+    if (Files.notExists(getNode("s0-a").dataDirectory())) {
+      return false;
+    }
+    try (Stream<Path> children = Files.list(getNode("s0-a").dataDirectory())) {
+      return children.anyMatch(child -> Files.exists(child.resolve("copy")));
     }
   }
 
@@ -240,7 +305,7 @@ class AdoptionIT {
   private void executeOnPrimary(String user, String password, String sql) throws Exception {
     int port = getNode(cluster.waitForPrimary(0).id()).ports().mysql();
     try (Connection connection =
-            new MysqlEndpoint("127.0.0.1", port, user, password).openConnection();
+            new MysqlEndpoint("127.0.0.1", port, user, password, true).openConnection();
         Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
@@ -262,6 +327,8 @@ class AdoptionIT {
         "--shard=0",
         "--source-port=" + source.getEndpoint().port(),
         "--user=admin",
+        "--accept=group_concat_max_len",
+        "--accept=reports@app.example",
         "--password-file=" + directory.resolve("password"),
         flag);
   }

@@ -23,7 +23,7 @@ final class StockMysql implements AutoCloseable {
 
   StockMysql(Path dataDirectory, String user, String password, Map<String, String> extraOptions)
       throws IOException, InterruptedException {
-    endpoint = new MysqlEndpoint("127.0.0.1", TestPorts.reservePort(), user, password);
+    endpoint = new MysqlEndpoint("127.0.0.1", TestPorts.reservePort(), user, password, true);
     Map<String, String> options = new HashMap<>(extraOptions);
     options.put("port", Integer.toString(endpoint.port()));
     options.put("server_id", Integer.toString(endpoint.port()));

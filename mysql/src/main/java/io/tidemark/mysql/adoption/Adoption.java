@@ -6,12 +6,15 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -27,21 +30,23 @@ public final class Adoption implements AutoCloseable {
   private final SqlRunner source;
   private final StagingServer staging;
   private final SqlRunner copy;
-  private final String applicationUser;
-  private final boolean revokesPrivileges;
+  private final MysqlServerConfig nodeConfig;
+  private final AdoptionOptions options;
+  private Set<String> builtInVariableNames = Set.of();
+  private Set<String> initialXids = Set.of();
 
   private Adoption(
       MysqlEndpoint sourceEndpoint,
       MysqlServerConfig nodeConfig,
       Path workDirectory,
-      boolean revokesPrivileges)
+      AdoptionOptions options)
       throws IOException {
     this.sourceEndpoint = sourceEndpoint;
-    this.revokesPrivileges = revokesPrivileges;
+    this.options = options;
+    this.nodeConfig = nodeConfig;
     source = new SqlRunner(new AdminSession(sourceEndpoint));
     staging = new StagingServer(nodeConfig, workDirectory);
     copy = staging.getSql();
-    applicationUser = nodeConfig.accounts().applicationUser();
   }
 
   /**
@@ -49,20 +54,22 @@ public final class Adoption implements AutoCloseable {
    *
    * @param sourceEndpoint an account with all privileges on the server to adopt
    * @param workDirectory a directory on the file system of the node's data
-   * @param revokesPrivileges whether other accounts may lose reserved privileges in the copy
    */
   public static Adoption open(
       MysqlEndpoint sourceEndpoint,
       MysqlServerConfig nodeConfig,
       Path workDirectory,
-      boolean revokesPrivileges)
+      AdoptionOptions options)
       throws IOException, InterruptedException, SQLException {
-    Adoption adoption = new Adoption(sourceEndpoint, nodeConfig, workDirectory, revokesPrivileges);
+    Adoption adoption = new Adoption(sourceEndpoint, nodeConfig, workDirectory, options);
     try {
       // The connection is idle during the clone, and a pending read-only change blocks writers.
       adoption.source.execute(
-          "SET wait_timeout = 31536000, lock_wait_timeout = 10, autocommit = 1");
+          "SET wait_timeout = 31536000, lock_wait_timeout = 10, autocommit = 1,"
+              + " sql_select_limit = 18446744073709551615, sql_big_selects = 1, max_execution_time = 0");
+      adoption.initialXids = adoption.readPreparedXids();
       adoption.staging.startEmpty();
+      adoption.builtInVariableNames = VariableCheck.readVariables(adoption.copy).keySet();
       return adoption;
     } catch (IOException | InterruptedException | SQLException | RuntimeException e) {
       adoption.close();
@@ -70,9 +77,49 @@ public final class Adoption implements AutoCloseable {
     }
   }
 
-  /** Returns everything that prevents {@link #takeOver}. Changes nothing on the source. */
-  public List<Obstacle> findObstacles() throws SQLException {
-    return new Preflight(source, copy).findObstacles(applicationUser, revokesPrivileges);
+  /**
+   * Returns what prevents {@link #takeOver}, and what it would change. Changes nothing on the
+   * source.
+   *
+   * @param freeBytes the free space on the file system of the node's data
+   */
+  public Findings examineSource(long freeBytes) throws IOException, SQLException {
+    Findings findings = runPreflight(options);
+    // A transaction that stayed prepared while the staging server started is unlikely to end soon.
+    for (String xid : readPreparedXids()) {
+      if (initialXids.contains(xid)) {
+        findings.addObstacle(
+            "The XA transaction " + xid + " is prepared",
+            "commit it or roll it back, and pause XA writers");
+      }
+    }
+    if (findings.getObstacles().isEmpty()) {
+      long dataBytes =
+          Long.parseLong(
+              source
+                  .queryColumn(
+                      "SELECT SUM(ALLOCATED_SIZE) FROM information_schema.INNODB_TABLESPACES")
+                  .get(0));
+      if (dataBytes > freeBytes) {
+        findings.addObstacle(
+            "The copy needs %d MiB, and the seed's disk has %d MiB free"
+                .formatted(dataBytes >> 20, freeBytes >> 20),
+            "add disk space");
+      }
+    }
+    return findings;
+  }
+
+  private Findings runPreflight(AdoptionOptions allowedChanges) throws IOException, SQLException {
+    return new Preflight(source, copy, allowedChanges).run(nodeConfig, builtInVariableNames);
+  }
+
+  private Set<String> readPreparedXids() throws SQLException {
+    // Preflight reports the missing privilege.
+    return source.queryColumn("SHOW GRANTS").stream()
+            .anyMatch(grant -> grant.contains("XA_RECOVER_ADMIN"))
+        ? PreparedXaTransactions.readXids(source.getConnection())
+        : Set.of();
   }
 
   /** Copies the source to {@code dataDirectory}, makes it read-only, and returns its GTID set. */
@@ -125,11 +172,14 @@ public final class Adoption implements AutoCloseable {
   }
 
   private void startReplication() throws SQLException {
+    boolean usesTls =
+        !source.execute("SHOW STATUS LIKE 'Ssl_cipher'").get(0).get("Value").isEmpty();
     copy.execute(
         "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_AUTO_POSITION = 1,"
-            + " GET_SOURCE_PUBLIC_KEY = 1",
+            + " GET_SOURCE_PUBLIC_KEY = 1, SOURCE_SSL = ?",
         sourceEndpoint.host(),
-        sourceEndpoint.port());
+        sourceEndpoint.port(),
+        usesTls ? 1 : 0);
     copy.execute(
         "START REPLICA USER = ? PASSWORD = ?", sourceEndpoint.user(), sourceEndpoint.password());
   }
@@ -149,7 +199,7 @@ public final class Adoption implements AutoCloseable {
   }
 
   /** Completes and verifies the copy of the read-only source. */
-  private GtidSet finishCopy(Consumer<String> progress) throws SQLException {
+  private GtidSet finishCopy(Consumer<String> progress) throws IOException, SQLException {
     catchUp();
     copy.execute("STOP REPLICA");
     copy.execute("RESET REPLICA ALL");
@@ -158,7 +208,11 @@ public final class Adoption implements AutoCloseable {
       throw new SQLException(
           "the source has prepared XA transactions; resolve them, pause XA writers and try again");
     }
-    List<Obstacle> obstacles = findObstacles();
+    Set<String> acceptedNames = new HashSet<>(options.acceptedNames());
+    acceptedNames.addAll(StagingServer.RELAXED_VARIABLES.keySet());
+    List<String> obstacles =
+        runPreflight(new AdoptionOptions(options.revokesPrivileges(), acceptedNames))
+            .getObstacles();
     if (!obstacles.isEmpty()) {
       throw new SQLException("the source changed during the copy: " + obstacles.get(0));
     }

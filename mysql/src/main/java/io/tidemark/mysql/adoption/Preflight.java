@@ -1,108 +1,155 @@
 package io.tidemark.mysql.adoption;
 
-import static io.tidemark.mysql.adoption.SqlRunner.quoteAccount;
-import static io.tidemark.protocol.row.TableName.quoteIdentifier;
-
 import io.tidemark.mysql.control.AdminSession.ResultRow;
-import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.expression.DependentExpression;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** One read-only examination of a server for all obstacles to its adoption. Not thread-safe. */
+/** Examines a server for all obstacles to its adoption, without changing it. Not thread-safe. */
 final class Preflight {
-  /** Settings that the data files depend on, or that change what applications' statements do. */
-  private static final List<String> MATCHING_VARIABLES =
+  /** What the checks, the clone, replication and the cutover use. */
+  private static final List<String> REQUIRED_PRIVILEGES =
       List.of(
-          "lower_case_table_names",
-          "innodb_page_size",
-          "innodb_data_file_path",
-          "character_set_server",
-          "collation_server",
-          "sql_mode",
-          "time_zone",
-          "lc_time_names",
-          "div_precision_increment",
-          "default_week_format",
-          "transaction_isolation",
-          "auto_increment_increment",
-          "auto_increment_offset",
-          "explicit_defaults_for_timestamp",
-          "sql_generate_invisible_primary_key");
+          "SELECT",
+          "PROCESS",
+          "EVENT",
+          "TRIGGER",
+          "REPLICATION CLIENT",
+          "REPLICATION SLAVE",
+          "BACKUP_ADMIN",
+          "SYSTEM_VARIABLES_ADMIN",
+          "XA_RECOVER_ADMIN");
+
+  private static final Pattern GLOBAL_GRANT = Pattern.compile("GRANT ([A-Z_, ]+) ON \\*\\.\\* TO ");
+  private static final long MIN_CLONE_PACKET_BYTES = 2 << 20;
 
   private final SqlRunner source;
   private final SqlRunner target;
-  private final List<Obstacle> obstacles = new ArrayList<>();
+  private final Findings findings;
+  private final boolean revokesPrivileges;
 
   /** Compares {@code source} with {@code target}, a server that runs with the node's options. */
-  Preflight(SqlRunner source, SqlRunner target) {
+  Preflight(SqlRunner source, SqlRunner target, AdoptionOptions options) {
     this.source = source;
     this.target = target;
+    findings = new Findings(options.acceptedNames());
+    revokesPrivileges = options.revokesPrivileges();
   }
 
-  List<Obstacle> findObstacles(String applicationUser, boolean revokesPrivileges)
-      throws SQLException {
+  /** Runs all checks once. See {@link VariableCheck} for {@code builtInVariableNames}. */
+  Findings run(MysqlServerConfig nodeConfig, Set<String> builtInVariableNames)
+      throws IOException, SQLException {
     String version = source.readVariable("version");
     if (!MysqlVersion.parse(version).isSupported()) {
-      return List.of(
-          new Obstacle(
-              "The server's version is " + version,
-              "upgrade to MySQL " + MysqlVersion.SUPPORTED_SERIES));
+      findings.addObstacle(
+          "The server's version is " + version,
+          "upgrade to MySQL " + MysqlVersion.SUPPORTED_SERIES);
+    } else if (checkOwnPrivileges()) {
+      checkReplication();
+      checkClone();
+      checkTables();
+      checkExpressions();
+      new PluginCheck(source, target, findings).run();
+      new VariableCheck(source, target, nodeConfig, builtInVariableNames, findings).run();
+      new AccountCheck(source, target, findings)
+          .run(nodeConfig.accounts().applicationUser(), revokesPrivileges);
     }
-    checkReplication();
-    checkSettings();
-    checkTables();
-    checkExpressions();
-    checkAccounts(applicationUser);
-    for (ReservedPrivileges.Grant grant : ReservedPrivileges.findGrants(source)) {
-      if (!revokesPrivileges && !grant.isCurrentUser()) {
-        addObstacle(
-            "Account " + grant.account() + " has privileges that only a node may hold",
-            grant.toRevokeStatement()
-                + ", or pass --revoke-privileges to do that in the copy only");
+    return findings;
+  }
+
+  /** Returns whether the session has the required privileges, directly or through active roles. */
+  private boolean checkOwnPrivileges() throws SQLException {
+    List<String> missing = new ArrayList<>(REQUIRED_PRIVILEGES);
+    List<String> grants = source.queryColumn("SHOW GRANTS");
+    for (String grant : grants) {
+      Matcher matcher = GLOBAL_GRANT.matcher(grant);
+      if (matcher.lookingAt()) {
+        missing.removeAll(List.of(matcher.group(1).split(", ?", -1)));
       }
     }
-    return List.copyOf(obstacles);
+    // A partial revoke can hide a schema from the checks.
+    if (grants.stream().anyMatch(grant -> grant.startsWith("REVOKE SELECT"))) {
+      missing.add("SELECT on every schema");
+    }
+    if (!missing.isEmpty()) {
+      findings.addObstacle(
+          "The account of --user lacks " + String.join(", ", missing),
+          "GRANT ALL ON *.* to it, and repeat the check");
+    }
+    return missing.isEmpty();
+  }
+
+  private void checkClone() throws SQLException {
+    for (SqlRunner server : List.of(source, target)) {
+      if (Long.parseLong(server.readVariable("max_allowed_packet")) < MIN_CLONE_PACKET_BYTES) {
+        findings.addObstacle(
+            "A clone needs a max_allowed_packet of at least 2 MiB",
+            "raise it on the source and in mysql_options");
+      }
+    }
+    for (String name : List.of("version_compile_os", "version_compile_machine")) {
+      if (!source.readVariable(name).equals(target.readVariable(name))) {
+        findings.addObstacle(
+            "%s is '%s', and a clone needs '%s'"
+                .formatted(name, source.readVariable(name), target.readVariable(name)),
+            "move the primary to the nodes' platform first");
+      }
+    }
+    for (String name : List.of("innodb_redo_log_encrypt", "innodb_undo_log_encrypt")) {
+      if (source.readVariable(name).equals("1")) {
+        findings.addObstacle(
+            name + " is ON, and nodes have no keyring", "SET PERSIST " + name + " = OFF");
+      }
+    }
+    String dataDirectory = source.readVariable("datadir");
+    for (String file :
+        source.queryColumn(
+            "SELECT FILE_NAME FROM information_schema.FILES WHERE FILE_TYPE = 'TABLESPACE' AND TABLESPACE_NAME <> 'innodb_system'")) {
+      if (file.startsWith("/") && !file.startsWith(dataDirectory)) {
+        findings.addObstacle(
+            "The file " + file + " is outside the data directory",
+            "move its tables with ALTER TABLE ... TABLESPACE = innodb_file_per_table, and drop any general tablespace");
+      }
+    }
   }
 
   private void checkReplication() throws SQLException {
     if (!source.readVariable("gtid_mode").equals("ON")) {
-      addObstacle("gtid_mode is not ON", "set gtid_mode=ON and enforce_gtid_consistency=ON");
+      findings.addObstacle(
+          "gtid_mode is not ON", "set gtid_mode=ON and enforce_gtid_consistency=ON");
     }
     if (!source.readVariable("binlog_format").equals("ROW")) {
-      addObstacle(
+      findings.addObstacle(
           "binlog_format is not ROW", "SET PERSIST binlog_format = ROW, and reconnect all writers");
     }
     if (!source.readVariable("log_bin").equals("1")) {
-      addObstacle("The binlog is disabled", "restart the server with log_bin");
+      findings.addObstacle("The binlog is disabled", "restart the server with log_bin");
     } else {
       ResultRow status = source.execute("SHOW BINARY LOG STATUS").get(0);
       if (!status.get("Binlog_Do_DB").isEmpty() || !status.get("Binlog_Ignore_DB").isEmpty()) {
-        addObstacle("The binlog is filtered", "restart without binlog_do_db and binlog_ignore_db");
+        findings.addObstacle(
+            "The binlog is filtered", "restart without binlog_do_db and binlog_ignore_db");
       }
     }
+    if (Long.parseLong(source.readVariable("server_id")) == StagingServer.SERVER_ID) {
+      findings.addObstacle(
+          "server_id is " + StagingServer.SERVER_ID + ", which the copy uses", "change it");
+    }
     if (!source.execute("SHOW REPLICA STATUS").isEmpty()) {
-      addObstacle(
+      findings.addObstacle(
           "The server is a replica",
           "adopt its primary, or run STOP REPLICA and RESET REPLICA ALL");
     }
-    if (!listActivePlugins(source).contains("clone")) {
-      addObstacle("The clone plugin is not active", "INSTALL PLUGIN clone SONAME 'mysql_clone.so'");
-    }
-  }
-
-  private void checkSettings() throws SQLException {
-    for (String name : MATCHING_VARIABLES) {
-      String sourceValue = readSetting(source, name);
-      String targetValue = readSetting(target, name);
-      if (!sourceValue.equals(targetValue)) {
-        addObstacle(
-            "%s is '%s', but the nodes would use '%s'".formatted(name, sourceValue, targetValue),
-            "add %s: '%s' to mysql_options in cluster.yaml"
-                .formatted(name.equals("time_zone") ? "default_time_zone" : name, sourceValue));
-      }
+    if (!source.listActivePlugins().contains("clone")) {
+      findings.addObstacle(
+          "The clone plugin is not active", "INSTALL PLUGIN clone SONAME 'mysql_clone.so'");
     }
   }
 
@@ -114,16 +161,15 @@ final class Preflight {
             WHERE ENGINE <> 'InnoDB' AND TABLE_SCHEMA NOT IN ('mysql', 'performance_schema')
             ORDER BY 1, 2
             """)) {
-      String table =
-          quoteIdentifier(row.get("TABLE_SCHEMA")) + "." + quoteIdentifier(row.get("TABLE_NAME"));
-      addObstacle(
+      String table = SqlRunner.quoteTable(row);
+      findings.addObstacle(
           "Table " + table + " uses the engine " + row.get("ENGINE"),
           "ALTER TABLE " + table + " ENGINE = InnoDB");
     }
     for (String name :
         source.queryColumn(
             "SELECT NAME FROM information_schema.INNODB_TABLESPACES WHERE ENCRYPTION = 'Y'")) {
-      addObstacle(
+      findings.addObstacle(
           "Tablespace " + name + " is encrypted, and nodes have no keyring",
           "alter it with ENCRYPTION = 'N', and encrypt the nodes' file systems instead");
     }
@@ -132,61 +178,7 @@ final class Preflight {
   private void checkExpressions() throws SQLException {
     for (DependentExpression expression :
         DependentExpression.findInAllTables(source.getConnection())) {
-      addObstacle("The " + expression.describeProblem(), expression.dependency().getFix());
+      findings.addObstacle("The " + expression.describeProblem(), expression.dependency().getFix());
     }
-  }
-
-  private void checkAccounts(String applicationUser) throws SQLException {
-    List<String> targetPlugins = listActivePlugins(target);
-    List<ResultRow> accounts =
-        source.execute("SELECT User AS user, Host AS host, plugin FROM mysql.user ORDER BY 1, 2");
-    boolean wasNode =
-        accounts.stream().anyMatch(row -> row.get("user").equals(MysqlAccounts.NODE_USER));
-    for (ResultRow row : accounts) {
-      String plugin = row.get("plugin");
-      if (!targetPlugins.contains(plugin)) {
-        addObstacle(
-            "Account " + quoteAccount(row) + " uses " + plugin + ", which nodes would not load",
-            "ALTER USER %s IDENTIFIED WITH caching_sha2_password BY '...', or enable %s in mysql_options"
-                .formatted(quoteAccount(row), plugin));
-      }
-      if (!wasNode && row.get("user").equals(applicationUser)) {
-        addObstacle(
-            "Account " + quoteAccount(row) + " has the name of the cluster's generated account",
-            "change application_user in secrets.yaml and the user in client.json");
-      }
-    }
-    if (!source.readVariable("partial_revokes").equals("1")) {
-      checkSchemaPatterns();
-    }
-  }
-
-  private void checkSchemaPatterns() throws SQLException {
-    for (ResultRow row : source.execute("SELECT User AS user, Host AS host, Db FROM mysql.db")) {
-      if (row.get("Db").contains("%") || row.get("Db").contains("\\")) {
-        addObstacle(
-            "Account %s has a grant on the pattern %s, which nodes take literally (partial_revokes)"
-                .formatted(quoteAccount(row), quoteIdentifier(row.get("Db"))),
-            "grant the privileges on each schema by its unescaped name, and revoke this grant");
-      }
-    }
-  }
-
-  private static String readSetting(SqlRunner server, String name) throws SQLException {
-    String value = server.readVariable(name);
-    boolean isSystemUtc =
-        name.equals("time_zone")
-            && value.equals("SYSTEM")
-            && server.readVariable("system_time_zone").equals("UTC");
-    return isSystemUtc ? "+00:00" : value;
-  }
-
-  private static List<String> listActivePlugins(SqlRunner server) throws SQLException {
-    return server.queryColumn(
-        "SELECT PLUGIN_NAME FROM information_schema.PLUGINS WHERE PLUGIN_STATUS = 'ACTIVE'");
-  }
-
-  private void addObstacle(String problem, String fix) {
-    obstacles.add(new Obstacle(problem, fix));
   }
 }

@@ -17,6 +17,10 @@ record SqlRunner(AdminSession session) {
     return quoteIdentifier(row.get("user")) + "@" + quoteIdentifier(row.get("host"));
   }
 
+  static String quoteTable(ResultRow row) {
+    return quoteIdentifier(row.get("TABLE_SCHEMA")) + "." + quoteIdentifier(row.get("TABLE_NAME"));
+  }
+
   List<ResultRow> execute(String sql, Object... parameters) throws SQLException {
     return session.execute(TIMEOUT, sql, parameters);
   }
@@ -30,6 +34,11 @@ record SqlRunner(AdminSession session) {
     return execute(sql, parameters).stream()
         .map(row -> row.valuesByLabel().values().iterator().next())
         .toList();
+  }
+
+  List<String> listActivePlugins() throws SQLException {
+    return queryColumn(
+        "SELECT PLUGIN_NAME FROM information_schema.PLUGINS WHERE PLUGIN_STATUS = 'ACTIVE'");
   }
 
   String readVariable(String name) throws SQLException {

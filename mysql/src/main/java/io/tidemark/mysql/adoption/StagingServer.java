@@ -24,7 +24,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class StagingServer implements AutoCloseable {
   /** A replica must not have its source's id, and no source is likely to have this one. */
-  private static final long SERVER_ID = 4_294_967_293L;
+  static final long SERVER_ID = 4_294_967_293L;
+
+  /**
+   * The copy can load a password policy, as a component or a plugin, that the cluster's passwords
+   * do not meet.
+   */
+  static final Map<String, String> RELAXED_VARIABLES =
+      Map.of(
+          "validate_password.policy",
+          "LOW",
+          "validate_password.length",
+          "0",
+          "validate_password_policy",
+          "LOW",
+          "validate_password_length",
+          "0");
 
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -81,6 +96,7 @@ final class StagingServer implements AutoCloseable {
     Map<String, String> options = config.createServerOptions(getCopyDirectory());
     options.put("init_file", initFile.toString());
     options.put("super_read_only", "0");
+    RELAXED_VARIABLES.forEach((name, value) -> options.put("loose_" + name, value));
 
     // Native replication of XA transactions is crash-safe only with this option.
     options.put("log_replica_updates", "1");

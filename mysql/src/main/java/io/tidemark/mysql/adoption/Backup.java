@@ -1,0 +1,135 @@
+package io.tidemark.mysql.adoption;
+
+import io.tidemark.mysql.adoption.BackupManifest.FileEntry;
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.MysqlVersion;
+import io.tidemark.mysql.gtid.GtidSet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A physical backup: an ordinary MySQL data directory with a manifest. Immutable.
+ *
+ * @param manifest null for the first format, which has only a completion marker
+ */
+public record Backup(Path directory, @Nullable BackupManifest manifest) {
+  private static final String MARKER_FILE_NAME = "tidemark-backup.txt";
+
+  /** Checks that the server was fit to be copied during the whole clone. */
+  @FunctionalInterface
+  public interface SourceCheck {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /**
+   * Lets a running server on this machine write a consistent copy to {@code outputDirectory}. The
+   * copy gets no manifest if {@code sourceCheck} throws.
+   */
+  public static void create(
+      MysqlEndpoint endpoint, BackupSource source, Path outputDirectory, SourceCheck sourceCheck)
+      throws IOException, InterruptedException, SQLException {
+    Path directory = outputDirectory.toAbsolutePath().normalize();
+    if (Files.exists(directory)) {
+      throw new IOException(outputDirectory + " already exists");
+    }
+    try (AdminSession session = new AdminSession(endpoint)) {
+      String version = new SqlRunner(session).readVariable("version");
+      GtidSet executed = GtidSet.parse(new SqlRunner(session).readVariable("gtid_executed"));
+      session.execute(Duration.ZERO, "CLONE LOCAL DATA DIRECTORY = ?", directory.toString());
+      sourceCheck.run();
+      new BackupManifest(
+              BackupManifest.FORMAT_VERSION,
+              source,
+              version,
+              executed.toString(),
+              Instant.now().toString(),
+              BackupFiles.listPaths(directory, Files::isDirectory),
+              BackupFiles.readInParallel(
+                  BackupFiles.listPaths(directory, Files::isRegularFile),
+                  path -> BackupFiles.hashFile(directory, path)))
+          .write(directory);
+    }
+  }
+
+  /** Opens a complete backup, and verifies only its manifest. */
+  public static Backup open(Path directory) throws IOException {
+    Path realPath = directory.toRealPath();
+    if (Files.exists(realPath.resolve(BackupManifest.FILE_NAME))) {
+      return new Backup(realPath, BackupManifest.read(realPath));
+    }
+    if (Files.exists(realPath.resolve(MARKER_FILE_NAME))) {
+      return new Backup(realPath, null);
+    }
+    throw new IOException(directory + " is not a complete backup: no " + BackupManifest.FILE_NAME);
+  }
+
+  /** Returns the MySQL version of the data. */
+  public MysqlVersion readVersion() throws IOException {
+    return manifest != null
+        ? MysqlVersion.parse(manifest.mysqlVersion())
+        : MysqlVersion.readDataVersion(directory)
+            .orElseThrow(() -> createDamageError("it has no valid mysql.ibd"));
+  }
+
+  /** Reads every file, and throws if one differs from the manifest. */
+  public void verifyFiles() throws IOException {
+    readFiles(path -> BackupFiles.hashFile(directory, path));
+  }
+
+  /** Copies the data durably to the new directory {@code target}, and verifies the copied bytes. */
+  void copyTo(Path target) throws IOException {
+    List<Path> subdirectories = new ArrayList<>(List.of(Files.createDirectory(target)));
+    for (String path :
+        manifest == null
+            ? BackupFiles.listPaths(directory, Files::isDirectory)
+            : manifest.directories()) {
+      subdirectories.add(Files.createDirectory(BackupFiles.resolveInside(target, path)));
+    }
+    readFiles(path -> BackupFiles.copyFile(directory, path, target));
+    for (Path subdirectory : subdirectories) {
+      DurableFiles.sync(subdirectory);
+    }
+  }
+
+  IOException createDamageError(String problem) {
+    return new IOException("the backup " + directory + " is damaged: " + problem);
+  }
+
+  private void readFiles(BackupFiles.FileReader reader) throws IOException {
+    if (manifest == null) {
+      BackupFiles.readInParallel(
+          BackupFiles.listPaths(
+              directory, path -> Files.isRegularFile(path) && !path.endsWith(MARKER_FILE_NAME)),
+          reader);
+      return;
+    }
+    List<FileEntry> expected = manifest.files();
+    for (FileEntry entry : expected) {
+      Path file = BackupFiles.resolveInside(directory, entry.path());
+      if (Files.notExists(file)) {
+        throw createDamageError(entry.path() + " is missing");
+      }
+      if (Files.size(file) != entry.sizeBytes()) {
+        throw createDamageError(
+            "%s has %d bytes instead of %d"
+                .formatted(entry.path(), Files.size(file), entry.sizeBytes()));
+      }
+    }
+    List<FileEntry> actual =
+        BackupFiles.readInParallel(expected.stream().map(FileEntry::path).toList(), reader);
+    for (int index = 0; index < expected.size(); index++) {
+      if (!expected.get(index).equals(actual.get(index))) {
+        throw createDamageError(expected.get(index).path() + " has a wrong checksum");
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.mysql.adoption;
+
+import static io.tidemark.protocol.row.TableName.quoteIdentifier;
+
+import io.tidemark.mysql.control.AdminSession;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Installs the source's plugins and components on the empty staging server, as the copy of the
+ * {@code mysql} schema will. That shows whether they load, and adds their variables. Not
+ * thread-safe.
+ */
+record PluginCheck(SqlRunner source, SqlRunner target, Findings findings) {
+  /** Conflicts with the nodes' {@code rpl_semi_sync_source}, which loads first. */
+  private static final String DEPRECATED_SEMI_SYNC_PLUGIN = "rpl_semi_sync_master";
+
+  void run() throws SQLException {
+    List<String> targetPlugins = target.listActivePlugins();
+    Set<String> missingPlugins = new TreeSet<>(source.listActivePlugins());
+    missingPlugins.removeIf(
+        name -> targetPlugins.contains(name) || name.equals(DEPRECATED_SEMI_SYNC_PLUGIN));
+    for (AdminSession.ResultRow plugin : source.execute("SELECT name, dl FROM mysql.plugin")) {
+      String name = plugin.get("name");
+      if (missingPlugins.removeIf(name::equalsIgnoreCase)) {
+        installOnTarget(
+            "PLUGIN " + quoteIdentifier(name),
+            "INSTALL PLUGIN " + quoteIdentifier(name) + " SONAME ?",
+            plugin.get("dl"));
+      }
+    }
+    for (String name : missingPlugins) {
+      String problem = "Plugin " + name + " is active, but the nodes would not load it";
+      // AccountCheck names the accounts that need an authentication plugin.
+      if (name.matches("mysqlx.*|rpl_semi_sync_.*|mysql_native_password")) {
+        findings.addChange(problem);
+      } else {
+        findings.addObstacleUnlessAccepted(
+            name, problem, "load it with plugin_load_add in mysql_options");
+      }
+    }
+    String componentsSql = "SELECT component_urn FROM mysql.component ORDER BY component_id";
+    for (String urn : source.queryColumn(componentsSql)) {
+      if (!target.queryColumn(componentsSql).contains(urn)) {
+        installOnTarget("COMPONENT '" + urn + "'", "INSTALL COMPONENT ?", urn);
+      }
+    }
+  }
+
+  private void installOnTarget(String description, String sql, String parameter)
+      throws SQLException {
+    target.execute("SET GLOBAL super_read_only = OFF");
+    try {
+      target.execute(sql, parameter);
+    } catch (SQLException e) {
+      findings.addObstacle(
+          "The nodes cannot load " + description + ": " + e.getMessage(),
+          "add it to the nodes' MySQL installation, or UNINSTALL " + description);
+    }
+  }
+}

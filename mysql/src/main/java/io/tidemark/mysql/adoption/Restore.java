@@ -1,0 +1,91 @@
+package io.tidemark.mysql.adoption;
+
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.mysql.protocol.PreparedXaTransactions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Turns a backup into the data of a shard's seed node. Stateless. */
+public final class Restore {
+  private Restore() {}
+
+  /**
+   * Makes a verified copy of {@code backup}, with the accounts of {@code nodeConfig}, the base of a
+   * new history in {@code dataDirectory}. Returns its GTID set. A failure leaves no data.
+   */
+  public static GtidSet restoreBackup(
+      Backup backup, MysqlServerConfig nodeConfig, Path dataDirectory, Consumer<String> progress)
+      throws IOException, InterruptedException, SQLException {
+    try (StagingServer staging = new StagingServer(nodeConfig, dataDirectory.resolveSibling(""))) {
+      progress.accept("Copying " + backup.directory() + " ...");
+      backup.copyTo(staging.getCopyDirectory());
+      staging.startOnCopy();
+      rollBackPreparedTransactions(staging, progress);
+      GtidSet executed = GtidSet.parse(staging.getSql().readVariable("gtid_executed"));
+      BackupManifest manifest = backup.manifest();
+      if (manifest == null) {
+        progress.accept("The backup has no checksums; reading every table instead ...");
+        checkTables(backup, staging.getSql());
+      } else if (!executed.containsAll(GtidSet.parse(manifest.gtidExecuted()))) {
+        throw backup.createDamageError(
+            "it lacks the GTIDs " + GtidSet.parse(manifest.gtidExecuted()).subtract(executed));
+      }
+      staging.installCopy(dataDirectory);
+      return executed;
+    }
+  }
+
+  /**
+   * They were not committed at the time of the backup, and the new log does not have their rows.
+   */
+  private static void rollBackPreparedTransactions(StagingServer staging, Consumer<String> progress)
+      throws SQLException {
+    staging.getSql().execute("SET sql_log_bin = OFF");
+    try (Connection connection = staging.getEndpoint().openConnection()) {
+      for (String xid : PreparedXaTransactions.readXids(connection)) {
+        progress.accept("Rolling back the prepared XA transaction " + xid);
+        staging.getSql().execute("XA ROLLBACK " + xid);
+      }
+    }
+  }
+
+  /**
+   * InnoDB verifies each page that it reads. CHECK reads the indexes, and CHECKSUM the off-page
+   * values.
+   */
+  private static void checkTables(Backup backup, SqlRunner server)
+      throws IOException, SQLException {
+    for (AdminSession.ResultRow row :
+        server.execute(
+            "SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.TABLES WHERE ENGINE = 'InnoDB'")) {
+      String table = SqlRunner.quoteTable(row);
+      try {
+        for (AdminSession.ResultRow message :
+            server.session().execute(Duration.ZERO, "CHECK TABLE " + table)) {
+          if (message.get("Msg_type").equalsIgnoreCase("error")) {
+            throw new SQLException(message.get("Msg_text"));
+          }
+        }
+        if (server
+            .session()
+            .execute(Duration.ZERO, "CHECKSUM TABLE " + table)
+            .get(0)
+            .get("Checksum")
+            .isEmpty()) {
+          throw new SQLException("CHECKSUM TABLE returned NULL");
+        }
+      } catch (SQLException e) {
+        IOException error =
+            backup.createDamageError("MySQL cannot read " + table + ": " + e.getMessage());
+        error.initCause(e);
+        throw error;
+      }
+    }
+  }
+}
