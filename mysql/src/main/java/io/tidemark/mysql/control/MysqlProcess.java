@@ -162,7 +162,8 @@ public final class MysqlProcess {
    * acknowledgment, because a clean shutdown confirms it.
    */
   public void shutDown(Duration timeout) throws InterruptedException {
-    process.destroy();
+    // Process.destroy also closes standard input, at which the guard sends SIGKILL.
+    process.toHandle().destroy();
     try {
       process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } finally {
