@@ -64,6 +64,22 @@ class RecoveryRuleTest {
   }
 
   @Test
+  void reportsNoLossWhileBothPeersAreIntact() {
+    reportRound(OLD, NEW);
+    reportRound(OLD, NEW);
+    assertThat(rule.getLossTerm()).isZero();
+  }
+
+  @Test
+  void reportsALossAndEndsTheTermIfAPeerRecoversToo() {
+    rule.recordReport(0, "b", new PeerReport(0, EntryId.NONE, true, 0));
+    rule.recordReport(0, "c", new PeerReport(5, OLD));
+    reportRound(OLD, OLD);
+    assertThat(rule.getLossTerm()).isEqualTo(5);
+    assertThat(rule.getSpentVote().term()).isEqualTo(6);
+  }
+
+  @Test
   void detectsEachKindOfOldDisk() {
     RecoveryMarker marker = new RecoveryMarker(new Vote(5, "b"), NEW);
     assertThat(marker.isSatisfiedBy(new Vote(5, "b"), NEW::equals)).isTrue();
