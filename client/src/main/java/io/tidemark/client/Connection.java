@@ -11,10 +11,12 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.Capabilities;
+import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.SchemaLookup;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +58,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   private final Listener listener;
   private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
   private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
-  private final Map<TableName, Integer> tableIds = new HashMap<>();
+  private final Map<TableName, Message.DefineTable> tableDefinitions = new HashMap<>();
   private final FrameAssembler assembler;
   private final Runnable flushTask = this::flushOutput;
   private final FrameAssembler.RefusalListener refusalListener = this::failRefusedExchange;
@@ -117,18 +119,22 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
     }
   }
 
-  /** Returns the id of {@code table}, and sends its definition on first use. */
-  int defineTable(TableName table) {
-    Integer tableId = tableIds.get(table);
-    if (tableId == null) {
-      if (tableIds.size() == Message.DefineTable.TABLE_ID_LIMIT) {
-        tableIds.clear();
+  /** Returns the table id for {@code request}, after sending its definition if that is new. */
+  int defineTable(ReadRequest request) {
+    Message.DefineTable definition = tableDefinitions.get(request.table());
+    if (definition == null || !definition.keyColumns().equals(request.keyColumns())) {
+      if (definition == null && tableDefinitions.size() == Message.DefineTable.TABLE_ID_LIMIT) {
+        tableDefinitions.clear();
       }
-      tableId = tableIds.size();
-      tableIds.put(table, tableId);
-      sendMessage(new Message.DefineTable(tableId, table));
+      int tableId = definition == null ? tableDefinitions.size() : definition.tableId();
+      definition = new Message.DefineTable(tableId, request.table(), request.keyColumns());
+      tableDefinitions.put(request.table(), definition);
+      sendMessage(
+          serverCapabilities.hasCapability(Capability.KEY_COLUMNS)
+              ? definition
+              : new Message.DefineTable(tableId, request.table()));
     }
-    return tableId;
+    return definition.tableId();
   }
 
   void sendMessage(Message message) {

@@ -17,6 +17,7 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ final class NetworkClient extends TidemarkClient {
       checkTextLength("the table name", table.database().length() + table.table().length());
       ReadRequestCodec.checkKeys(keys);
       return submitRequest(
-          token.shard(), new Request.Read(token, table, List.copyOf(keys)), timeout);
+          token.shard(), new Request.Read(token, ReadRequest.of(table, keys)), timeout);
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -6,9 +6,10 @@ import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
 import java.util.List;
@@ -51,17 +52,27 @@ interface Request<T> {
   }
 
   /** Reads rows by key. */
-  record Read(Token token, TableName table, List<Key> keys) implements Request<ReadResult> {
+  record Read(Token token, ReadRequest request) implements Request<ReadResult> {
     @Override
     public void writeTo(Connection connection, int id, int timeoutMs) {
-      int tableId = connection.defineTable(table);
-      ReadRequestCodec.writeRequest(connection.getOutput(), id, token, timeoutMs, tableId, keys);
+      int tableId = connection.defineTable(request);
+      ReadRequestCodec.writeRequest(
+          connection.getOutput(), id, token, timeoutMs, tableId, request.keys());
     }
 
     @Override
     public ReadResult readResult(Connection connection, ByteBuf frame) {
       ReadResult result =
           ReadResultCodec.readResult(frame, connection, token, connection.getNodeId());
+      if (!result.schema().matchesPrimaryKey(request.keyColumns())
+          && !connection.getServerCapabilities().hasCapability(Capability.KEY_COLUMNS)) {
+        throw result
+            .schema()
+            .createKeyMismatchError(
+                request.keyColumns(),
+                "the version of " + result.nodeId() + " ignores column names");
+      }
+      List<Key> keys = request.keys();
       if (result.rows().size() != keys.size() || result.token().position() < token.position()) {
         throw new IllegalStateException(
             "a read of %d keys at position %d returned %d rows at position %d"

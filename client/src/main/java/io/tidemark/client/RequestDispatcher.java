@@ -157,7 +157,16 @@ final class RequestDispatcher {
       if (future == null) {
         return;
       }
-      T result = request.readResult(connection, frame);
+      T result;
+      try {
+        result = request.readResult(connection, frame);
+      } catch (TidemarkException e) {
+        if (e.getCode() != ErrorCode.KEY_MISMATCH) {
+          throw e; // A malformed frame closes the connection.
+        }
+        fail(e);
+        return;
+      }
       Token token = request.getToken(result);
       if (token != null) {
         servingNode = connection.getNode();

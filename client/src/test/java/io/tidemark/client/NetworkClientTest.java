@@ -149,7 +149,7 @@ class NetworkClientTest {
   @Test
   void reportsNonRetryableErrors() {
     nodes.forEach(node -> node.readError = ErrorCode.UNKNOWN_TABLE);
-    assertFails(() -> client.readRow(EVENT), ErrorCode.UNKNOWN_TABLE);
+    assertFails(() -> client.readRow(EVENT.withoutRows()), ErrorCode.UNKNOWN_TABLE);
     assertFails(() -> client.readRow(Orders.createEvent(1, 1, 1)), ErrorCode.UNKNOWN_SHARD);
     reconnectClient(config.withApiKey("invalid"), ClientOptions.DEFAULTS);
     assertFails(() -> client.readRow(EVENT), ErrorCode.UNAUTHENTICATED);

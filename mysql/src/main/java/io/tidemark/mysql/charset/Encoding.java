@@ -1,5 +1,8 @@
 package io.tidemark.mysql.charset;
 
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+
 /** How a character set divides bytes into characters. Immutable. */
 enum Encoding {
   UTF8,
@@ -55,6 +58,36 @@ enum Encoding {
       return FIRST_LONG_CODE + getPairIndex(bits >>> 16) * 1260 + getPairIndex(bits & 0xFFFF);
     }
     return Character.toCodePoint((char) (bits >>> 16), (char) bits);
+  }
+
+  /** Appends the bytes from which {@link #readCode} reads {@code code}. */
+  void writeCode(int code, ByteArrayOutputStream output) {
+    if (this == UTF8 || this == UTF16 || this == UTF16LE) {
+      output.writeBytes(
+          Character.toString(code)
+              .getBytes(
+                  this == UTF8
+                      ? StandardCharsets.UTF_8
+                      : this == UTF16 ? StandardCharsets.UTF_16BE : StandardCharsets.UTF_16LE));
+      return;
+    }
+    int bits = code;
+    int byteCount = this == UTF32 ? 4 : this == UCS2 || code > 0xFF ? 2 : 1;
+    int longCode = code - FIRST_LONG_CODE;
+    if (longCode >= 0 && this == EUC_JP) {
+      bits = 0x8F0000 | longCode;
+      byteCount = 3;
+    } else if (longCode >= 0 && this == GB18030) {
+      bits = (getPair(longCode / 1260) << 16) | getPair(longCode % 1260);
+      byteCount = 4;
+    }
+    while (byteCount-- > 0) {
+      output.write(bits >>> (8 * byteCount));
+    }
+  }
+
+  private static int getPair(int pairIndex) {
+    return ((pairIndex / 10 + 0x81) << 8) | (pairIndex % 10 + '0');
   }
 
   /** Numbers half of a four-byte GB18030 character: a byte from 0x81 and a decimal digit. */

@@ -1,11 +1,14 @@
 package io.tidemark.mysql.decode;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.mysql.binlog.row.ByteCursor;
 import io.tidemark.mysql.binlog.row.ColumnFormat;
 import io.tidemark.mysql.binlog.row.ColumnLayout;
 import io.tidemark.mysql.binlog.row.RowImage;
 import io.tidemark.mysql.binlog.row.TableMap;
 import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.mysql.charset.KeyText;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Row;
@@ -99,7 +102,10 @@ final class ValueDecoder {
 
   private void writeCharacters(ColumnFormat format, byte[] array, int offset, int length) {
     CharacterSet encoding = format.characterSet();
-    if (encoding.isUnchangedInUtf8(array, offset, length)) {
+    if (format.isKey() && !KeyText.isUnchanged(encoding, array, offset, length)) {
+      writer.writeString(
+          KeyText.decodeBytes(encoding, Arrays.copyOfRange(array, offset, offset + length)));
+    } else if (encoding.isUnchangedInUtf8(array, offset, length)) {
       writer.writeUtf8(array, offset, length);
     } else {
       encoding.convertToUtf8(
@@ -131,6 +137,9 @@ final class ValueDecoder {
   private void formatEnum(ColumnFormat format, int memberNumber) {
     if (memberNumber > 0) {
       appendLabel(format, memberNumber - 1);
+    } else if (format.isKey()) {
+      boolean hasEmptyLabel = format.labels().stream().anyMatch(label -> label.length == 0);
+      text.appendBytes(KeyText.formatEnumSuffix(0, hasEmptyLabel).getBytes(UTF_8));
     }
   }
 
@@ -141,6 +150,10 @@ final class ValueDecoder {
         text.appendByte(',');
       }
       appendLabel(format, Long.numberOfTrailingZeros(bits));
+    }
+    if (format.isKey()) {
+      String labels = new String(text.getArray(), 0, text.getLength(), UTF_8);
+      text.appendBytes(KeyText.formatSetSuffix(memberBits, labels).getBytes(UTF_8));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.mysql.query;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.charset.KeyText;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Row;
@@ -12,6 +13,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,11 @@ final class SelectList {
   private final String sql;
   private final int[] resultIndexes;
   private final int columnCount;
+  private final List<ColumnDefinition> columns;
+  private final BitSet emptyLabelColumns = new BitSet();
 
   SelectList(List<ColumnDefinition> columns) {
+    this.columns = columns;
     StringBuilder expressions = new StringBuilder("t.*");
     resultIndexes = new int[columns.size()];
     int visibleIndex = 0;
@@ -40,6 +45,14 @@ final class SelectList {
         // MySQL prints a FLOAT with 6 digits, and a DOUBLE(M,D) with D decimals.
         expressions.append(", CAST(").append(reference).append(" AS DOUBLE)");
         resultIndexes[index] = ++lastIndex;
+      } else if (isKeyText(definition)) {
+        expressions.append(", CAST(").append(reference).append(" AS BINARY)");
+        resultIndexes[index] = ++lastIndex;
+        if (SqlText.hasEmptyLabel(definition)) {
+          emptyLabelColumns.set(index);
+          expressions.append(", CAST(").append(reference).append(" AS UNSIGNED)");
+          lastIndex++;
+        }
       } else if (!definition.isVisible()) {
         expressions.append(", ").append(reference);
         resultIndexes[index] = ++lastIndex;
@@ -47,6 +60,10 @@ final class SelectList {
     }
     sql = expressions.toString();
     columnCount = lastIndex;
+  }
+
+  ColumnDefinition getDefinition(int columnIndex) {
+    return columns.get(columnIndex);
   }
 
   String toSql() {
@@ -62,9 +79,31 @@ final class SelectList {
   Row readRow(ResultSet result, TableSchema schema, RowWriter writer) throws SQLException {
     writer.reset();
     for (int index = 0; index < resultIndexes.length; index++) {
-      writeValue(schema.getColumn(index), result.getBytes(resultIndexes[index]), writer);
+      if (isKeyText(columns.get(index))) {
+        writer.writeString(readKeyText(result, index));
+      } else {
+        writeValue(schema.getColumn(index), result.getBytes(resultIndexes[index]), writer);
+      }
     }
     return writer.toRow(schema);
+  }
+
+  private static boolean isKeyText(ColumnDefinition definition) {
+    return definition.isInPrimaryKey() && definition.column().type().isCollated();
+  }
+
+  private String readKeyText(ResultSet result, int index) throws SQLException {
+    ColumnDefinition definition = columns.get(index);
+    String text =
+        KeyText.decodeBytes(definition.characterSet(), result.getBytes(resultIndexes[index]));
+    if (!emptyLabelColumns.get(index)) {
+      return text;
+    }
+    long number = Long.parseUnsignedLong(decodeNumber(result.getBytes(resultIndexes[index] + 1)));
+    return text
+        + (definition.column().type() == ColumnType.ENUM
+            ? KeyText.formatEnumSuffix(number, true)
+            : KeyText.formatSetSuffix(number, text));
   }
 
   /** Encodes a value as MySQL sent it, bypassing the driver's lossy type conversions. */

@@ -7,10 +7,21 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.ValueReader;
 import java.util.HexFormat;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 
 /** Formats column references and literals. Strings are hexadecimal, so they need no escaping. */
 final class SqlText {
+  private static final Pattern QUOTED_LABEL = Pattern.compile("'(?:[^']|'')*+'");
+
   private SqlText() {}
+
+  /** Returns whether the column is an ENUM or SET with the label '', so two values print alike. */
+  static boolean hasEmptyLabel(ColumnDefinition definition) {
+    return QUOTED_LABEL
+        .matcher(definition.sqlType())
+        .results()
+        .anyMatch(label -> label.group().equals("''"));
+  }
 
   /** Returns a reference to a column of the table with the alias {@code t}. */
   static String formatColumn(ColumnDefinition definition) {

@@ -6,6 +6,7 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -80,7 +81,10 @@ public final class TableReader {
       return List.of();
     }
     try (Statement statement = createStreamingStatement(connection)) {
-      return new KeyLookup(description, maxBytes).readRows(statement, keys);
+      List<Key> normalizedKeys = keys.stream().map(description.getSchema()::normalizeKey).toList();
+      ReadRequest request = ReadRequest.of(description.getSchema().getTable(), normalizedKeys);
+      return new KeyLookup(description, request.keyColumns(), maxBytes)
+          .readRows(statement, request.keys());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.mysql.charset;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.testing.SharedMysqlServer;
@@ -47,6 +48,9 @@ class CharacterSetIT {
             assertThat(characterSet.convertToUtf8(stored, 0, stored.length))
                 .as(() -> HexFormat.of().formatHex(stored))
                 .isEqualTo(expected);
+            String keyText = KeyText.decodeBytes(characterSet, stored);
+            assertThat(KeyText.encodeText(characterSet, new String(keyText.getBytes(UTF_8), UTF_8)))
+                .isEqualTo(stored);
             allStored.writeBytes(stored);
             allExpected.writeBytes(expected);
           });

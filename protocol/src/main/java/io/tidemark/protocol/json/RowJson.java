@@ -9,7 +9,6 @@ import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
-import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.row.ValueKind;
 import io.tidemark.protocol.row.ValueReader;
@@ -19,8 +18,10 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
-import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,21 +80,30 @@ public final class RowJson {
   }
 
   /**
-   * Reads the object at the parser's current (or first) token as a normalized key. The object must
-   * have exactly the primary key columns, in any order. Numbers may be given as strings.
+   * Reads the object at the parser's current (or first) token as a normalized key. Its fields name
+   * the columns, in any order, as {@link TableSchema#resolveKeyColumns} requires. Numbers may be
+   * given as strings.
    */
   public static Key readKey(JsonParser parser, TableSchema schema) throws IOException {
     schema.checkPrimaryKey();
-    RowWriter writer = new RowWriter();
-    for (Object value : readFields(parser, schema, schema.getPrimaryKeyColumns())) {
-      writer.writeObject(value);
+    Map<String, @Nullable Object> fields =
+        readFields(parser, schema, schema.getPrimaryKeyColumns());
+    List<String> names = List.copyOf(fields.keySet());
+    List<Column> columns = schema.resolveKeyColumns(names);
+    if (fields.isEmpty() || fields.containsValue(null)) {
+      throw createFieldException("key is empty or contains NULL", columns);
     }
-    return schema.normalizeKey(writer.toKey());
+    return schema.normalizeKey(Key.fromValues(columns, fields.values()));
   }
 
   /** Reads the object at the parser's current (or first) token, which must have every column. */
   public static Row readRow(JsonParser parser, TableSchema schema) throws IOException {
-    return Row.of(schema, readFields(parser, schema, schema.getColumns()));
+    Map<String, @Nullable Object> fields = readFields(parser, schema, schema.getColumns());
+    List<String> names = schema.getColumns().stream().map(Column::name).toList();
+    if (!fields.keySet().equals(Set.copyOf(names))) {
+      throw createFieldException("row has the fields " + fields.keySet(), schema.getColumns());
+    }
+    return Row.of(schema, names.stream().map(fields::get).toArray());
   }
 
   private static void writeFields(
@@ -156,27 +166,21 @@ public final class RowJson {
     }
   }
 
-  private static @Nullable Object[] readFields(
+  /** Returns the values by field name, with the spelling of {@code schema} for its columns. */
+  private static Map<String, @Nullable Object> readFields(
       JsonParser parser, TableSchema schema, List<Column> columns) throws IOException {
     JsonToken firstToken = parser.hasCurrentToken() ? parser.currentToken() : parser.nextToken();
     if (firstToken != JsonToken.START_OBJECT) {
       throw createFieldException("value is not a JSON object", columns);
     }
-    @Nullable Object[] values = new Object[columns.size()];
-    BitSet presentIndexes = new BitSet();
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      int columnIndex = schema.findColumnIndex(name);
-      int index = columnIndex < 0 ? -1 : columns.indexOf(schema.getColumn(columnIndex));
-      if (index < 0 || presentIndexes.get(index)) {
-        throw createFieldException("field '" + name + "' is unexpected or repeated", columns);
+      int index = schema.findColumnIndex(name);
+      Column column = index < 0 ? Column.of(name, ColumnType.TEXT) : schema.getColumn(index);
+      if (values.containsKey(column.name())) {
+        throw createFieldException("field '" + name + "' is repeated", columns);
       }
-      presentIndexes.set(index);
-      values[index] = readValue(parser, columns.get(index));
-    }
-    int missingIndex = presentIndexes.nextClearBit(0);
-    if (missingIndex < columns.size()) {
-      throw createFieldException(
-          "field '" + columns.get(missingIndex).name() + "' is missing", columns);
+      values.put(column.name(), readValue(parser, column));
     }
     return values;
   }

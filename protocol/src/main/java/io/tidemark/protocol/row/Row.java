@@ -69,7 +69,7 @@ public final class Row extends EncodedValues {
       }
       reader.copyValue(writer);
     }
-    return writer.toKey();
+    return Key.wrap(writer.toByteArray(), schema.getPrimaryKeyNames());
   }
 
   /** Returns whether column {@code index} is SQL NULL. */

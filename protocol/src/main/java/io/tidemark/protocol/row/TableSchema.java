@@ -1,5 +1,7 @@
 package io.tidemark.protocol.row;
 
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -8,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The columns and primary key of a table at one time. Immutable. */
@@ -18,6 +21,7 @@ public final class TableSchema {
   private final List<Column> columns;
   private final List<Integer> primaryKeyIndexes;
   private final List<Column> primaryKeyColumns;
+  private final List<String> primaryKeyNames;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final byte[] encoded;
   private final long fingerprint;
@@ -38,6 +42,7 @@ public final class TableSchema {
     this.columns = List.copyOf(columns);
     this.primaryKeyIndexes = List.copyOf(primaryKeyIndexes);
     this.primaryKeyColumns = primaryKeyIndexes.stream().map(columns::get).toList();
+    this.primaryKeyNames = List.copyOf(primaryKeyColumns.stream().map(Column::name).toList());
     for (int index = 0; index < columns.size(); index++) {
       indexesByName.put(columns.get(index).name(), index);
     }
@@ -107,6 +112,45 @@ public final class TableSchema {
     return primaryKeyColumns;
   }
 
+  /** Returns the names of the primary key columns, in key order. */
+  public List<String> getPrimaryKeyNames() {
+    return primaryKeyNames;
+  }
+
+  /** Returns whether a key with these {@link Key#getColumnNames} has the primary key's layout. */
+  public boolean matchesPrimaryKey(List<String> columnNames) {
+    return columnNames.isEmpty() || columnNames.equals(primaryKeyNames);
+  }
+
+  /**
+   * Returns the columns of a key with these {@link Key#getColumnNames}. They can be those of an
+   * earlier primary key that has since been reordered, extended or shortened.
+   *
+   * @throws TidemarkException with {@link ErrorCode#KEY_MISMATCH} for any other columns
+   */
+  public List<Column> resolveKeyColumns(List<String> columnNames) {
+    if (matchesPrimaryKey(columnNames)) {
+      checkPrimaryKey();
+      return primaryKeyColumns;
+    }
+    List<Integer> indexes = columnNames.stream().map(this::findColumnIndex).distinct().toList();
+    if (!hasPrimaryKey()
+        || indexes.contains(-1)
+        || indexes.size() < columnNames.size()
+        || !(indexes.containsAll(primaryKeyIndexes) || primaryKeyIndexes.containsAll(indexes))) {
+      throw createKeyMismatchError(columnNames, "they identify no row");
+    }
+    return indexes.stream().map(columns::get).toList();
+  }
+
+  /** Returns the error for a key of {@code columnNames} that does not fit this schema. */
+  public TidemarkException createKeyMismatchError(List<String> columnNames, String reason) {
+    return TidemarkException.of(
+        ErrorCode.KEY_MISMATCH,
+        "cannot read %s, whose primary key is %s, by the columns %s: %s"
+            .formatted(table, primaryKeyNames, columnNames, reason));
+  }
+
   /** Returns the first 64 bits of the SHA-256 hash of {@link #toByteArray}. */
   public long getFingerprint() {
     return fingerprint;
@@ -114,19 +158,36 @@ public final class TableSchema {
 
   /**
    * Validates a key from a client and converts its values to the form in which rows hold them, such
-   * as the integer 5 to 5.00 for a DECIMAL(4,2) column. Collations are not applied.
+   * as the integer 5 to 5.00 for a DECIMAL(4,2) column. Collations are not applied. A key that
+   * names the primary key columns is put in their order.
    *
    * @throws IllegalArgumentException if the table has no primary key, or {@code key} is malformed,
    *     contains NULL or does not match the key columns in number or type
+   * @throws TidemarkException with {@link ErrorCode#KEY_MISMATCH} instead, if {@code key} has names
    */
   public Key normalizeKey(Key key) {
-    checkPrimaryKey();
+    List<String> names = key.getColumnNames();
+    if (names.isEmpty()) {
+      return normalizeValues(key);
+    }
+    try {
+      Key ordered = Objects.requireNonNullElse(key.reorderColumns(primaryKeyNames), key);
+      return normalizeValues(ordered);
+    } catch (IllegalArgumentException e) {
+      throw createKeyMismatchError(names, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Key normalizeValues(Key key) {
+    List<Column> keyColumns = resolveKeyColumns(key.getColumnNames());
     for (ValueReader reader = key.openReader(); reader.hasNext(); ) {
       if (reader.next() == ValueKind.NULL) {
         throw new IllegalArgumentException("key for table " + table + " contains NULL");
       }
     }
-    return ValueNormalizer.normalizeValues(primaryKeyColumns, key.openReader()).toKey();
+    return Key.wrap(
+        ValueNormalizer.normalizeValues(keyColumns, key.openReader()).toByteArray(),
+        key.getColumnNames());
   }
 
   /** Throws {@link IllegalArgumentException} if the table has no primary key. */

@@ -4,4 +4,7 @@ package io.tidemark.protocol.wire;
  * An extension of the binary protocol. A side uses one only if the other side's {@link
  * Capabilities} have it. The constant's name is transmitted, so it must never change. Immutable.
  */
-public enum Capability {}
+public enum Capability {
+  /** The server accepts the key columns of a {@link Message.DefineTable}. */
+  KEY_COLUMNS,
+}

@@ -115,7 +115,7 @@ public final class EventCodec {
       return new ChangeEvent(token, operation, table, null, null, null, null, ddl, transaction);
     }
     TableSchema schema = schemas.getSchema(input.readLong());
-    Key key = (flags & HAS_KEY) == 0 ? null : Fields.readKey(input);
+    Key key = (flags & HAS_KEY) == 0 ? null : Fields.readKey(input, schema);
     Row before = (flags & HAS_BEFORE) == 0 ? null : Fields.sliceRow(input, schema, input.readInt());
     Row after = (flags & HAS_AFTER) == 0 ? null : Fields.sliceRow(input, schema, input.readInt());
     return new ChangeEvent(

@@ -56,9 +56,8 @@ final class Fields {
   }
 
   /** Copies the key, because consumers keep keys in maps and a slice would retain its frame. */
-  static Key readKey(ByteBuf input) {
-    byte[] bytes = readBytes(input);
-    return Key.wrap(bytes, 0, bytes.length);
+  static Key readKey(ByteBuf input, TableSchema schema) {
+    return Key.wrap(readBytes(input), schema.getPrimaryKeyNames());
   }
 
   static Row sliceRow(ByteBuf input, TableSchema schema, int length) {

@@ -75,8 +75,12 @@ public sealed interface Message {
   /** Ends a subscription without a response. An unknown id is ignored. */
   record Cancel(int id) implements Message {}
 
-  /** Binds or rebinds {@code tableId} for this connection's later READ frames. */
-  record DefineTable(int tableId, TableName table) implements Message {
+  /**
+   * Binds or rebinds {@code tableId} for this connection's later READ frames.
+   *
+   * @param keyColumns as in {@link ReadRequest}; empty without {@link Capability#KEY_COLUMNS}
+   */
+  record DefineTable(int tableId, TableName table, List<String> keyColumns) implements Message {
     /** Table ids are less than this value. */
     public static final int TABLE_ID_LIMIT = 1024;
 
@@ -85,6 +89,12 @@ public sealed interface Message {
       if (tableId < 0 || tableId >= TABLE_ID_LIMIT) {
         throw new IllegalArgumentException("tableId " + tableId + " is out of range");
       }
+      ReadRequest.checkKeyColumns(keyColumns);
+    }
+
+    /** Binds {@code tableId} for keys without column names. */
+    public DefineTable(int tableId, TableName table) {
+      this(tableId, table, List.of());
     }
   }
 

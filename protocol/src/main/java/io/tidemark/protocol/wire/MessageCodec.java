@@ -23,6 +23,9 @@ import java.util.Set;
 
 /** Encodes and decodes control frames. Stateless and thread-safe. */
 public final class MessageCodec {
+  /** The tag of a DEFINE_TABLE option that names the next key column. */
+  private static final byte KEY_COLUMN_TAG = 1;
+
   private MessageCodec() {}
 
   /** Appends {@code message} as one complete frame. */
@@ -57,8 +60,7 @@ public final class MessageCodec {
       case FrameType.SUBSCRIBE -> readSubscribe(id, input);
       case FrameType.CREDIT -> new Message.Credit(id, input.readInt());
       case FrameType.CANCEL -> new Message.Cancel(id);
-      case FrameType.DEFINE_TABLE ->
-          new Message.DefineTable(input.readUnsignedShort(), Fields.readTable(input));
+      case FrameType.DEFINE_TABLE -> readDefineTable(input);
       case FrameType.WAIT_FOR_TOKEN ->
           new Message.WaitForToken(id, readToken(input), input.readInt());
       case FrameType.WAIT_FOR_GTID ->
@@ -88,6 +90,20 @@ public final class MessageCodec {
       names.add(readString(input));
     }
     return new Message.Announce(new Capabilities(names));
+  }
+
+  private static Message readDefineTable(ByteBuf input) {
+    int tableId = input.readUnsignedShort();
+    TableName table = Fields.readTable(input);
+    List<String> keyColumns = new ArrayList<>();
+    while (input.isReadable()) {
+      byte tag = input.readByte();
+      if (tag != KEY_COLUMN_TAG) {
+        throw Fields.createMalformedError("unknown DEFINE_TABLE option " + tag);
+      }
+      keyColumns.add(readString(input));
+    }
+    return new Message.DefineTable(tableId, table, List.copyOf(keyColumns));
   }
 
   private static Message readSubscribe(int id, ByteBuf input) {
@@ -128,6 +144,7 @@ public final class MessageCodec {
     } else if (message instanceof Message.DefineTable definition) {
       output.writeShort(definition.tableId());
       Fields.writeTable(output, definition.table());
+      definition.keyColumns().forEach(name -> writeString(output.writeByte(KEY_COLUMN_TAG), name));
       return FrameType.DEFINE_TABLE;
     } else if (message instanceof Message.WaitForToken wait) {
       writeToken(output, wait.token());

@@ -3,9 +3,11 @@ package io.tidemark.protocol.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
@@ -81,9 +83,11 @@ class RowJsonTest {
   void rejectsInvalidKeys() {
     assertRejected("7", "not a JSON object");
     assertRejected("{\"id\": 7", "not valid JSON");
-    assertRejected("{\"id\": 7}", "field 'hash' is missing");
-    assertRejected("{\"id\": 7, \"id\": 8}", "field 'id' is unexpected or repeated");
-    assertRejected("{\"note\": \"\"}", "expected the fields [id, hash]");
+    assertRejected("{}", "expected the fields [id, hash]");
+    assertRejected("{\"id\": 7, \"id\": 8}", "field 'id' is repeated");
+    assertThatThrownBy(() -> RowJson.parseKey("{\"note\": \"\"}", SCHEMA))
+        .isInstanceOf(TidemarkException.class)
+        .hasMessageContaining("primary key is [id, hash]");
     assertRejected("{\"id\": [7]}", "must be a number or a string");
     assertRejected("{\"id\": 7, \"hash\": \"*\"}", "not valid base64");
     assertRejected("{\"id\": null, \"hash\": \"\"}", "contains NULL");

@@ -24,13 +24,13 @@ final class ConnectionReads {
     private final int id;
     private final ShardReader reader;
 
-    WaitingRead(ReadFrames frames, ShardReader reader, TableName table) {
+    WaitingRead(ReadFrames frames, ShardReader reader, Message.DefineTable definition) {
       super(
           ConnectionReads.this.principal,
           frames.getPosition(),
           frames.getTimeoutMs(),
-          table,
-          frames.copyKeys());
+          definition.table(),
+          frames.copyKeys(definition.keyColumns()));
       this.id = frames.getId();
       this.reader = reader;
     }
@@ -57,7 +57,7 @@ final class ConnectionReads {
   private final ClientConnection connection;
   private final ConnectionGroup group;
   private final Principal principal;
-  private final IntObjectMap<TableName> tablesById = new IntObjectHashMap<>();
+  private final IntObjectMap<Message.DefineTable> tablesById = new IntObjectHashMap<>();
 
   ConnectionReads(ClientConnection connection, ConnectionGroup group, Principal principal) {
     this.connection = connection;
@@ -77,7 +77,10 @@ final class ConnectionReads {
     TableName name = definition.table();
     tablesById.put(
         definition.tableId(),
-        new TableName(truncateIdentifier(name.database()), truncateIdentifier(name.table())));
+        new Message.DefineTable(
+            definition.tableId(),
+            new TableName(truncateIdentifier(name.database()), truncateIdentifier(name.table())),
+            definition.keyColumns()));
   }
 
   /**
@@ -102,11 +105,11 @@ final class ConnectionReads {
   private void answerBatch(ReadFrames frames) {
     ShardReader reader = null;
     ReadDispatcher dispatcher;
-    TableName table;
+    Message.DefineTable definition;
     try {
       dispatcher = group.getDispatcher(frames.getShard());
       reader = dispatcher.getReader();
-      table = getTable(frames.getTableId());
+      definition = getDefinition(frames.getTableId());
       reader.checkToken(frames.getHistoryId(), frames.getShard());
     } catch (TidemarkException e) {
       do {
@@ -114,15 +117,19 @@ final class ConnectionReads {
       } while (frames.consumeFrame() && !connection.checkCongestion());
       return;
     }
-    try (ReadBatch batch = new ReadBatch(reader, table, frames.lookup)) {
+    frames.lookup.setKeyColumns(definition.keyColumns());
+    try (ReadBatch batch = new ReadBatch(reader, definition.table(), frames.lookup)) {
       do {
-        answerRead(frames, batch, table, dispatcher);
+        answerRead(frames, batch, definition, dispatcher);
       } while (frames.consumeFrame() && !connection.checkCongestion());
     }
   }
 
   private void answerRead(
-      ReadFrames frames, ReadBatch batch, TableName table, ReadDispatcher dispatcher) {
+      ReadFrames frames,
+      ReadBatch batch,
+      Message.DefineTable definition,
+      ReadDispatcher dispatcher) {
     ShardReader reader = dispatcher.getReader();
     try {
       int keyCount = frames.getKeyCount();
@@ -131,7 +138,7 @@ final class ConnectionReads {
       if (rows != null) {
         connection.sendRows(frames.getId(), rows);
       } else {
-        dispatcher.submitRequest(new WaitingRead(frames, reader, table));
+        dispatcher.submitRequest(new WaitingRead(frames, reader, definition));
       }
     } catch (TidemarkException e) {
       failRead(frames.getId(), reader, e);
@@ -145,14 +152,14 @@ final class ConnectionReads {
     connection.sendFailure(id, error);
   }
 
-  private TableName getTable(int tableId) {
-    TableName table = tablesById.get(tableId);
-    if (table == null) {
+  private Message.DefineTable getDefinition(int tableId) {
+    Message.DefineTable definition = tablesById.get(tableId);
+    if (definition == null) {
       throw TidemarkException.of(
           ErrorCode.INVALID_REQUEST, "table id " + tableId + " is not defined");
     }
-    ShardReader.checkPermission(principal, table);
-    return table;
+    ShardReader.checkPermission(principal, definition.table());
+    return definition;
   }
 
   private static String truncateIdentifier(String identifier) {

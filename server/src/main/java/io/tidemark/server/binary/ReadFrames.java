@@ -96,7 +96,9 @@ final class ReadFrames {
     return ReadRequestCodec.getKeyCount(bytes, frameIndex);
   }
 
-  List<Key> copyKeys() {
-    return ReadRequestCodec.copyKeys(bytes, frameIndex);
+  List<Key> copyKeys(List<String> keyColumns) {
+    List<Key> keys = ReadRequestCodec.copyKeys(bytes, frameIndex);
+    keys.replaceAll(key -> key.withColumnNames(keyColumns));
+    return keys;
   }
 }

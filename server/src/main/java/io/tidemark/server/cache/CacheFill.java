@@ -62,6 +62,7 @@ public final class CacheFill {
         Key key = keys.get(index);
         Row row = loaded.rows()[index];
         if (unchangedKeys.contains(key)
+            && schema.matchesPrimaryKey(key.getColumnNames())
             && key.equals(row == null ? schema.normalizeKey(key) : row.getKey())) {
           store.putImage(new RowImage(schema, key, row, loaded.cachePolicy()));
         }

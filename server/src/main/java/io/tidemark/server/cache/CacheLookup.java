@@ -48,13 +48,24 @@ public final class CacheLookup implements EncodedRows {
   /** The sum of the prefetched values. Storing it keeps the compiler from removing the loads. */
   long prefetchChecksum;
 
+  List<String> keyColumns = List.of();
+
   private int firstSelectedIndex;
   private int selectedCount;
 
+  /** Returns the lookup of {@code keys}, which all have the same column names. */
   public static CacheLookup of(List<Key> keys) {
     CacheLookup lookup = new CacheLookup();
+    if (!keys.isEmpty()) {
+      lookup.setKeyColumns(keys.get(0).getColumnNames());
+    }
     keys.forEach(key -> lookup.addKey(key.getArray(), key.getOffset(), key.getLength()));
     return lookup;
+  }
+
+  /** Sets the keys' column names. Every key misses unless they match the cached primary key. */
+  public void setKeyColumns(List<String> keyColumns) {
+    this.keyColumns = keyColumns;
   }
 
   /** Adds an encoded key, which must not change until {@link #clear}. */

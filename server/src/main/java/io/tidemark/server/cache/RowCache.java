@@ -85,6 +85,9 @@ public final class RowCache implements VisibilityObserver {
   private void lookUpKeysUnlocked(TableName table, CacheLookup lookup) {
     lookup.position = position;
     store.lookUpKeys(table, lookup);
+    if (lookup.schema != null && !lookup.schema.matchesPrimaryKey(lookup.keyColumns)) {
+      lookup.schema = null;
+    }
   }
 
   @Override

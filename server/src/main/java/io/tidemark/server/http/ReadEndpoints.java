@@ -12,6 +12,7 @@ import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.read.ReadService;
 import io.tidemark.server.watermark.QuarantinedException;
 import java.io.IOException;
@@ -170,7 +171,7 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         keys.add(RowJson.readKey(parser, schema));
       }
-      return keys;
+      return ReadRequest.of(schema.getTable(), keys).keys();
     } catch (IOException | IllegalArgumentException e) {
       throw ApiRequest.createInvalidError("keys[" + keys.size() + "]: " + e.getMessage());
     }

@@ -2,8 +2,8 @@ package io.tidemark.server.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayDeque;
@@ -29,18 +29,15 @@ final class QueryQueue {
    */
   private static final int MAX_QUEUE_LENGTH_PER_CONNECTION = 3 * MAX_BATCH_KEYS;
 
-  /** What a query reads. */
-  record Selection(TableName table, List<Key> keys) {
-    int getWeight() {
-      return Math.max(1, keys.size());
+  private record QueueId(Principal principal, TableName table, List<String> keyColumns) {
+    QueueId(Principal principal, ReadRequest request) {
+      this(principal, request.table(), request.keyColumns());
     }
   }
 
-  private record QueueId(Principal principal, TableName table) {}
-
-  /** One selection and the requests that wait for its result. */
+  /** One read request and the requests that wait for its result. */
   static final class Query {
-    final Selection selection;
+    final ReadRequest request;
     final Principal principal;
     final Queue<QueryScheduler.Callback> callbacks = new ArrayDeque<>(1);
 
@@ -55,17 +52,17 @@ final class QueryQueue {
     /** Whether the query must run alone, because a batch that included it was invalid. */
     boolean isIsolated;
 
-    private Query(Selection selection, Principal principal) {
-      this.selection = selection;
+    private Query(ReadRequest request, Principal principal) {
+      this.request = request;
       this.principal = principal;
     }
 
     private QueueId getQueueId() {
-      return new QueueId(principal, selection.table());
+      return new QueueId(principal, request);
     }
   }
 
-  private final Map<Selection, Query> joinableQueries = new HashMap<>();
+  private final Map<ReadRequest, Query> joinableQueries = new HashMap<>();
   private final Map<QueueId, Queue<Query>> queues = new LinkedHashMap<>();
   private final FairLimit keyLimit;
 
@@ -75,17 +72,17 @@ final class QueryQueue {
 
   /** Returns a query that reads {@code minPosition} or later, or null if the queue is full. */
   @Nullable Query findOrAddQuery(
-      Principal principal, Selection selection, long minPosition, int concurrency) {
-    Query query = joinableQueries.get(selection);
+      Principal principal, ReadRequest request, long minPosition, int concurrency) {
+    Query query = joinableQueries.get(request);
     // A running query may have taken its snapshot before minPosition became visible.
     if (query == null || (query.isRunning && query.startPosition < minPosition)) {
-      Queue<Query> queue = queues.get(new QueueId(principal, selection.table()));
+      Queue<Query> queue = queues.get(new QueueId(principal, request));
       if ((queue != null && queue.size() / concurrency >= MAX_QUEUE_LENGTH_PER_CONNECTION)
-          || !keyLimit.tryAcquire(principal, selection.getWeight())) {
+          || !keyLimit.tryAcquire(principal, getWeight(request))) {
         return null;
       }
-      query = new Query(selection, principal);
-      joinableQueries.put(selection, query);
+      query = new Query(request, principal);
+      joinableQueries.put(request, query);
       enqueueQuery(query);
     }
     query.minPosition = Math.max(query.minPosition, minPosition);
@@ -99,8 +96,8 @@ final class QueryQueue {
 
   /** Removes a query that has left its queue. */
   void removeQuery(Query query) {
-    joinableQueries.remove(query.selection, query);
-    keyLimit.release(query.principal, query.selection.getWeight());
+    joinableQueries.remove(query.request, query);
+    keyLimit.release(query.principal, getWeight(query.request));
   }
 
   boolean hasQueuedQuery() {
@@ -116,11 +113,11 @@ final class QueryQueue {
    * the queries that no request waits for, so the result can be empty.
    */
   List<Query> takeBatch(long startPosition) {
-    TableName table = queues.keySet().iterator().next().table();
+    QueueId firstId = queues.keySet().iterator().next();
     List<Query> batch = new ArrayList<>();
     int keyCount = 0;
     for (QueueId id : List.copyOf(queues.keySet())) {
-      if (!id.table().equals(table)) {
+      if (!id.table().equals(firstId.table()) || !id.keyColumns().equals(firstId.keyColumns())) {
         continue;
       }
       Queue<Query> queue = requireNonNull(queues.get(id));
@@ -133,7 +130,7 @@ final class QueryQueue {
         }
         query.isRunning = true;
         query.startPosition = startPosition;
-        keyCount += query.selection.getWeight();
+        keyCount += getWeight(query.request);
         batch.add(query);
       }
       if (queue.size() < previousLength) {
@@ -147,7 +144,7 @@ final class QueryQueue {
     return batch.isEmpty()
         || (!query.isIsolated
             && !batch.get(0).isIsolated
-            && keyCount + query.selection.getWeight() <= MAX_BATCH_KEYS);
+            && keyCount + getWeight(query.request) <= MAX_BATCH_KEYS);
   }
 
   private void moveQueueToEnd(QueueId id, Queue<Query> queue) {
@@ -155,5 +152,9 @@ final class QueryQueue {
     if (!queue.isEmpty()) {
       queues.put(id, queue);
     }
+  }
+
+  private static int getWeight(ReadRequest request) {
+    return Math.max(1, request.keys().size());
   }
 }

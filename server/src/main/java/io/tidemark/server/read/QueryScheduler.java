@@ -7,11 +7,11 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.CacheFill;
 import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.read.QueryQueue.Query;
-import io.tidemark.server.read.QueryQueue.Selection;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermark;
 import java.util.LinkedHashMap;
@@ -82,7 +82,8 @@ public final class QueryScheduler {
     Query query;
     boolean canStartBatch;
     synchronized (this) {
-      query = queue.findOrAddQuery(principal, new Selection(table, keys), minPosition, concurrency);
+      query =
+          queue.findOrAddQuery(principal, ReadRequest.of(table, keys), minPosition, concurrency);
       if (query == null) {
         throw TidemarkException.of(
             ErrorCode.OVERLOADED,
@@ -142,10 +143,10 @@ public final class QueryScheduler {
   private void startBatch(List<Query> batch) {
     Map<Key, Integer> indexesByKey = new LinkedHashMap<>(2 * batch.size());
     for (Query query : batch) {
-      query.selection.keys().forEach(key -> indexesByKey.putIfAbsent(key, indexesByKey.size()));
+      query.request.keys().forEach(key -> indexesByKey.putIfAbsent(key, indexesByKey.size()));
     }
     CacheFill fill =
-        cache.beginFill(batch.get(0).selection.table(), List.copyOf(indexesByKey.keySet()));
+        cache.beginFill(batch.get(0).request.table(), List.copyOf(indexesByKey.keySet()));
     loadRows(fill)
         .whenComplete(
             (rows, failure) -> {
@@ -158,7 +159,7 @@ public final class QueryScheduler {
               } else {
                 removeQueries(batch);
                 for (Query query : batch) {
-                  RowSet selected = selectRows(rows, query.selection.keys(), indexesByKey);
+                  RowSet selected = selectRows(rows, query.request.keys(), indexesByKey);
                   query.callbacks.forEach(callback -> callback.onLoaded(selected, null));
                 }
               }
@@ -188,6 +189,7 @@ public final class QueryScheduler {
   private void failBatch(List<Query> batch, TidemarkException error) {
     boolean mayConcernOneQuery =
         error.getCode() == ErrorCode.INVALID_REQUEST
+            || error.getCode() == ErrorCode.KEY_MISMATCH
             || error.getCode() == ErrorCode.REQUEST_TOO_LARGE;
     if (mayConcernOneQuery && batch.size() > 1) {
       batch.forEach(this::retryAlone);

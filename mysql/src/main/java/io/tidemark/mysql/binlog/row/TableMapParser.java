@@ -14,10 +14,12 @@ import static io.tidemark.protocol.row.ColumnType.TEXT;
 import static io.tidemark.protocol.row.ColumnType.TINYINT;
 import static io.tidemark.protocol.row.ColumnType.VARCHAR;
 import static io.tidemark.protocol.row.ColumnType.YEAR;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.mysql.charset.KeyText;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
@@ -116,7 +118,12 @@ public final class TableMapParser {
       case ENUM_LABELS -> readLabels(field, ENUM);
       case SIMPLE_PRIMARY_KEY, PRIMARY_KEY_WITH_PREFIX -> {
         while (field.hasRemaining()) {
-          primaryKeyIndexes.add(field.readPackedInteger());
+          int index = field.readPackedInteger();
+          if (index >= columns.size()) {
+            throw new IllegalArgumentException("primary key index " + index + " is out of range");
+          }
+          primaryKeyIndexes.add(index);
+          columns.get(index).isKey = true;
           if (fieldType == PRIMARY_KEY_WITH_PREFIX) {
             field.readPackedInteger(); // A key holds the whole value, which is unique too.
           }
@@ -192,6 +199,7 @@ public final class TableMapParser {
   }
 
   private static final class ColumnBuilder {
+    private boolean isKey;
     final ColumnLayout layout;
     final boolean isNullable;
     final List<byte[]> labels = new ArrayList<>();
@@ -219,8 +227,14 @@ public final class TableMapParser {
               precision,
               layout.scale());
       List<byte[]> utf8Labels =
-          labels.stream().map(label -> encoding.convertToUtf8(label, 0, label.length)).toList();
-      return new ColumnFormat(column, layout, encoding, utf8Labels);
+          labels.stream()
+              .map(
+                  label ->
+                      isKey
+                          ? KeyText.decodeBytes(encoding, label).getBytes(UTF_8)
+                          : encoding.convertToUtf8(label, 0, label.length))
+              .toList();
+      return new ColumnFormat(column, layout, encoding, utf8Labels, isKey);
     }
 
     private static ColumnType getBinaryVariant(ColumnType type) {

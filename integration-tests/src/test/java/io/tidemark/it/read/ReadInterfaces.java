@@ -1,0 +1,97 @@
+package io.tidemark.it.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Gateways;
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A cluster of two shards with a gateway, and every way to read shard 0. Not thread-safe. */
+final class ReadInterfaces implements AutoCloseable {
+  /** A node that answers for shard 0, and one that forwards to it. */
+  static final List<String> HTTP_NODES = List.of("s0-b", "s1-b");
+
+  final TestCluster cluster = TestCluster.start(2);
+  final List<ClientConfig> configs;
+  final List<TidemarkClient> clients;
+  private final Process gateway;
+
+  ReadInterfaces() throws Exception {
+    String address = "127.0.0.1:" + TestPorts.reservePort();
+    gateway =
+        Gateways.createProcessBuilder(
+                cluster, address, cluster.getDirectory().resolve("gateway.log"))
+            .start();
+    ClientConfig direct = cluster.getClientConfig();
+    configs =
+        List.of(direct, direct.withGateways(List.of(new ClientConfig.Gateway(address, false))));
+    cluster.waitUntil("the gateway serves", () -> Gateways.isAuthenticated(configs.get(1)));
+    clients = configs.stream().map(TidemarkClient::connect).toList();
+    cluster.executeSql(0, "CREATE DATABASE shop");
+  }
+
+  /** Runs {@code statements} in the database {@code shop}, and returns a token that covers them. */
+  Token executeSql(String... statements) throws Exception {
+    cluster.executeSql(
+        0, Stream.concat(Stream.of("USE shop"), Stream.of(statements)).toArray(String[]::new));
+    return cluster.getCommitToken(clients.get(0), 0);
+  }
+
+  /** Returns the first {@code count} events of {@code table} that have {@code operation}. */
+  static List<ChangeEvent> takeEvents(
+      TidemarkClient client, String table, StartPosition start, Operation operation, int count)
+      throws InterruptedException {
+    try (Subscription subscription =
+        client.subscribe(SubscriptionRequest.builder().shard(0).table(table).from(start).build())) {
+      List<ChangeEvent> events = new ArrayList<>();
+      while (events.size() < count) {
+        subscription.poll(TestCluster.TIMEOUT).stream()
+            .filter(event -> event.operation() == operation)
+            .forEach(events::add);
+      }
+      return events.subList(0, count);
+    }
+  }
+
+  /** Like {@link #takeEvents}, over HTTP. */
+  List<JsonNode> takeJsonEvents(
+      String node, String table, String from, Operation operation, int count) throws Exception {
+    try (var stream =
+        HttpEventStream.open(cluster, node, "shard=0&table=" + table + "&from=" + from)) {
+      List<JsonNode> events = new ArrayList<>();
+      while (events.size() < count) {
+        JsonNode event = stream.readEvent();
+        if (event.get("op").asText().equals(operation.getJsonName())) {
+          events.add(event);
+        }
+      }
+      return events;
+    }
+  }
+
+  JsonNode readOverHttp(String node, String token, String table, String keyJson) throws Exception {
+    String body =
+        "{\"token\": \"%s\", \"table\": \"%s\", \"keys\": [%s]}".formatted(token, table, keyJson);
+    return Json.MAPPER.readTree(cluster.postJson(node, "/v1/read", body).body());
+  }
+
+  @Override
+  public void close() throws IOException {
+    clients.forEach(TidemarkClient::close);
+    gateway.destroyForcibly();
+    cluster.close();
+  }
+}
