@@ -32,3 +32,6 @@ A list of 15 variables missed `event_scheduler` and `group_concat_max_len`.
 The temporary server installs the source's plugins and components first. That finds missing libraries, and gives their variables real values.
 `validate_password` made the creation of the generated accounts fail. It is no obstacle now: the temporary server relaxes the policy, and
 new passwords have all four character classes, so that they can also be rotated under it.
+
+A wrong guess: that the nodes' `rpl_semi_sync_source` would win over an installed `rpl_semi_sync_master`. On 8.4.2 the adoption
+succeeded, and then no node could start. The copy now loses its installed semi-synchronous plugins.

@@ -86,6 +86,7 @@ class AdoptionIT {
         "CREATE USER reports@'app.example', cron@localhost, office@'10.0.0.0/8'",
         "CREATE USER partner REQUIRE X509",
         "INSTALL COMPONENT 'file://component_validate_password'",
+        "INSTALL PLUGIN rpl_semi_sync_master SONAME 'semisync_master.so'",
         "INSTALL PLUGIN mysql_no_login SONAME 'mysql_no_login.so'",
         "CREATE USER owner IDENTIFIED WITH mysql_no_login",
         "SET GLOBAL event_scheduler = OFF, GLOBAL group_concat_max_len = 99999",

@@ -217,6 +217,7 @@ public final class Adoption implements AutoCloseable {
       throw new SQLException("the source changed during the copy: " + obstacles.get(0));
     }
     copy.execute("SET sql_log_bin = OFF");
+    PluginCheck.removeSemiSyncPlugins(copy);
     for (ReservedPrivileges.Grant grant : ReservedPrivileges.findGrants(copy)) {
       progress.accept("In the copy: " + grant.toRevokeStatement());
       copy.execute(grant.toRevokeStatement());

@@ -14,17 +14,20 @@ import java.util.TreeSet;
  * thread-safe.
  */
 record PluginCheck(SqlRunner source, SqlRunner target, Findings findings) {
-  /** Conflicts with the nodes' {@code rpl_semi_sync_source}, which loads first. */
-  private static final String DEPRECATED_SEMI_SYNC_PLUGIN = "rpl_semi_sync_master";
+  private static final String SEMI_SYNC_PREFIX = "rpl_semi_sync_";
+
+  /** An installed {@code rpl_semi_sync_master} would keep the nodes' own plugin from loading. */
+  static void removeSemiSyncPlugins(SqlRunner copy) throws SQLException {
+    copy.execute("DELETE FROM mysql.plugin WHERE name LIKE ?", SEMI_SYNC_PREFIX + "%");
+  }
 
   void run() throws SQLException {
     List<String> targetPlugins = target.listActivePlugins();
     Set<String> missingPlugins = new TreeSet<>(source.listActivePlugins());
-    missingPlugins.removeIf(
-        name -> targetPlugins.contains(name) || name.equals(DEPRECATED_SEMI_SYNC_PLUGIN));
+    targetPlugins.forEach(missingPlugins::remove);
     for (AdminSession.ResultRow plugin : source.execute("SELECT name, dl FROM mysql.plugin")) {
       String name = plugin.get("name");
-      if (missingPlugins.removeIf(name::equalsIgnoreCase)) {
+      if (!name.startsWith(SEMI_SYNC_PREFIX) && missingPlugins.removeIf(name::equalsIgnoreCase)) {
         installOnTarget(
             "PLUGIN " + quoteIdentifier(name),
             "INSTALL PLUGIN " + quoteIdentifier(name) + " SONAME ?",
@@ -34,7 +37,7 @@ record PluginCheck(SqlRunner source, SqlRunner target, Findings findings) {
     for (String name : missingPlugins) {
       String problem = "Plugin " + name + " is active, but the nodes would not load it";
       // AccountCheck names the accounts that need an authentication plugin.
-      if (name.matches("mysqlx.*|rpl_semi_sync_.*|mysql_native_password")) {
+      if (name.startsWith(SEMI_SYNC_PREFIX) || name.matches("mysqlx.*|mysql_native_password")) {
         findings.addChange(problem);
       } else {
         findings.addObstacleUnlessAccepted(

@@ -25,7 +25,14 @@ public final class Restore {
     try (StagingServer staging = new StagingServer(nodeConfig, dataDirectory.resolveSibling(""))) {
       progress.accept("Copying " + backup.directory() + " ...");
       backup.copyTo(staging.getCopyDirectory());
-      staging.startOnCopy();
+      try {
+        staging.startOnCopy();
+      } catch (IOException e) {
+        throw backup.manifest() != null
+            ? e
+            : new IOException(
+                "MySQL cannot open the backup, which may be damaged: " + e.getMessage(), e);
+      }
       rollBackPreparedTransactions(staging, progress);
       GtidSet executed = GtidSet.parse(staging.getSql().readVariable("gtid_executed"));
       BackupManifest manifest = backup.manifest();
