@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.Capabilities;
@@ -57,6 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   private final Message.Hello hello;
   private final Listener listener;
   private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
+  private final IntObjectMap<Token> historyTokensByShard = new IntObjectHashMap<>();
   private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
   private final Map<TableName, Message.DefineTable> tableDefinitions = new HashMap<>();
   private final FrameAssembler assembler;
@@ -218,6 +221,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
     closeAsUnavailable(cause.toString());
   }
 
+  /** Returns a token with the history of a read's result: the request's, or a later fork of it. */
+  Token selectHistory(Token requestToken) {
+    Token noticed = historyTokensByShard.get(requestToken.shard());
+    return noticed != null && noticed.isAfter(requestToken) ? noticed : requestToken;
+  }
+
   private void handleFrame(ByteBuf frame) {
     byte type = Frames.getType(frame, 0);
     if (type != FrameType.EVENTS
@@ -228,6 +237,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
       return;
     }
     int id = Frames.getId(frame, 0);
+    if (id == Frames.CONNECTION_ID
+        && MessageCodec.readMessage(frame) instanceof Message.WaitResult notice) {
+      historyTokensByShard.put(notice.token().shard(), notice.token());
+      return;
+    }
     Exchange exchange = exchanges.get(id);
     if (exchange != null) {
       // Removed afterwards, so that a malformed result fails the exchange with its connection.

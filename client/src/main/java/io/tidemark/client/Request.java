@@ -63,7 +63,8 @@ interface Request<T> {
     @Override
     public ReadResult readResult(Connection connection, ByteBuf frame) {
       ReadResult result =
-          ReadResultCodec.readResult(frame, connection, token, connection.getNodeId());
+          ReadResultCodec.readResult(
+              frame, connection, connection.selectHistory(token), connection.getNodeId());
       if (!result.schema().matchesPrimaryKey(request.keyColumns())
           && !connection.getServerCapabilities().hasCapability(Capability.KEY_COLUMNS)) {
         throw result

@@ -119,7 +119,7 @@ final class ShardProcessor {
         scheduleHandler(event, failureCount, onHandled, delayNs);
         return;
       }
-      context.handler().handleEvent(event);
+      handleUnlessObsolete(event);
       // The handler may have caught the interrupt, and may have cleared the thread's flag.
       if (Thread.interrupted() || context.workers().isStopped()) {
         throw new InterruptedException("the handler was interrupted");
@@ -133,6 +133,21 @@ final class ShardProcessor {
       context.onFailure().accept(e);
     } finally {
       runningHandlerCount.decrementAndGet();
+    }
+  }
+
+  private void handleUnlessObsolete(ChangeEvent event) throws Exception {
+    try {
+      context.handler().handleEvent(event);
+    } catch (Exception e) {
+      if (!context.client().isObsoleteEventFailure(event, e)) {
+        throw e;
+      }
+      LOGGER.warn(
+          "Group {} skips event {}, whose table or key no longer exists: {}",
+          context.options().group(),
+          event.token(),
+          e.toString());
     }
   }
 

@@ -5,7 +5,9 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.cache.EncodedRows;
 import io.tidemark.server.cache.RowSet;
@@ -23,8 +25,14 @@ final class ConnectionReads {
   private final class WaitingRead extends GatedRequest.Read {
     private final int id;
     private final ShardReader reader;
+    private final long currentHistoryId;
+    private final boolean hasEarlierHistory;
 
-    WaitingRead(ReadFrames frames, ShardReader reader, Message.DefineTable definition) {
+    WaitingRead(
+        ReadFrames frames,
+        ShardReader reader,
+        Message.DefineTable definition,
+        long currentHistoryId) {
       super(
           ConnectionReads.this.principal,
           frames.getPosition(),
@@ -33,11 +41,20 @@ final class ConnectionReads {
           frames.copyKeys(definition.keyColumns()));
       this.id = frames.getId();
       this.reader = reader;
+      this.currentHistoryId = currentHistoryId;
+      this.hasEarlierHistory = frames.getHistoryId() != currentHistoryId;
     }
 
     @Override
     protected void onRows(RowSet rows) {
       try {
+        reader.checkNoForkSince(currentHistoryId);
+        if (hasEarlierHistory) {
+          // A READ_RESULT has no history id, so this notice gives that of its position.
+          connection.sendMessage(
+              new Message.WaitResult(
+                  Frames.CONNECTION_ID, reader.createToken(rows.position()), ""));
+        }
         connection.sendRows(id, rows);
       } catch (TidemarkException e) {
         onFailure(e);
@@ -105,12 +122,13 @@ final class ConnectionReads {
   private void answerBatch(ReadFrames frames) {
     ShardReader reader = null;
     ReadDispatcher dispatcher;
+    long currentHistoryId;
     Message.DefineTable definition;
     try {
       dispatcher = group.getDispatcher(frames.getShard());
       reader = dispatcher.getReader();
       definition = getDefinition(frames.getTableId());
-      reader.checkToken(frames.getHistoryId(), frames.getShard());
+      currentHistoryId = reader.checkShard(frames.getShard());
     } catch (TidemarkException e) {
       do {
         failRead(frames.getId(), reader, e);
@@ -120,7 +138,7 @@ final class ConnectionReads {
     frames.lookup.setKeyColumns(definition.keyColumns());
     try (ReadBatch batch = new ReadBatch(reader, definition.table(), frames.lookup)) {
       do {
-        answerRead(frames, batch, definition, dispatcher);
+        answerRead(frames, batch, definition, dispatcher, currentHistoryId);
       } while (frames.consumeFrame() && !connection.checkCongestion());
     }
   }
@@ -129,20 +147,51 @@ final class ConnectionReads {
       ReadFrames frames,
       ReadBatch batch,
       Message.DefineTable definition,
-      ReadDispatcher dispatcher) {
+      ReadDispatcher dispatcher,
+      long currentHistoryId) {
     ShardReader reader = dispatcher.getReader();
     try {
       int keyCount = frames.getKeyCount();
       reader.admitRead(keyCount);
+      if (frames.getHistoryId() != currentHistoryId) {
+        submitEarlierRead(
+            frames, new WaitingRead(frames, reader, definition, currentHistoryId), dispatcher);
+        return;
+      }
       EncodedRows rows = batch.tryRead(frames.getPosition(), frames.getFirstKeyIndex(), keyCount);
       if (rows != null) {
         connection.sendRows(frames.getId(), rows);
       } else {
-        dispatcher.submitRequest(new WaitingRead(frames, reader, definition));
+        dispatcher.submitRequest(new WaitingRead(frames, reader, definition, currentHistoryId));
       }
     } catch (TidemarkException e) {
       failRead(frames.getId(), reader, e);
     }
+  }
+
+  /** Submits a read whose token is not of the current history, once that token proves valid. */
+  private void submitEarlierRead(ReadFrames frames, WaitingRead read, ReadDispatcher dispatcher) {
+    if (dispatcher.getReader().verifyToken(frames.getHistoryId(), frames.getPosition())) {
+      dispatcher.submitRequest(read);
+      return;
+    }
+    Token token =
+        Token.endOf(frames.getHistoryId(), frames.getShard(), Math.max(0, frames.getPosition()));
+    group
+        .getShard(token.shard())
+        .waits()
+        .awaitToken(
+            principal, new Message.WaitForToken(frames.getId(), token, frames.getTimeoutMs()))
+        .whenComplete(
+            (unused, failure) ->
+                group.executeTask(
+                    () -> {
+                      if (failure == null) {
+                        dispatcher.submitRequest(read);
+                      } else {
+                        connection.sendFailure(read.id, failure);
+                      }
+                    }));
   }
 
   private void failRead(int id, @Nullable ShardReader reader, TidemarkException error) {

@@ -123,6 +123,8 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   }
 
   private void applyBatch(EventBatch batch) {
+    // A delivery from memory must not span a fork.
+    hasGap |= historyId != 0 && historyId != batch.resumeToken().historyId();
     historyId = batch.resumeToken().historyId();
     lastBatchTimeNs = System.nanoTime();
     if (hasGap) {
@@ -145,9 +147,11 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   public CompletableFuture<RowSet> loadRows(
       TableName table, List<Key> keys, long minPosition, long schemaEpoch) {
     Duration timeout = reader.getSettings().queryTimeout();
+    Token token = reader.createToken(minPosition);
     return upstream
         .readClient()
-        .readAsync(reader.createToken(minPosition), table, keys, timeout)
+        .readAsync(token, table, keys, timeout)
+        .thenApply(result -> checkHistory(result, token))
         .thenApply(
             result ->
                 new RowSet(
@@ -155,6 +159,14 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
                     inferCachePolicy(result),
                     result.rows().toArray(new Row[0]),
                     result.token().position()));
+  }
+
+  private static ReadResult checkHistory(ReadResult result, Token requestToken) {
+    if (result.token().historyId() != requestToken.historyId()) {
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE, "this gateway has not reached the log's fork");
+    }
+    return result;
   }
 
   /** A schema names no collations, so absence is cached only for keys that are all integers. */
@@ -218,6 +230,11 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   @Override
   public long getHistoryId() {
     return historyId;
+  }
+
+  @Override
+  public boolean verifyEarlierToken(long earlierId, long position) {
+    return false;
   }
 
   @Override

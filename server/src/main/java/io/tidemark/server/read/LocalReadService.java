@@ -16,7 +16,6 @@ import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.log.CommittedLog;
-import io.tidemark.server.log.Genesis;
 import io.tidemark.server.log.LogPrefix;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
@@ -46,11 +45,13 @@ public final class LocalReadService implements ReadService, AutoCloseable {
 
     @Override
     public long getHistoryId() {
-      Genesis genesis = log.getGenesis();
-      if (genesis == null) {
-        throw TidemarkException.of(ErrorCode.UNAVAILABLE, "shard " + shard + " has no genesis yet");
-      }
-      return genesis.historyId();
+      return log.getLineage().getCurrentId();
+    }
+
+    @Override
+    public boolean verifyEarlierToken(long historyId, long position) {
+      log.getLineage().checkToken(historyId, position);
+      return true;
     }
   }
 
@@ -88,7 +89,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
         new GatedRequest.Read(principal, token.position(), timeoutMs, table, List.copyOf(keys)) {
           @Override
           protected void onRows(RowSet rows) {
-            result.complete(createResult(token, rows));
+            runOrFail(result, () -> result.complete(createResult(token, rows)));
           }
 
           @Override
@@ -100,7 +101,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
         result,
         () -> {
           ShardReader.checkPermission(principal, table);
-          reader.checkToken(token.historyId(), token.shard());
+          checkToken(token);
           reader.admitRead(keys.size());
           RowSet rows = reader.tryRead(token.position(), table, keys);
           if (rows != null) {
@@ -118,10 +119,10 @@ public final class LocalReadService implements ReadService, AutoCloseable {
     runOrFail(
         result,
         () -> {
-          reader.checkToken(token.historyId(), token.shard());
+          checkToken(token);
           awaitPosition(principal, token.position(), timeoutMs, result);
         });
-    return result;
+    return result.thenApply(visible -> createResultToken(token, visible.position()));
   }
 
   @Override
@@ -233,9 +234,20 @@ public final class LocalReadService implements ReadService, AutoCloseable {
     return new ReadResult(
         Collections.unmodifiableList(Arrays.asList(rows.rows())),
         rows.schema(),
-        Token.endOf(requestToken.historyId(), requestToken.shard(), rows.position()),
+        createResultToken(requestToken, rows.position()),
         copy.nodeId(),
         rows.isCacheable());
+  }
+
+  private void checkToken(Token token) {
+    reader.checkShard(token.shard());
+    reader.verifyToken(token.historyId(), token.position());
+  }
+
+  private Token createResultToken(Token requestToken, long position) {
+    // The log can have forked before the token's position while the request waited.
+    reader.verifyToken(requestToken.historyId(), requestToken.position());
+    return reader.createToken(position);
   }
 
   private void runOrFail(CompletableFuture<?> result, Runnable action) {

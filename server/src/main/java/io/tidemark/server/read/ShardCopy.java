@@ -1,7 +1,9 @@
 package io.tidemark.server.read;
 
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.log.Lineage;
 import io.tidemark.server.watermark.Watermarks;
+import java.util.List;
 
 /** The state of the copy that a {@link ShardReader} reads. Thread-safe and cheap to query. */
 public interface ShardCopy {
@@ -9,8 +11,17 @@ public interface ShardCopy {
 
   NodeRole getRole();
 
-  /** Returns the shard's history id. It is known whenever the role is a serving one. */
+  /** Returns the shard's current history id. It is known whenever the role is a serving one. */
   long getHistoryId();
+
+  /**
+   * Checks a token of another history than the current one. Throws if it is not valid here, and
+   * returns false if only a node can decide that.
+   */
+  default boolean verifyEarlierToken(long historyId, long position) {
+    new Lineage(getHistoryId(), List.of()).checkToken(historyId, position);
+    return true;
+  }
 
   /** Returns the watermarks that the cache and the read gates follow. */
   Watermarks watermarks();

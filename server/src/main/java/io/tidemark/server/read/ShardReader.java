@@ -74,16 +74,30 @@ public final class ShardReader {
     }
   }
 
-  /** Throws unless the copy serves reads and the token's components name its history. */
-  public void checkToken(long historyId, int shard) {
+  /** Throws unless the copy serves reads of {@code shard}; returns its current history id. */
+  public long checkShard(int shard) {
     checkServing();
     if (shard != copy.shard()) {
       throw TidemarkException.of(
           ErrorCode.UNKNOWN_SHARD, "this node holds shard " + copy.shard() + ", not " + shard);
     }
+    return copy.getHistoryId();
+  }
+
+  /** Throws if a token is not valid here, and returns false if only a node can decide that. */
+  public boolean verifyToken(long historyId, long position) {
+    return historyId == copy.getHistoryId() || copy.verifyEarlierToken(historyId, position);
+  }
+
+  /**
+   * Throws if the log has forked since {@link #checkShard} returned {@code historyId}, because the
+   * position that a request has waited for can then be another transaction's.
+   */
+  public void checkNoForkSince(long historyId) {
     if (historyId != copy.getHistoryId()) {
       throw TidemarkException.of(
-          ErrorCode.INVALID_TOKEN, "the token belongs to another cluster's shard " + shard);
+          ErrorCode.UNAVAILABLE,
+          "the log of shard " + copy.shard() + " has forked during the request");
     }
   }
 

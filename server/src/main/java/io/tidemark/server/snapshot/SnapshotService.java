@@ -269,9 +269,12 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     return TidemarkException.of(ErrorCode.UNAVAILABLE, "cannot read the snapshot's rows: " + cause);
   }
 
-  private static EncodedChunk encodeChunk(RowChunk chunk, Scan scan) {
+  private EncodedChunk encodeChunk(RowChunk chunk, Scan scan) {
     Token token =
-        Token.endOf(scan.startToken.historyId(), scan.startToken.shard(), chunk.readPosition());
+        Token.endOf(
+            log.getLineage().getHistoryId(chunk.readPosition()),
+            scan.startToken.shard(),
+            chunk.readPosition());
     TransactionInfo transaction = TransactionInfo.forSnapshot(System.currentTimeMillis());
     List<ChangeEvent> events = new ArrayList<>(chunk.rows().size());
     for (Row row : chunk.rows()) {
