@@ -14,6 +14,16 @@ import org.slf4j.LoggerFactory;
 public final class ApplierMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApplierMonitor.class);
   private static final int ER_XAER_NOTA = 1397;
+
+  /** Errors of disks and files, memory and threads, locks, and interruptions. */
+  private static final Set<Integer> RESOURCE_ERROR_CODES =
+      Set.of(
+          3, 28, 1021, 1026, 1114, 1878, 3675, 5, 1037, 1038, 1041, 1135, 1637, 1205, 1206, 1213,
+          1053, 1317);
+
+  /** A failed checksum, an event that cannot be queued, and an oversized packet. */
+  private static final Set<Integer> EVENT_ERROR_CODES = Set.of(13115, 13122, 13125);
+
   private static final String SESSIONS =
       "SELECT p.id AS id, p.user AS user FROM information_schema.processlist p"
           + " LEFT JOIN information_schema.innodb_trx t ON t.trx_mysql_thread_id = p.id WHERE ";
@@ -23,12 +33,23 @@ public final class ApplierMonitor {
   private Set<String> writerXids = Set.of();
   private List<String> verifiedThreadIds = List.of();
 
-  /**
-   * Why replication has stopped.
-   *
-   * @param isApplierError whether a transaction failed to apply
-   */
-  public record StopReason(boolean isApplierError, String message) {}
+  /** Why replication has stopped. */
+  public record StopReason(Cause cause, String message) {}
+
+  /** What has stopped replication. */
+  public enum Cause {
+    /** The applier rejected a transaction. */
+    APPLIER_ERROR,
+
+    /** The receiver rejected an event, so a transaction may be partly received. */
+    RECEIVER_ERROR,
+
+    /** The applier lacked a resource or a lock, or was interrupted. */
+    RESOURCE_ERROR,
+
+    /** An administrator or a lost connection. */
+    OTHER
+  }
 
   public ApplierMonitor(AdminSession session, Duration timeout) {
     this.session = session;
@@ -64,21 +85,40 @@ public final class ApplierMonitor {
     return reason;
   }
 
+  /** With parallel workers, the channel's message only refers to the worker's. */
+  private Optional<String> readWorkerError() throws SQLException {
+    String sql =
+        "SELECT last_error_message AS message"
+            + " FROM performance_schema.replication_applier_status_by_worker"
+            + " WHERE last_error_number <> 0 ORDER BY last_error_timestamp";
+    return session.execute(timeout, sql).stream().map(row -> row.get("message")).findFirst();
+  }
+
   private Optional<StopReason> readStopReason() throws SQLException {
     List<ResultRow> channels = session.execute(timeout, "SHOW REPLICA STATUS");
     if (channels.size() != 1) {
-      return Optional.of(new StopReason(false, channels.size() + " replication channels exist"));
+      return Optional.of(
+          new StopReason(Cause.OTHER, channels.size() + " replication channels exist"));
     }
     ResultRow status = channels.get(0);
     if (status.get("Replica_SQL_Running").equals("No")) {
-      String code = status.get("Last_SQL_Errno");
+      int code = Integer.parseInt(status.get("Last_SQL_Errno"));
+      Cause cause =
+          RESOURCE_ERROR_CODES.contains(code) ? Cause.RESOURCE_ERROR : Cause.APPLIER_ERROR;
       return Optional.of(
           new StopReason(
-              !code.equals("0"),
-              "the applier stopped with error " + code + ": " + status.get("Last_SQL_Error")));
+              code == 0 ? Cause.OTHER : cause,
+              "the applier stopped with error "
+                  + code
+                  + ": "
+                  + readWorkerError().orElse(status.get("Last_SQL_Error"))));
     }
+    boolean isEventError = EVENT_ERROR_CODES.contains(Integer.valueOf(status.get("Last_IO_Errno")));
     return status.get("Replica_IO_Running").equals("No")
-        ? Optional.of(new StopReason(false, "the receiver stopped: " + status.get("Last_IO_Error")))
+        ? Optional.of(
+            new StopReason(
+                isEventError ? Cause.RECEIVER_ERROR : Cause.OTHER,
+                "the receiver stopped: " + status.get("Last_IO_Error")))
         : Optional.empty();
   }
 

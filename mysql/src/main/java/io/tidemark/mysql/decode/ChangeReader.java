@@ -13,29 +13,42 @@ import io.tidemark.mysql.binlog.row.RowCursor;
 import io.tidemark.mysql.binlog.row.TableMap;
 import io.tidemark.mysql.binlog.row.TableMapCache;
 import io.tidemark.mysql.binlog.row.TableMapParser;
+import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the changes of one transaction in order, holding the changes of one row at a time. Not
  * thread-safe.
  */
 public final class ChangeReader implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChangeReader.class);
+  private static final List<TableName> UNKNOWN_TABLES = List.of(new TableName("", ""));
+
   private final BinlogEventReader events;
+  private final Runnable fallbackListener;
   private final Catalog catalog;
   private final StatementTracker statements;
   private final ValueDecoder valueDecoder;
   private final Queue<Change> pendingChanges = new ArrayDeque<>(2);
   private @Nullable RowsEventReader rows;
+  private boolean isAtEnd;
+  private @Nullable List<TableName> fallbackTables;
+  private @Nullable Gtid unreportedTransactionId;
   private long maxRowBytes = HeapLimit.ROW.getMaxBytes();
 
   /** Why the pending row changes are incomplete, or null if they are complete. */
@@ -45,7 +58,9 @@ public final class ChangeReader implements AutoCloseable {
       BinlogEventReader events,
       Catalog catalog,
       TableMapCache tableMapCache,
-      ValueDecoder valueDecoder) {
+      ValueDecoder valueDecoder,
+      Runnable fallbackListener) {
+    this.fallbackListener = fallbackListener;
     this.events = events;
     this.catalog = catalog;
     this.statements = new StatementTracker(catalog, tableMapCache);
@@ -58,28 +73,33 @@ public final class ChangeReader implements AutoCloseable {
   }
 
   /**
+   * Replaces what cannot be decoded by undetermined cascades, instead of throwing {@link
+   * BinlogFormatException}.
+   *
+   * @param tables the transaction's tables, for a failure that names none; null if they are unknown
+   * @param transactionId names the transaction in the error log
+   */
+  public ChangeReader enableFallback(@Nullable List<TableName> tables, Gtid transactionId) {
+    fallbackTables = tables == null || tables.isEmpty() ? UNKNOWN_TABLES : tables;
+    unreportedTransactionId = transactionId;
+    return this;
+  }
+
+  /**
    * Returns the next change, or null at the end of the transaction.
    *
    * @throws BinlogFormatException if an event is malformed or cannot be decoded exactly
    * @throws RowTooLargeException in place of a change whose row exceeds the size limit
    */
   public @Nullable Change next() {
-    try {
-      while (pendingChanges.isEmpty()) {
-        if (rows != null && rows.nextRow(maxRowBytes)) {
-          refusal = rows.decodeChanges(valueDecoder, pendingChanges);
-        } else if (!readEvent()) {
-          break;
-        }
-      }
-      Change change = pendingChanges.poll();
-      if (refusal != null && change != null && change.operation() != Operation.CASCADE) {
-        throw new RowTooLargeException(change.table(), refusal);
-      }
-      return change;
-    } catch (IllegalArgumentException e) {
-      throw createFormatException(e);
+    while (pendingChanges.isEmpty() && !isAtEnd) {
+      readStep(/* isSkipping= */ false);
     }
+    Change change = pendingChanges.poll();
+    if (refusal != null && change != null && change.operation() != Operation.CASCADE) {
+      throw new RowTooLargeException(change.table(), refusal);
+    }
+    return change;
   }
 
   /** Returns all remaining changes. The caller must know that the transaction is small. */
@@ -98,24 +118,20 @@ public final class ChangeReader implements AutoCloseable {
    */
   public long skipChanges(long maxCount) {
     long skippedCount = 0;
-    try {
-      while (skippedCount < maxCount) {
-        if (pendingChanges.poll() != null) {
-          skippedCount++;
-        } else if (rows != null && rows.nextRow(maxRowBytes)) {
-          if (rows.isSingleChange()) {
-            skippedCount++;
-          } else {
-            refusal = rows.decodeChanges(valueDecoder, pendingChanges);
-          }
-        } else if (!readEvent()) {
-          break;
-        }
+    while (skippedCount < maxCount && !(isAtEnd && pendingChanges.isEmpty())) {
+      if (pendingChanges.poll() != null || readStep(/* isSkipping= */ true)) {
+        skippedCount++;
       }
-      return skippedCount;
-    } catch (IllegalArgumentException e) {
-      throw createFormatException(e);
     }
+    return skippedCount;
+  }
+
+  /**
+   * Skips and counts all remaining changes. It converts only the values of rows that can cascade.
+   */
+  public long countChanges() {
+    setMaxRowBytes(HeapLimit.LARGE_BUFFER_BYTES);
+    return skipChanges(Long.MAX_VALUE);
   }
 
   @Override
@@ -123,13 +139,45 @@ public final class ChangeReader implements AutoCloseable {
     events.close();
   }
 
-  private boolean readEvent() {
-    rows = null;
+  /** Reads one row or event, and returns whether it skipped a change instead of queuing it. */
+  private boolean readStep(boolean isSkipping) {
+    BinlogEvent event = null;
     refusal = null;
-    BinlogEvent event = events.nextPrefix();
-    if (event == null) {
-      return false;
+    try {
+      if (rows != null && rows.nextRow(maxRowBytes)) {
+        return readRow(rows, isSkipping);
+      }
+      rows = null;
+      isAtEnd = true; // Stays set if the event's framing is broken.
+      event = events.nextPrefix();
+      if (event != null) {
+        isAtEnd = false;
+        decodeEvent(event);
+      }
+    } catch (IllegalArgumentException | BinlogFormatException e) {
+      TableName table = rows != null ? rows.getTable() : findMappedTable(event);
+      handleFailure(e, table == null ? null : catalog.findCascadeTargets(List.of(table)));
+      rows = null;
     }
+    return false;
+  }
+
+  private boolean readRow(RowsEventReader row, boolean isSkipping) {
+    if (isSkipping && row.isSingleChange()) {
+      return true;
+    }
+    try {
+      refusal = row.decodeChanges(valueDecoder, pendingChanges);
+    } catch (IllegalArgumentException | BinlogFormatException e) {
+      // The number of changes must not depend on whether the row is skipped.
+      pendingChanges.clear();
+      List<TableName> table = List.of(row.getTable());
+      handleFailure(e, row.isSingleChange() ? table : catalog.findCascadeTargets(table));
+    }
+    return false;
+  }
+
+  private void decodeEvent(BinlogEvent event) {
     switch (event.getType()) {
       case EventType.TABLE_MAP -> statements.addTableMap(event);
       case EventType.WRITE_ROWS,
@@ -151,7 +199,6 @@ public final class ChangeReader implements AutoCloseable {
           EventType.ROWS_QUERY -> {}
       default -> throw new IllegalArgumentException("unsupported event type " + event.getType());
     }
-    return true;
   }
 
   private @Nullable RowsEventReader openRows(BinlogEvent event) {
@@ -173,17 +220,52 @@ public final class ChangeReader implements AutoCloseable {
       return; // Earlier releases share the event indexes of such a log.
     }
     for (TableName table : statements.endTransaction()) {
-      if (!table.equals(TransactionAnalysis.UNKNOWN_TABLE)
-          && !SystemDatabases.contains(table.database())) {
+      addUndeterminedChanges(
+          table.equals(TransactionAnalysis.UNKNOWN_TABLE) ? UNKNOWN_TABLES : List.of(table));
+    }
+  }
+
+  private static @Nullable TableName findMappedTable(@Nullable BinlogEvent event) {
+    try {
+      return event != null && event.getType() == EventType.TABLE_MAP
+          ? TableMapParser.parseTableName(new ByteCursor(event))
+          : null;
+    } catch (IllegalArgumentException | BinlogFormatException e) {
+      return null;
+    }
+  }
+
+  /** Adds a cascade for each table, or a DDL change if the name has no table part. */
+  private void addUndeterminedChanges(Collection<TableName> tables) {
+    for (TableName table : new TreeSet<>(tables)) {
+      TableSchema schema = new TableSchema(table, List.of(), List.of());
+      if (table.table().isEmpty()) {
         pendingChanges.add(
-            RowsEventReader.createUndeterminedCascade(
-                new TableSchema(table, List.of(), List.of())));
+            new Change(
+                Operation.DDL,
+                schema,
+                null,
+                null,
+                null,
+                "/* undetermined change */",
+                CachePolicy.NONE));
+      } else if (!SystemDatabases.contains(table.database())) {
+        pendingChanges.add(RowsEventReader.createUndeterminedCascade(schema));
       }
     }
   }
 
-  private BinlogFormatException createFormatException(IllegalArgumentException cause) {
+  private void handleFailure(RuntimeException cause, @Nullable Collection<TableName> tables) {
     String subject = rows == null ? "a binlog event" : "a row of table " + rows.getTable();
-    return new BinlogFormatException("Cannot decode " + subject + ": " + cause.getMessage(), cause);
+    if (fallbackTables == null) {
+      throw new BinlogFormatException(
+          "Cannot decode " + subject + ": " + cause.getMessage(), cause);
+    }
+    addUndeterminedChanges(tables == null ? fallbackTables : tables);
+    if (unreportedTransactionId != null) {
+      LOGGER.error("Cannot decode {} in transaction {}", subject, unreportedTransactionId, cause);
+      unreportedTransactionId = null;
+      fallbackListener.run();
+    }
   }
 }

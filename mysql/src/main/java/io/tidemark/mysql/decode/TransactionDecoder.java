@@ -3,7 +3,6 @@ package io.tidemark.mysql.decode;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.row.TableMapCache;
 import io.tidemark.mysql.catalog.Catalog;
-import io.tidemark.protocol.HeapLimit;
 
 /**
  * Decodes the binlog events of a transaction into changes. The changes depend only on the events
@@ -13,6 +12,19 @@ import io.tidemark.protocol.HeapLimit;
 public final class TransactionDecoder {
   private final TableMapCache tableMaps = new TableMapCache();
   private final ValueDecoder valueDecoder = new ValueDecoder();
+  private final Runnable fallbackListener;
+
+  public TransactionDecoder() {
+    this(() -> {});
+  }
+
+  /**
+   * Runs {@code fallbackListener} once for each reader that uses {@link
+   * ChangeReader#enableFallback}.
+   */
+  public TransactionDecoder(Runnable fallbackListener) {
+    this.fallbackListener = fallbackListener;
+  }
 
   /**
    * Returns a reader of the changes in {@code events}, which it closes when it is closed.
@@ -21,7 +33,7 @@ public final class TransactionDecoder {
    * @param catalog the catalog at the time when {@code events} were logged
    */
   public ChangeReader openChanges(BinlogEventReader events, Catalog catalog) {
-    return new ChangeReader(events, catalog, tableMaps, valueDecoder);
+    return new ChangeReader(events, catalog, tableMaps, valueDecoder, fallbackListener);
   }
 
   /**
@@ -30,8 +42,7 @@ public final class TransactionDecoder {
    */
   public long countChanges(BinlogEventReader events, Catalog catalog) {
     try (ChangeReader reader = openChanges(events, catalog)) {
-      reader.setMaxRowBytes(HeapLimit.LARGE_BUFFER_BYTES);
-      return reader.skipChanges(Long.MAX_VALUE);
+      return reader.countChanges();
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogFormatException;
+import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.testing.RandomTable;
 import io.tidemark.mysql.testing.RandomValues;
 import io.tidemark.protocol.row.Row;
@@ -13,6 +14,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.zip.CRC32;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,9 +51,20 @@ class DecoderFuzzIT extends RecordingTest {
         reader.readAll().forEach(DecoderFuzzIT::assertWellFormed);
       } catch (BinlogFormatException e) {
         rejectedCount++;
+        assertFallbackReplacesChanges(mutated);
       }
     }
     assertThat(rejectedCount).isStrictlyBetween(0, MUTATION_COUNT);
+  }
+
+  private void assertFallbackReplacesChanges(byte[] events) throws Exception {
+    Gtid gtid = new Gtid(new UUID(0, 1), 1);
+    try (ChangeReader reader = session.openChanges(events).enableFallback(null, gtid);
+        ChangeReader counter = session.openChanges(events).enableFallback(null, gtid)) {
+      assertThat(reader.readAll())
+          .hasSize(Math.toIntExact(counter.countChanges()))
+          .anyMatch(change -> change.before() == null && change.after() == null);
+    }
   }
 
   private static void assertWellFormed(Change change) {

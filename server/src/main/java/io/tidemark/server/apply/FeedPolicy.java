@@ -15,6 +15,11 @@ public interface FeedPolicy {
   /** The policy of a copy that equals the primary. */
   FeedPolicy STRICT = (transaction, causes) -> FeedMode.STRICT;
 
+  /** Returns whether the replica must apply all earlier transactions before this one is planned. */
+  default boolean isIsolated(LoggedTransaction transaction) {
+    return false;
+  }
+
   /** Returns whether the replica gets only the GTID. The other events are then not parsed. */
   default boolean isSkipped(LoggedTransaction transaction) {
     return false;

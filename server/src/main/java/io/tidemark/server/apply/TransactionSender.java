@@ -60,9 +60,12 @@ final class TransactionSender {
   }
 
   /** Returns the plan for the next transaction of the log, or null if the replica has it. */
-  @Nullable Plan planTransaction(LoggedTransaction transaction) {
+  @Nullable Plan planTransaction(LoggedTransaction transaction) throws IOException, SQLException {
     if (session.getReplicaGtidSet().contains(transaction.getGtid())) {
       return null;
+    }
+    if (policy.isIsolated(transaction)) {
+      applier.awaitApplied();
     }
     if (policy.isSkipped(transaction)) {
       return new Plan(transaction, null, TransactionAnalysis.EMPTY, FeedMode.STRICT);

@@ -20,12 +20,15 @@ public final class CommittedChanges {
     LoggedTransaction source = findSource(transaction);
     return source == null
         ? decoder.openChanges(BinlogEventReader.of(new byte[0]), transaction.getCatalog())
-        : decoder.openChanges(source.openEvents(), source.getCatalog());
+        : decoder
+            .openChanges(source.openEvents(), source.getCatalog())
+            .enableFallback(transaction.getTables(), transaction.getGtid());
   }
 
   public static long countChanges(LoggedTransaction transaction, TransactionDecoder decoder) {
-    LoggedTransaction source = findSource(transaction);
-    return source == null ? 0 : decoder.countChanges(source.openEvents(), source.getCatalog());
+    try (ChangeReader reader = openChanges(transaction, decoder)) {
+      return reader.countChanges();
+    }
   }
 
   public static long getSizeBytes(LoggedTransaction transaction) {

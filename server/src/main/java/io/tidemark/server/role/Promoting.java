@@ -10,11 +10,13 @@ final class Promoting implements RoleState {
   private final RoleContext context;
   private final long term;
   private final Deadline leadershipDeadline;
+  private final QuarantineHandover handover;
   private CompletableFuture<?> fork;
 
   private Promoting(RoleContext context, long term) {
     this.context = context;
     this.term = term;
+    handover = new QuarantineHandover(context);
     leadershipDeadline = context.startDeadline(CatchingUp.LEADERSHIP_TIMEOUT);
     fork = context.consensus().forkLogAfterLoss(term);
   }
@@ -41,7 +43,8 @@ final class Promoting implements RoleState {
     }
     // An entry of this term is committed, so no transaction can be added to the log but by us.
     LogPrefix end = context.getLog().getEnd();
-    if (context.watermarks().visible().get() < end.position()) {
+    if (context.watermarks().visible().get() < end.position()
+        || !handover.tryAcceptLocalCopy(end.position())) {
       return this;
     }
     Database database = context.database();

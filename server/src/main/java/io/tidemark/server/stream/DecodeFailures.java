@@ -1,7 +1,9 @@
 package io.tidemark.server.stream;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.log.CommittedLog;
@@ -16,6 +18,8 @@ final class DecodeFailures {
   private static final Logger LOGGER = LoggerFactory.getLogger(DecodeFailures.class);
 
   private final AtomicLong lastFailedPosition = new AtomicLong();
+  private final Counter fallbacks;
+  private final ThreadLocal<TransactionDecoder> threadDecoders;
 
   DecodeFailures(CommittedLog log, MeterRegistry registry) {
     Gauge.builder(
@@ -23,6 +27,21 @@ final class DecodeFailures {
             () -> lastFailedPosition.get() >= log.getFirstPosition() ? 1 : 0)
         .description("1 while the log retains a transaction that could not be decoded")
         .register(registry);
+    fallbacks =
+        Counter.builder("tidemark.stream.decode.fallbacks")
+            .description("Decodings that replaced changes by undetermined cascade events")
+            .register(registry);
+    threadDecoders = ThreadLocal.withInitial(this::createDecoder);
+  }
+
+  /** Returns the calling thread's decoder, which need not parse its table maps again. */
+  TransactionDecoder getThreadDecoder() {
+    return threadDecoders.get();
+  }
+
+  /** Returns a decoder whose fallbacks are counted. */
+  TransactionDecoder createDecoder() {
+    return new TransactionDecoder(fallbacks::increment);
   }
 
   /** Returns the error that a subscriber gets at {@code position}. */

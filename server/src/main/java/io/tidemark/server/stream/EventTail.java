@@ -60,7 +60,7 @@ final class EventTail implements DecodedTransactionSource {
   private final long maxBytes;
   private final AtomicReferenceArray<@Nullable Entry> entries =
       new AtomicReferenceArray<>(CAPACITY);
-  private final TransactionDecoder decoder = new TransactionDecoder();
+  private final TransactionDecoder decoder;
   private @Nullable LogCursor cursor;
   private long retainedBytes;
   // Every entry's position is in (evictedPosition, evictedPosition + CAPACITY].
@@ -71,6 +71,7 @@ final class EventTail implements DecodedTransactionSource {
     this.shard = shard;
     this.log = log;
     this.failures = failures;
+    decoder = failures.createDecoder();
     this.maxBytes = maxBytes;
   }
 
@@ -168,7 +169,8 @@ final class EventTail implements DecodedTransactionSource {
     }
     EncodedBatch batch = BatchEncoder.encode(events, reader.getEndToken(), EventFormat.BINARY);
     entry.batchesByFormat.set(Entry.getIndex(EventFormat.BINARY), batch);
-    if (transaction.getKind() != TransactionKind.DDL) {
+    if (transaction.getKind() != TransactionKind.DDL
+        && changes.stream().noneMatch(change -> change.operation() == Operation.DDL)) {
       entry.decoded =
           new DecodedTransaction(
               entry.position, collectRowImages(changes), collectCascadeTables(changes));

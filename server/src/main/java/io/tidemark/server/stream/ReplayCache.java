@@ -232,7 +232,7 @@ final class ReplayCache {
         prefetchRanges(nextRangeKey, load.prefetchCount);
       }
     }
-    return new ReplayDecoder(transactions, load.key.afterToken(), load.key.format());
+    return new ReplayDecoder(transactions, load.key.afterToken(), load.key.format(), failures);
   }
 
   private synchronized void storeBatch(Load load, EncodedBatch batch) {

@@ -1,7 +1,6 @@
 package io.tidemark.server.stream;
 
 import io.tidemark.mysql.decode.Change;
-import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.log.LoggedTransaction;
@@ -19,19 +18,21 @@ final class ReplayDecoder implements AutoCloseable {
   /** An estimate of the range's log entries and of one buffered transaction or log chunk. */
   private static final long BASE_RETAINED_BYTES = 3 << 20;
 
-  /** Per thread, so that each range need not parse its table maps again. */
-  private static final ThreadLocal<TransactionDecoder> DECODER =
-      ThreadLocal.withInitial(TransactionDecoder::new);
-
   private final Queue<LoggedTransaction> unopenedTransactions;
   private final EventFormat format;
+  private final DecodeFailures failures;
 
   private @Nullable TransactionEventReader openEvents;
   private boolean isAtLargeTransaction;
   private Token resumeToken;
   private long lastRowBytes;
 
-  ReplayDecoder(Queue<LoggedTransaction> transactions, Token afterToken, EventFormat format) {
+  ReplayDecoder(
+      Queue<LoggedTransaction> transactions,
+      Token afterToken,
+      EventFormat format,
+      DecodeFailures failures) {
+    this.failures = failures;
     this.unopenedTransactions = transactions;
     this.format = format;
     this.resumeToken = afterToken;
@@ -78,7 +79,8 @@ final class ReplayDecoder implements AutoCloseable {
     while (!isAtLargeTransaction && hasRemaining() && encoder.getByteCount() < TARGET_BATCH_BYTES) {
       if (openEvents == null) {
         List<Change> changes =
-            TransactionEventReader.bufferChanges(unopenedTransactions.element(), DECODER.get());
+            TransactionEventReader.bufferChanges(
+                unopenedTransactions.element(), failures.getThreadDecoder());
         if (changes == null) {
           isAtLargeTransaction = true;
           return;
@@ -95,7 +97,7 @@ final class ReplayDecoder implements AutoCloseable {
       // Other threads continue this reader, so it has its own decoder.
       openEvents =
           TransactionEventReader.open(
-              unopenedTransactions.remove(), resumeToken, new TransactionDecoder());
+              unopenedTransactions.remove(), resumeToken, failures.createDecoder());
     }
     encodeEvents(openEvents, encoder);
     return encoder.build(resumeToken);

@@ -22,6 +22,9 @@ final class HealthCheck {
   private static final Duration FULL_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration MAX_APPLIER_STALL = Duration.ofSeconds(1);
 
+  /** After an applier error, every call checks for this long, because the retry often fails too. */
+  private static final Duration FREQUENT_CHECK_PERIOD = Duration.ofSeconds(1);
+
   private final AdminSession session;
   private final ApplierMonitor applier;
   private final MysqlDataDirectory directory;
@@ -31,6 +34,7 @@ final class HealthCheck {
   private long lastFullCheckNs = System.nanoTime();
   private long lastProgressNs = System.nanoTime();
   private long lastScalingSampleNs = System.nanoTime();
+  private long frequentCheckEndNs = System.nanoTime();
   private long lastVisiblePosition;
   private boolean isApplierStalled;
 
@@ -58,15 +62,23 @@ final class HealthCheck {
     }
   }
 
-  void checkReplica(boolean isApplying) throws SQLException, DatabaseException {
-    if (startFullCheck()) {
-      checkSettings(SafetySettingsCheck.REPLICA);
-      checkFreeSpace();
-      if (isApplying) {
-        checkApplier();
-        scaleApplier();
-      }
+  /** Returns why replication has stopped, if it should run and has. */
+  Optional<ApplierMonitor.StopReason> checkReplica(boolean isApplying)
+      throws SQLException, DatabaseException {
+    if (!startFullCheck() && System.nanoTime() - frequentCheckEndNs > 0) {
+      return Optional.empty();
     }
+    checkSettings(SafetySettingsCheck.REPLICA);
+    checkFreeSpace();
+    Optional<ApplierMonitor.StopReason> reason =
+        isApplying ? applier.findStopReason() : Optional.empty();
+    if (reason.isPresent()) {
+      frequentCheckEndNs = System.nanoTime() + FREQUENT_CHECK_PERIOD.toNanos();
+    } else if (isApplying) {
+      checkApplierProgress();
+      scaleApplier();
+    }
+    return reason;
   }
 
   void checkFreeSpace() throws DatabaseException {
@@ -92,16 +104,7 @@ final class HealthCheck {
     return true;
   }
 
-  private void checkApplier() throws SQLException, DatabaseException {
-    ApplierMonitor.StopReason reason = applier.findStopReason().orElse(null);
-    if (reason != null) {
-      throw new DatabaseException(
-          reason.isApplierError()
-              ? DatabaseException.Kind.APPLIER_ERROR
-              : DatabaseException.Kind.FAILED,
-          reason.message(),
-          null);
-    }
+  private void checkApplierProgress() throws SQLException, DatabaseException {
     long visiblePosition = watermarks.visible().get();
     isApplierStalled =
         visiblePosition == lastVisiblePosition && visiblePosition < watermarks.fed().get();

@@ -3,12 +3,12 @@ package io.tidemark.server.supervisor;
 import static io.tidemark.server.supervisor.DatabaseFailures.call;
 import static io.tidemark.server.supervisor.DatabaseFailures.run;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
-import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlProcess;
@@ -19,8 +19,6 @@ import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.HostPort;
-import io.tidemark.server.apply.FeedPolicy;
-import io.tidemark.server.apply.ReplicaFeed;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.apply.VisibilityTracker;
 import io.tidemark.server.apply.XaTranslator;
@@ -74,13 +72,15 @@ public final class SupervisedMysql implements Database {
   private final AdminSession session;
   private final MysqlAdmin admin;
   private final ApplierMonitor applier;
+  private final ReplicaChannel channel;
+  private final Counter quarantinedPromotions;
   private final ScheduledEvents scheduledEvents;
   private final HealthCheck healthCheck;
   private Runnable changeListener = () -> {};
   private CompletableFuture<Void> operation = CompletableFuture.completedFuture(null);
   private volatile @Nullable MysqlProcess process;
   private @Nullable VisibilityTracker tracker;
-  private @Nullable ReplicaFeed feed;
+
   private @Nullable BinlogCapture capture;
   private @Nullable ShutdownWatchdog watchdog;
   private volatile boolean hadErrantGtids;
@@ -105,6 +105,11 @@ public final class SupervisedMysql implements Database {
     admin = new MysqlAdmin(session);
     scheduledEvents = new ScheduledEvents(session);
     applier = new ApplierMonitor(session, timeout);
+    channel = new ReplicaChannel(node, admin, log, watermarks, registry);
+    quarantinedPromotions =
+        Counter.builder("tidemark.quarantine.promotions")
+            .description("Promotions of this copy while it may have lacked acknowledged changes")
+            .register(registry);
     healthCheck = new HealthCheck(session, applier, directory, watermarks, timeout);
   }
 
@@ -251,7 +256,7 @@ public final class SupervisedMysql implements Database {
     killProcess();
     listTasks().forEach(ReplicationTask::close);
     tracker = null;
-    feed = null;
+    channel.closeFeed();
     capture = null;
     session.close();
   }
@@ -265,9 +270,7 @@ public final class SupervisedMysql implements Database {
     }
     try {
       return new DatabaseException(
-          ended.hasLoggedPageCorruption()
-              ? DatabaseException.Kind.DIVERGED
-              : DatabaseException.Kind.APPLIER_ERROR,
+          ended.hasLoggedPageCorruption() ? DatabaseException.Kind.DIVERGED : channel.recordCrash(),
           ended.describeExit(),
           null);
     } catch (IOException e) {
@@ -337,20 +340,12 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public void startApplier() throws DatabaseException {
-    MysqlEndpoint source =
-        new MysqlEndpoint(
-            MysqlAccounts.LOOPBACK_HOST,
-            node.self().ports().feed(),
-            "tidemark_feed",
-            node.credentials().feedPassword());
+
     run(
         "starting the applier",
         () -> {
           applier.recordWriterXids();
-          feed =
-              ReplicaFeed.start(
-                  getEndpoint(), source, log, watermarks, FeedPolicy.STRICT, changeListener);
-          admin.startReplica(source);
+          channel.start(changeListener);
         });
   }
 
@@ -358,8 +353,7 @@ public final class SupervisedMysql implements Database {
   public void stopApplier() throws DatabaseException {
     run("stopping the applier", admin::stopReplica);
     run("rolling back the XA transactions of readers", applier::rollBackReaderTransactions);
-    closeTask(feed);
-    feed = null;
+    channel.closeFeed();
   }
 
   @Override
@@ -373,6 +367,10 @@ public final class SupervisedMysql implements Database {
         "attaching the acknowledger",
         () -> {
           healthCheck.checkSettings(SafetySettingsCheck.REPLICA);
+          if (watermarks.quarantine().getState().mayLackChanges()) {
+            quarantinedPromotions.increment();
+          }
+          watermarks.quarantine().cancelClone();
           admin.enableSemiSync();
           capture =
               BinlogCapture.start(getEndpoint(), writer, log, watermarks, registry, changeListener);
@@ -457,9 +455,12 @@ public final class SupervisedMysql implements Database {
     run("health check", this::checkRole);
   }
 
-  private void checkRole() throws SQLException, DatabaseException {
+  private void checkRole() throws IOException, SQLException, DatabaseException {
     if (capture == null) {
-      healthCheck.checkReplica(feed != null);
+      var stopReason = healthCheck.checkReplica(channel.getFeed() != null);
+      if (stopReason.isPresent()) {
+        channel.handleStop(stopReason.get(), changeListener);
+      }
     } else if (watchdog == null) {
       healthCheck.checkSettings(SafetySettingsCheck.OFFLINE_PRIMARY);
       healthCheck.checkFreeSpace();
@@ -469,7 +470,7 @@ public final class SupervisedMysql implements Database {
   }
 
   private List<ReplicationTask> listTasks() {
-    return Stream.of(tracker, feed, capture).filter(Objects::nonNull).toList();
+    return Stream.of(tracker, channel.getFeed(), capture).filter(Objects::nonNull).toList();
   }
 
   private static void closeTask(@Nullable ReplicationTask task) {

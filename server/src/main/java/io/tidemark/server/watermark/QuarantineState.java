@@ -115,4 +115,11 @@ public record QuarantineState(Map<TableName, QuarantineMark> marks, @Nullable St
     }
     return keys;
   }
+
+  /** Returns whether this copy failed to reproduce a change, as opposed to merely differing. */
+  public boolean mayLackChanges() {
+    return cloneReason != null
+        || marks.values().stream()
+            .anyMatch(mark -> !mark.reasons().equals(Set.of(QuarantineReason.COMPARISON)));
+  }
 }

@@ -4,6 +4,7 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.server.cache.RowSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.TreeMap;
 final class History {
   /** How often each kind of step has occurred, to show what the schedules have covered. */
   final Map<String, Long> counts = new TreeMap<>();
+
+  final Map<Long, Hazard> hazardsById = new HashMap<>();
 
   private final Scheduler scheduler;
   private final Set<Long> ledTerms = new HashSet<>();

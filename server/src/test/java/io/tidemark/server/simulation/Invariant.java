@@ -20,6 +20,8 @@ enum Invariant {
   WAIT_ENDS_AFTER_VISIBILITY,
   /** A refused read or wait can be retried. */
   ERRORS_ARE_RETRYABLE,
+  /** A replica skips only a transaction that it cannot apply in any form. */
+  ONLY_FAILING_ENTRIES_ARE_SKIPPED,
   /** After the last fault, the shard returns to three equal serving copies without an operator. */
   SHARD_RECOVERS
 }

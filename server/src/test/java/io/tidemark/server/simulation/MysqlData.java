@@ -1,6 +1,7 @@
 package io.tidemark.server.simulation;
 
 import io.tidemark.server.role.DatabaseState;
+import io.tidemark.server.watermark.QuarantineState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -14,6 +15,11 @@ final class MysqlData {
 
   /** The transactions that are in the binlog and wait for their acknowledgment. */
   final List<Transaction> prepared = new ArrayList<>();
+
+  /** The first position whose rows differ from the log's, because of a {@link Hazard}. */
+  int firstWrongPosition = Integer.MAX_VALUE;
+
+  byte[] quarantineState = QuarantineState.EMPTY.toByteArray();
 
   DatabaseState nodeState;
 
@@ -39,9 +45,19 @@ final class MysqlData {
     return states.get(getPosition());
   }
 
+  void copyDifferencesOf(MysqlData source) {
+    firstWrongPosition = source.firstWrongPosition;
+    quarantineState = source.quarantineState;
+  }
+
+  boolean hasWrongRows() {
+    return firstWrongPosition <= getPosition();
+  }
+
   MysqlData createCopy() {
     MysqlData copy = new MysqlData(serverUuid, states, nodeState);
     copy.prepared.addAll(prepared);
+    copy.copyDifferencesOf(this);
     return copy;
   }
 }

@@ -1,10 +1,17 @@
 package io.tidemark.server.simulation;
 
+import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.apply.FeedMode;
+import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.role.DatabaseException;
+import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.Watermarks;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -107,13 +114,37 @@ final class MysqlModel {
       taskFailure = createDivergedError("the feed's position has expired");
       return;
     }
+    FedTransaction fed = new FedTransaction(position, transaction);
+    QuarantinePolicy policy = node.database.policy;
+    Hazard hazard = history.hazardsById.getOrDefault(transaction.id(), Hazard.NONE);
+    Map<TableName, QuarantineCause> causes =
+        hazard == Hazard.INEXACT
+            ? Map.of(TableState.SCHEMA.getTable(), QuarantineCause.MALFORMED_STATEMENT)
+            : Map.of();
+    FeedMode mode = policy.isSkipped(fed) ? null : policy.chooseMode(fed, causes);
+    boolean isFailing =
+        mode != null
+            && switch (hazard) {
+              case NONE, INEXACT -> false;
+              case STRICT_ERROR -> mode.quarantinedTables().isEmpty();
+              case ERROR, CRASH -> true;
+            };
     watermarks.fed().advance(position);
     isApplyScheduled = true;
     process.scheduleAction(
         scheduler.drawLatencyUs(3000),
         () -> {
           isApplyScheduled = false;
-          if (isApplying) {
+          if (isApplying && isFailing) {
+            failApplier(hazard);
+          } else if (isApplying) {
+            if (hazard != Hazard.NONE) {
+              data.firstWrongPosition = Math.min(data.firstWrongPosition, position);
+            }
+            scheduler.checkInvariant(
+                Invariant.ONLY_FAILING_ENTRIES_ARE_SKIPPED,
+                mode != null || hazard == Hazard.ERROR || hazard == Hazard.CRASH,
+                transaction);
             commitRows(transaction);
             schedulePublication();
             node.process.scheduleAction(0, this::feedApplier);
@@ -121,9 +152,35 @@ final class MysqlModel {
         });
   }
 
+  /** Stands in for a comparison and a repair from the primary. */
+  void repairTable() {
+    QuarantineSet quarantine = watermarks.quarantine();
+    if (process.isRunning()
+        && node.servingState.getRole().isServing()
+        && !quarantine.isEmpty()
+        && quarantine.getState().cloneReason() == null) {
+      history.incrementCount("repairs");
+      data.firstWrongPosition = Integer.MAX_VALUE;
+      data.syncedPosition = data.getPosition();
+      quarantine.liftMarks(List.of(TableState.SCHEMA.getTable()), data.getPosition());
+    }
+  }
+
   void scheduleTracking() {
     GtidSet observed = executedGtids;
     node.process.scheduleAction(scheduler.drawLatencyUs(500), () -> trackVisibility(observed));
+  }
+
+  private void failApplier(Hazard hazard) {
+    if (hazard == Hazard.CRASH) {
+      history.incrementCount("applier crashes");
+      node.database.hasCrashed = true;
+      kill();
+      return;
+    }
+    history.incrementCount("applier errors");
+    node.database.policy.recordApplierError(data.getPosition());
+    node.process.scheduleAction(100_000, this::feedApplier);
   }
 
   private void captureTransaction(long term, Transaction transaction) {

@@ -2,13 +2,18 @@ package io.tidemark.server.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.role.Database;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.role.RoleSettings;
+import io.tidemark.server.watermark.QuarantineState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -24,6 +29,8 @@ final class SimulatedDatabase implements Database {
 
   @Nullable MysqlModel server;
   int disconnectionCount;
+  final QuarantinePolicy policy;
+  boolean hasCrashed;
   private final SimulatedNode node;
   private final Machine machine;
   private final Scheduler scheduler;
@@ -33,6 +40,12 @@ final class SimulatedDatabase implements Database {
     this.node = node;
     this.machine = machine;
     this.scheduler = machine.scheduler;
+    policy =
+        new QuarantinePolicy(
+            node.consensus.getLog(), node.watermarks, new CompositeMeterRegistry());
+    if (machine.mysqlData != null) {
+      loadQuarantine();
+    }
   }
 
   @Override
@@ -79,12 +92,21 @@ final class SimulatedDatabase implements Database {
           }
           machine.history.incrementCount("clones");
           machine.mysqlData = new MysqlData(scheduler, donor.data.states, newState);
+          getData().copyDifferencesOf(donor.data);
+          loadQuarantine();
         });
   }
 
   @Override
   public @Nullable DatabaseException takeCrash() {
-    return null;
+    if (!hasCrashed) {
+      return null;
+    }
+    hasCrashed = false;
+    return new DatabaseException(
+        policy.recordCrash() ? DatabaseException.Kind.FAILED : DatabaseException.Kind.APPLIER_ERROR,
+        "mysqld crashed",
+        null);
   }
 
   @Override
@@ -120,6 +142,7 @@ final class SimulatedDatabase implements Database {
     MysqlModel mysql = runStatement();
     node.watermarks.fed().advance(node.consensus.getLog().getLastPosition());
     machine.history.checkCopy(machine.id, mysql.data);
+    loadQuarantine();
     mysql.isTracking = true;
     mysql.scheduleTracking();
   }
@@ -146,6 +169,7 @@ final class SimulatedDatabase implements Database {
   public void attachAcknowledger(LogWriter writer) throws DatabaseException {
     long term = node.consensus.getWriterTerm();
     runStatement().captureTerm = term;
+    node.watermarks.quarantine().cancelClone();
     machine.history.incrementCount("promotions");
     machine.history.recordPrimaryVisible(getData().getPosition());
   }
@@ -190,6 +214,19 @@ final class SimulatedDatabase implements Database {
     MysqlModel mysql = waitUntil(() -> true, TIMEOUT_US);
     if (mysql.taskFailure != null) {
       throw mysql.taskFailure;
+    }
+  }
+
+  private void loadQuarantine() {
+    MysqlData data = getData();
+    try {
+      node.watermarks
+          .quarantine()
+          .restoreState(
+              () -> QuarantineState.fromByteArray(data.quarantineState, data.getPosition()),
+              state -> data.quarantineState = state);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

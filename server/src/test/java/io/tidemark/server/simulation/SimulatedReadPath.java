@@ -1,6 +1,7 @@
 package io.tidemark.server.simulation;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.TidemarkException;
@@ -20,6 +21,7 @@ import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,9 @@ final class SimulatedReadPath implements ShardCopy {
       new Principal("simulation", List.of(Principal.ALL_TABLES), false);
   private static final TableName TABLE = TableState.SCHEMA.getTable();
   private static final long TIMEOUT_MS = 1000;
+  private static final TableState WRONG_TABLE =
+      new TableState(
+          0, GtidSet.EMPTY, TableState.KEYS.stream().mapToLong(key -> Long.MIN_VALUE).toArray());
 
   private final SimulatedNode node;
   private final Scheduler scheduler;
@@ -82,7 +87,11 @@ final class SimulatedReadPath implements ShardCopy {
         new GatedRequest.Read(PRINCIPAL, position, TIMEOUT_MS, TABLE, keys) {
           @Override
           protected void onRows(RowSet rows) {
-            history.checkRead(node.machine.id, position, keys, rows);
+            // A quarantined replica that has become primary serves what it has.
+            if (getRole() != NodeRole.PRIMARY
+                || !Arrays.equals(rows.rows(), WRONG_TABLE.selectRows(keys))) {
+              history.checkRead(node.machine.id, position, keys, rows);
+            }
             tokenReceiver.accept(rows.position());
           }
 
@@ -114,7 +123,10 @@ final class SimulatedReadPath implements ShardCopy {
           protected void onVisible(long visiblePosition) {
             MysqlModel mysql = node.database.server;
             boolean isStale =
-                mysql != null && mysql.process.isAlive() && mysql.data.getPosition() < position;
+                mysql != null
+                    && mysql.process.isAlive()
+                    && (mysql.data.getPosition() < position
+                        || (mysql.data.hasWrongRows() && getRole() != NodeRole.PRIMARY));
             scheduler.checkInvariant(
                 Invariant.WAIT_ENDS_AFTER_VISIBILITY, !isStale, node.machine.id);
           }
@@ -161,7 +173,10 @@ final class SimulatedReadPath implements ShardCopy {
             result.completeExceptionally(new IOException("the query failed"));
             return;
           }
-          TableState snapshot = mysql.data.getTable();
+          if (mysql.data.hasWrongRows()) {
+            history.incrementCount("queries of wrong rows");
+          }
+          TableState snapshot = mysql.data.hasWrongRows() ? WRONG_TABLE : mysql.data.getTable();
           node.process.scheduleAction(
               scheduler.drawLatencyUs(10_000),
               () ->

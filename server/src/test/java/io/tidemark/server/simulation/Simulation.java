@@ -3,6 +3,8 @@ package io.tidemark.server.simulation;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.role.DatabaseState;
+import io.tidemark.server.simulation.Machine.Link;
+import io.tidemark.server.watermark.QuarantineState;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -12,6 +14,9 @@ import java.util.stream.Stream;
 final class Simulation {
   private static final long FAULT_PHASE_US = 25_000_000;
   private static final long RECOVERY_TIMEOUT_US = 20_000_000;
+
+  /** Covers the backoff between the clones that three hazards can cause. */
+  private static final long HAZARD_RECOVERY_TIMEOUT_US = 100_000_000;
 
   final Scheduler scheduler;
   final History history;
@@ -37,6 +42,27 @@ final class Simulation {
       DatabaseState state = new DatabaseState(DatabaseState.Origin.ADOPTED, 0, 0);
       machines.get(0).mysqlData = new MysqlData(scheduler, List.of(base), state);
     }
+  }
+
+  /** Gives up to three transactions a {@link Hazard}, and repairs the copies at intervals. */
+  void drawHazards() {
+    for (int index = 0; index < 3; index++) {
+      history.hazardsById.put(
+          scheduler.random.nextLong(1, 300), scheduler.drawElement(List.of(Hazard.values())));
+    }
+    scheduleRepair();
+  }
+
+  private void scheduleRepair() {
+    scheduler.scheduleEvent(
+        scheduler.drawDurationUs(100_000, 5_000_000),
+        () -> {
+          SimulatedNode node = scheduler.drawElement(machines).node;
+          if (node != null && node.database.server != null) {
+            node.database.server.repairTable();
+          }
+          scheduleRepair();
+        });
   }
 
   /** Runs the schedule, and throws an {@link AssertionError} that names a violated invariant. */
@@ -66,11 +92,15 @@ final class Simulation {
         && machine.mysqlData != null
         && machine.node.servingState.getRole() == role
         && machine.node.watermarks.visible().get() == history.getLastPosition()
+        && !machine.mysqlData.hasWrongRows()
+        && machine.node.watermarks.quarantine().getState().equals(QuarantineState.EMPTY)
         && machine.mysqlData.getTable().hasContentOf(expected);
   }
 
   private void waitUntil(BooleanSupplier condition) {
-    long deadlineUs = scheduler.getTimeUs() + RECOVERY_TIMEOUT_US;
+    long deadlineUs =
+        scheduler.getTimeUs()
+            + (history.hazardsById.isEmpty() ? RECOVERY_TIMEOUT_US : HAZARD_RECOVERY_TIMEOUT_US);
     while (!condition.getAsBoolean()) {
       scheduler.checkInvariant(
           Invariant.SHARD_RECOVERS, scheduler.getTimeUs() < deadlineUs, machines);

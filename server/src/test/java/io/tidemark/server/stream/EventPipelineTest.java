@@ -191,15 +191,27 @@ class EventPipelineTest {
   }
 
   @Test
-  void stopsAtAnUndecodableTransactionWithoutSkippingIt() {
+  void replacesAnUndecodableTransactionByAnUndeterminedChange() {
     commitInserts(ORDERS, 3, 10);
     log.appendTransaction(TestTransactions.createTransaction(2, 100));
     commitInserts(ORDERS, 1, 10);
     openGate();
 
-    Subscriber subscriber = subscribe(StartPosition.earliest());
-    assertThatThrownBy(subscriber::drainEvents).hasMessageContaining("at position 2");
-    assertThat(subscriber.receivedCount).isEqualTo(3);
+    var request =
+        new SubscriptionRequest(StartPosition.earliest(), Set.of(), ALL_TABLES, EventFormat.BINARY);
+    List<String> operations = new ArrayList<>();
+    try (Subscription subscription = pipeline.subscribe(request, () -> {})) {
+      for (int round = 0; round < 100; round++) {
+        if (!replayTasks.isEmpty()) {
+          replayTasks.remove(0).run();
+        }
+        Delivery delivery = subscription.poll(1 << 20);
+        if (delivery != null) {
+          delivery.decodeEvents().forEach(event -> operations.add(event.operation().name()));
+        }
+      }
+    }
+    assertThat(operations).containsExactly("CREATE", "CREATE", "CREATE", "DDL", "CREATE");
     assertThat(pipeline.getDecoded(2)).isNull();
     assertThat(pipeline.getDecoded(3).images()).hasSize(1);
   }

@@ -1,0 +1,283 @@
+package io.tidemark.server.apply;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.mysql.binlog.DivergenceRisk;
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LoggedTransaction;
+import io.tidemark.server.watermark.QuarantineMark;
+import io.tidemark.server.watermark.QuarantineReason;
+import io.tidemark.server.watermark.QuarantineSet;
+import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.watermark.Watermark;
+import io.tidemark.server.watermark.Watermarks;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Quarantines tables before their replica receives a cause, and gets the applier past any
+ * transaction. Each failure of a transaction escalates its form by one step:
+ *
+ * <ol>
+ *   <li>Its tables are quarantined, so that its rows become idempotent upserts.
+ *   <li>It omits one group of tables that foreign keys connect, for each group in turn.
+ *   <li>It is skipped.
+ * </ol>
+ *
+ * <p>After the first step, the copy needs a clone. Thread-safe; it starts no thread.
+ */
+public final class QuarantinePolicy implements FeedPolicy {
+  private static final int MAX_GROUP_ATTEMPTS = 4;
+
+  /** After this many failed positions in one backlog, the rest of it omits their tables at once. */
+  private static final int MAX_BACKLOG_FAILURES = 8;
+
+  private final CommittedLog log;
+  private final QuarantineSet quarantine;
+  private final MeterRegistry registry;
+  private final ApplyFailures failures = new ApplyFailures();
+  private final Set<TableName> backlogOmissions = new HashSet<>();
+  private Set<TableName> lastOmission = Set.of();
+  private long backlogEndPosition;
+  private int backlogFailureCount;
+  private long lastSkippedPosition;
+  private volatile long lastVisiblePosition;
+  private Catalog lastCatalog = Catalog.EMPTY;
+
+  public QuarantinePolicy(CommittedLog log, Watermarks watermarks, MeterRegistry registry) {
+    this.log = log;
+    this.registry = registry;
+    quarantine = watermarks.quarantine();
+    watermarks
+        .visible()
+        .addListener(
+            () -> {
+              long position = watermarks.visible().get();
+              if (position != Watermark.VOID) {
+                lastVisiblePosition = position;
+              }
+            });
+    List.of("inexact", "upsert", "omit", "skip").forEach(this::getCounter);
+  }
+
+  /**
+   * Records that the applier failed after {@code appliedPosition}. The feed must have stopped.
+   * Returns whether the next attempt differs from the failed one.
+   */
+  public synchronized boolean recordApplierError(long appliedPosition) {
+    boolean hasUnappliedTransaction = failures.getLastStartedPosition() > appliedPosition;
+    long position = recordFailure(appliedPosition);
+    return position == CommittedLog.NO_POSITION
+        ? hasUnappliedTransaction
+        : position != lastSkippedPosition;
+  }
+
+  /** Records a crash of MySQL, and returns whether it escalated a transaction. */
+  public synchronized boolean recordCrash() {
+    long position = recordFailure(lastVisiblePosition);
+    return position != CommittedLog.NO_POSITION && position != lastSkippedPosition;
+  }
+
+  /** Records that the feed could not parse or rewrite its last transaction. */
+  public synchronized void recordFeedError() {
+    recordFailure(failures.getLastStartedPosition() - 1);
+  }
+
+  @Override
+  public synchronized boolean isIsolated(LoggedTransaction transaction) {
+    return failures.isIsolated(transaction.getPosition());
+  }
+
+  @Override
+  public synchronized boolean isSkipped(LoggedTransaction transaction) {
+    long position = transaction.getPosition();
+    failures.recordStart(position);
+    int failureCount = failures.getFailureCount(position);
+    boolean isImport =
+        transaction.getInfo().attributes().divergenceRisk() == DivergenceRisk.TABLESPACE_IMPORT;
+    if (!isImport && (failureCount < 2 || failureCount - 2 < listOmissions(transaction).size())) {
+      return false;
+    }
+    lastSkippedPosition = position;
+    lastOmission = isImport ? findTables(transaction) : findAffectedTables(transaction);
+    quarantine.markTables(
+        lastOmission,
+        isImport ? QuarantineReason.INEXACT_DDL : getFailureReason(transaction),
+        position);
+    if (ChangedTables.dropsDatabase(transaction)) {
+      markTables(Set.of(QuarantineState.ALL_TABLES), QuarantineReason.INEXACT_DDL, position);
+    }
+    quarantine.requestClone("MySQL cannot apply position " + position);
+    getCounter("skip").increment();
+    return true;
+  }
+
+  @Override
+  public synchronized FeedMode chooseMode(
+      LoggedTransaction transaction, Map<TableName, QuarantineCause> causes) {
+    long position = transaction.getPosition();
+    if (!quarantine.isEmpty()) {
+      followSchemaChanges(transaction);
+    }
+    markLoggedCauses(transaction, causes.keySet());
+    int failureCount = failures.getFailureCount(position);
+    if (failureCount > 0) {
+      markTables(findAffectedTables(transaction), getFailureReason(transaction), position);
+      getCounter(failureCount == 1 ? "upsert" : "omit").increment();
+    }
+    Set<TableName> omittedTables = selectOmittedTables(transaction, failureCount);
+    if (quarantine.isEmpty()) {
+      return FeedMode.STRICT;
+    }
+    Set<TableName> quarantinedTables = new HashSet<>();
+    quarantine
+        .getState()
+        .marks()
+        .forEach(
+            (table, mark) -> {
+              if (!mark.isStrict()) {
+                quarantinedTables.add(table);
+              }
+            });
+    return new FeedMode(quarantinedTables, omittedTables);
+  }
+
+  private long recordFailure(long appliedPosition) {
+    long position = failures.recordFailure(appliedPosition);
+    if (failures.getFailureCount(position) == 2) {
+      if (position > backlogEndPosition) {
+        backlogFailureCount = 0;
+        backlogOmissions.clear();
+      } else if (++backlogFailureCount >= MAX_BACKLOG_FAILURES) {
+        backlogOmissions.addAll(lastOmission);
+      }
+      backlogEndPosition = log.getLastPosition();
+    }
+    return position;
+  }
+
+  private Set<TableName> selectOmittedTables(LoggedTransaction transaction, int failureCount) {
+    long position = transaction.getPosition();
+    Set<TableName> tables =
+        position <= backlogEndPosition ? Set.copyOf(backlogOmissions) : Set.of();
+    if (failureCount >= 2) {
+      lastOmission = listOmissions(transaction).get(failureCount - 2);
+      tables = new HashSet<>(tables);
+      tables.addAll(lastOmission);
+    }
+    if (!tables.isEmpty()) {
+      quarantine.markTables(tables, QuarantineReason.APPLIER_FAILURE, position);
+      quarantine.requestClone("MySQL cannot apply all rows of position " + position);
+    }
+    return tables;
+  }
+
+  private void markLoggedCauses(LoggedTransaction transaction, Set<TableName> causeTables) {
+    long position = transaction.getPosition();
+    DivergenceRisk risk = transaction.getInfo().attributes().divergenceRisk();
+    LoggedTransaction prepared = transaction.getPreparedTransaction();
+    if (risk == null && prepared != null) {
+      risk = prepared.getInfo().attributes().divergenceRisk();
+    }
+    if (risk == DivergenceRisk.IN_PLACE_REBUILD) {
+      markTables(findTables(transaction), QuarantineReason.COMPARISON, position);
+    } else if (risk != null) {
+      markTables(
+          findAffectedTables(transaction),
+          isDdl(transaction) ? QuarantineReason.INEXACT_DDL : QuarantineReason.INEXACT_TRANSACTION,
+          position);
+    }
+    if (!causeTables.isEmpty()) {
+      markTables(
+          transaction.getCatalog().findConnectedTables(causeTables),
+          QuarantineReason.INEXACT_TRANSACTION,
+          position);
+    }
+    if (risk != null || !causeTables.isEmpty()) {
+      getCounter("inexact").increment();
+    }
+  }
+
+  /**
+   * Extends marks to the other tables of a DDL statement, which can move rows, and to new foreign
+   * keys.
+   */
+  private void followSchemaChanges(LoggedTransaction transaction) {
+    Catalog catalog = transaction.getCatalog();
+    boolean isNewCatalog = !Objects.equals(catalog, lastCatalog);
+    lastCatalog = catalog;
+    if (!isNewCatalog && !isDdl(transaction)) {
+      return;
+    }
+    Set<TableName> ddlTables = isDdl(transaction) ? findTables(transaction) : Set.of();
+    Map<TableName, QuarantineMark> marks = quarantine.getState().marks();
+    marks.forEach(
+        (table, mark) -> {
+          for (QuarantineReason reason : mark.reasons()) {
+            Set<TableName> tables = new HashSet<>();
+            if (isNewCatalog && reason.includesConnectedTables()) {
+              tables.addAll(catalog.findConnectedTables(Set.of(table)));
+              tables.removeAll(quarantine.getState().marks().keySet());
+            }
+            if (ddlTables.contains(table) || ddlTables.contains(QuarantineState.ALL_TABLES)) {
+              tables.addAll(ddlTables);
+            }
+            markTables(tables, reason, transaction.getPosition());
+          }
+        });
+  }
+
+  private void markTables(Set<TableName> tables, QuarantineReason reason, long position) {
+    if (tables.contains(QuarantineState.ALL_TABLES)) {
+      quarantine.requestClone("the tables of position " + position + " are unknown");
+    }
+    if (!tables.isEmpty()) {
+      quarantine.markTables(tables, reason, position);
+    }
+  }
+
+  /** Returns the groups of connected tables that are worth omitting: none if there is only one. */
+  private static List<Set<TableName>> listOmissions(LoggedTransaction transaction) {
+    List<Set<TableName>> groups =
+        findTables(transaction).stream()
+            .sorted()
+            .map(table -> transaction.getCatalog().findConnectedTables(Set.of(table)))
+            .distinct()
+            .limit(MAX_GROUP_ATTEMPTS)
+            .toList();
+    return isDdl(transaction) || groups.size() < 2 ? List.of() : groups;
+  }
+
+  private static Set<TableName> findAffectedTables(LoggedTransaction transaction) {
+    Set<TableName> tables = findTables(transaction);
+    return isDdl(transaction) ? tables : transaction.getCatalog().findConnectedTables(tables);
+  }
+
+  private static Set<TableName> findTables(LoggedTransaction transaction) {
+    return Objects.requireNonNullElse(
+        ChangedTables.findTables(transaction), Set.of(QuarantineState.ALL_TABLES));
+  }
+
+  private static QuarantineReason getFailureReason(LoggedTransaction transaction) {
+    return isDdl(transaction) ? QuarantineReason.INEXACT_DDL : QuarantineReason.APPLIER_FAILURE;
+  }
+
+  private static boolean isDdl(LoggedTransaction transaction) {
+    return transaction.getKind() == TransactionKind.DDL;
+  }
+
+  private Counter getCounter(String form) {
+    return Counter.builder("tidemark.quarantine.transactions")
+        .description(
+            "Transactions that quarantined tables, by the form in which MySQL received them")
+        .tag("form", form)
+        .register(registry);
+  }
+}

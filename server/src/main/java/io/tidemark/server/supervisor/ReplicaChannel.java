@@ -1,0 +1,111 @@
+package io.tidemark.server.supervisor;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.mysql.control.ApplierMonitor;
+import io.tidemark.mysql.control.MysqlAccounts;
+import io.tidemark.mysql.control.MysqlAdmin;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.server.apply.QuarantinePolicy;
+import io.tidemark.server.apply.ReplicaFeed;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.role.DatabaseException;
+import io.tidemark.server.watermark.Watermarks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The feed and MySQL's replication channel from it, and their recovery. For the role thread. */
+final class ReplicaChannel {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaChannel.class);
+
+  private final MysqlEndpoint endpoint;
+  private final MysqlEndpoint source;
+  private final MysqlAdmin admin;
+  private final CommittedLog log;
+  private final Watermarks watermarks;
+  private final QuarantinePolicy policy;
+  private @Nullable ReplicaFeed feed;
+
+  ReplicaChannel(
+      NodeConfig node,
+      MysqlAdmin admin,
+      CommittedLog log,
+      Watermarks watermarks,
+      MeterRegistry registry) {
+    this.admin = admin;
+    this.log = log;
+    this.watermarks = watermarks;
+    endpoint = MysqlConfigs.createNodeEndpoint(node);
+    source =
+        new MysqlEndpoint(
+            MysqlAccounts.LOOPBACK_HOST,
+            node.self().ports().feed(),
+            "tidemark_feed",
+            node.credentials().feedPassword());
+    policy = new QuarantinePolicy(log, watermarks, registry);
+  }
+
+  /** Returns the feed, or null while the channel is stopped. */
+  @Nullable ReplicaFeed getFeed() {
+    return feed;
+  }
+
+  void start(Runnable failureListener) throws IOException, SQLException {
+    feed = ReplicaFeed.start(endpoint, source, log, watermarks, policy, failureListener);
+    admin.startReplica(source);
+  }
+
+  /** Closes the feed, and escalates its last transaction if it could not process that. */
+  void closeFeed() {
+    if (feed == null) {
+      return;
+    }
+    feed.close();
+    Throwable failure = feed.getFailure();
+    feed = null;
+    if (failure instanceof RuntimeException && !(failure instanceof UncheckedIOException)) {
+      LOGGER.error("The feed cannot process a transaction", failure);
+      policy.recordFeedError();
+    }
+  }
+
+  /**
+   * Restarts the channel with another form of the failed transaction, or throws if MySQL must
+   * restart.
+   */
+  void handleStop(ApplierMonitor.StopReason reason, Runnable failureListener)
+      throws IOException, SQLException, DatabaseException {
+    boolean isEscalated =
+        switch (reason.cause()) {
+          case APPLIER_ERROR, RECEIVER_ERROR -> escalateFailure();
+          case RESOURCE_ERROR -> false;
+          case OTHER -> throw new DatabaseException(reason.message());
+        };
+    // After a receiver error, STOP REPLICA would wait a minute for the rest of the transaction.
+    if (!isEscalated || reason.cause() == ApplierMonitor.Cause.RECEIVER_ERROR) {
+      throw new DatabaseException(selectKind(isEscalated), reason.message(), null);
+    }
+    LOGGER.warn("Restarting replication, because {}", reason.message());
+    admin.stopReplica();
+    start(failureListener);
+  }
+
+  /** Records a crash of the server after {@link #closeFeed}, and returns how to treat it. */
+  DatabaseException.Kind recordCrash() {
+    return selectKind(policy.recordCrash());
+  }
+
+  private boolean escalateFailure() throws SQLException {
+    closeFeed();
+    return policy.recordApplierError(log.findLongestPrefix(admin.readExecutedGtids()));
+  }
+
+  /** A failure that the next attempt avoids is no evidence against the data. */
+  private static DatabaseException.Kind selectKind(boolean isEscalated) {
+    return isEscalated ? DatabaseException.Kind.FAILED : DatabaseException.Kind.APPLIER_ERROR;
+  }
+}

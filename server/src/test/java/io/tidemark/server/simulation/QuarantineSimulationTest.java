@@ -1,0 +1,127 @@
+package io.tidemark.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.NodeRole;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+
+/** Runs a simulated shard whose log has transactions that appliers do not reproduce. */
+class QuarantineSimulationTest {
+  private static final long SECOND_US = 1_000_000;
+  private static final int SEED_COUNT = 10;
+
+  private Simulation simulation;
+  private SimulatedNode primary;
+  private long lastTransactionId;
+
+  @Test
+  void keepsInvariantsUnderFaults() {
+    long firstSeed = Long.getLong("simulation.seed", 0);
+    Map<String, Long> totals = new ConcurrentSkipListMap<>();
+    LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.count", 300))
+        .parallel()
+        .forEach(
+            seed -> {
+              Simulation schedule = new Simulation(seed);
+              schedule.drawHazards();
+              assertThatCode(schedule::run)
+                  .as(
+                      () ->
+                          "seed " + seed + "\n" + String.join("\n", schedule.scheduler.getTrace()))
+                  .doesNotThrowAnyException();
+              schedule.history.counts.forEach(
+                  (name, count) -> totals.merge(name, count, Long::sum));
+            });
+    System.out.println(totals);
+    assertThat(totals)
+        .containsKeys("applier crashes", "applier errors", "queries of wrong rows", "repairs");
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void switchoverToQuarantinedReplicaMustBeForced(RepetitionInfo repetition) {
+    startShard(repetition);
+    commitTransaction(Hazard.INEXACT);
+    CompletableFuture<String> result = primary.roleMachine.requestSwitchover(null);
+    runForSeconds(15);
+    assertThatThrownBy(() -> result.getNow("")).hasMessageContaining("quarantined tables");
+    assertThat(listNodes(NodeRole.PRIMARY)).containsExactly(primary);
+
+    SimulatedNode target = listNodes(NodeRole.REPLICA).get(0);
+    primary.roleMachine.forceSwitchover(target.machine.id);
+    runForSeconds(15);
+    assertThat(listNodes(NodeRole.PRIMARY)).containsExactly(target);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void onlyGoodCopyIsPrimaryAgainAfterItsMysqlRestarts(RepetitionInfo repetition) {
+    startShard(repetition);
+    commitTransaction(Hazard.INEXACT);
+    MysqlModel mysql = Objects.requireNonNull(primary.database.server);
+    mysql.data.syncedPosition = mysql.data.getPosition();
+    mysql.kill();
+    runForSeconds(10);
+    assertThat(listNodes(NodeRole.PRIMARY)).containsExactly(primary);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void shardGetsPrimaryAfterCrashingEntryAndLossOfPrimary(RepetitionInfo repetition) {
+    startShard(repetition);
+    commitTransaction(Hazard.CRASH);
+    primary.machine.killNode();
+    runForSeconds(15);
+    assertThat(simulation.history.getLastPosition()).isEqualTo(1);
+    assertThat(listNodes(NodeRole.PRIMARY)).hasSize(1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void replicasCloneInTurnAndWithBackoff(RepetitionInfo repetition) {
+    startShard(repetition);
+    for (int index = 0; index < 1000; index++) {
+      commitTransaction(index % 10 == 0 ? Hazard.ERROR : Hazard.NONE);
+      assertThat(simulation.machines)
+          .filteredOn(machine -> machine.toString().contains("cloning"))
+          .hasSizeLessThan(2);
+    }
+    // In 300 s, each replica clones at once, 15 s later and 60 s after that.
+    assertThat(simulation.history.counts).containsEntry("clones", 6L);
+  }
+
+  private void startShard(RepetitionInfo repetition) {
+    simulation = new Simulation(repetition.getCurrentRepetition());
+    simulation.machines.forEach(Machine::startNode);
+    runForSeconds(20);
+    simulation.history.counts.clear();
+    primary = listNodes(NodeRole.PRIMARY).get(0);
+  }
+
+  private void commitTransaction(Hazard hazard) {
+    long id = ++lastTransactionId;
+    simulation.history.hazardsById.put(id, hazard);
+    for (SimulatedNode node : listNodes(NodeRole.PRIMARY)) {
+      Objects.requireNonNull(node.database.server)
+          .beginCommit(gtid -> new Transaction(id, gtid, List.of(1), false, false));
+    }
+    simulation.scheduler.runFor(300_000);
+  }
+
+  private void runForSeconds(int seconds) {
+    simulation.scheduler.runFor(seconds * SECOND_US);
+  }
+
+  private List<SimulatedNode> listNodes(NodeRole role) {
+    return simulation.machines.stream()
+        .map(machine -> machine.node)
+        .filter(node -> node != null && node.servingState.getRole() == role)
+        .toList();
+  }
+}
