@@ -2,26 +2,15 @@ package io.tidemark.it.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
+import io.tidemark.it.support.CopyReader;
 import io.tidemark.it.support.TestCluster;
-import io.tidemark.mysql.query.RowStream;
-import io.tidemark.mysql.query.TableDescription;
-import io.tidemark.mysql.query.TableReader;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.json.RowJson;
+import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
-import java.io.StringWriter;
 import java.net.http.HttpResponse;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,14 +23,12 @@ record CopyVerifier(TestCluster cluster, NodeStatus node, Token token) {
 
   void assertEqualTo(ShardMirror mirror) throws Exception {
     postJson("/v1/wait", "{\"token\": \"" + token + "\", \"timeout_ms\": 30000}");
-    try (Connection connection = cluster.openConnection(node.mysqlAddress());
-        Statement statement = connection.createStatement()) {
-      statement.execute(TableReader.SESSION_SQL);
-      Set<TableName> tables = new TreeSet<>(TableReader.listTables(connection));
+    try (CopyReader copy = new CopyReader(cluster, node)) {
+      Set<TableName> tables = new TreeSet<>(copy.listTables());
       assertThat(tables).isNotEmpty();
       tables.addAll(mirror.getTableNames());
       for (TableName table : tables) {
-        List<Row> rows = selectRows(connection, table);
+        List<Row> rows = copy.selectRows(table);
         assertThat(countDifferences(mirror.getTable(table), rows))
             .as("rows that the mirror has in excess of %s on %s", table, node.id())
             .isEmpty();
@@ -52,19 +39,6 @@ record CopyVerifier(TestCluster cluster, NodeStatus node, Token token) {
         }
       }
     }
-  }
-
-  private static List<Row> selectRows(Connection connection, TableName table) throws SQLException {
-    List<Row> rows = new ArrayList<>();
-    TableDescription description = TableReader.describeTable(connection, table);
-    if (description != null) {
-      try (RowStream stream = TableReader.openRows(connection, description)) {
-        for (Row row = stream.next(); row != null; row = stream.next()) {
-          rows.add(row);
-        }
-      }
-    }
-    return rows;
   }
 
   private static Map<Map<String, Object>, Integer> countDifferences(
@@ -78,30 +52,10 @@ record CopyVerifier(TestCluster cluster, NodeStatus node, Token token) {
 
   private void assertTokenRead(List<Row> expectedRows) throws Exception {
     TableSchema schema = expectedRows.get(0).getSchema();
-    JsonFactory factory = new JsonFactory();
-    StringWriter request = new StringWriter();
-    try (JsonGenerator generator = factory.createGenerator(request)) {
-      generator.writeStartObject();
-      generator.writeStringField("token", token.toString());
-      generator.writeStringField("table", schema.getTable().toString());
-      generator.writeArrayFieldStart("keys");
-      for (Row row : expectedRows) {
-        RowJson.writeKey(generator, schema, row.getKey(), false);
-      }
-      generator.writeEndArray();
-      generator.writeEndObject();
-    }
-    try (JsonParser parser = factory.createParser(postJson("/v1/read", request.toString()))) {
-      while (parser.nextToken() != JsonToken.START_ARRAY) {
-        assertThat(parser.hasCurrentToken()).as("the response has rows").isTrue();
-      }
-      for (Row expectedRow : expectedRows) {
-        assertThat(parser.nextToken())
-            .as("%s on %s", expectedRow, node.id())
-            .isEqualTo(JsonToken.START_OBJECT);
-        assertThat(RowJson.readRow(parser, schema)).isEqualTo(expectedRow);
-      }
-    }
+    List<Key> keys = expectedRows.stream().map(Row::getKey).toList();
+    assertThat(CopyReader.readRows(cluster, node, token, schema, keys))
+        .as("a token read on %s", node.id())
+        .isEqualTo(expectedRows);
   }
 
   private String postJson(String path, String body) throws Exception {

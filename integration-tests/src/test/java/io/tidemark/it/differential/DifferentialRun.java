@@ -1,0 +1,244 @@
+package io.tidemark.it.differential;
+
+import io.tidemark.cli.support.StatusReport;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.Token;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Alternates between random SQL on several schemas and comparisons of all their views. A schema
+ * with a violation leaves the run, and its transcript is saved. Not thread-safe.
+ */
+final class DifferentialRun implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DifferentialRun.class);
+  private static final int SCHEMAS_PER_ROUND = 6;
+  private static final int PHASES_PER_ROUND = 5;
+  private static final int STATEMENTS_PER_SESSION = 60;
+
+  private interface Check {
+    void run(SchemaChecker checker) throws Exception;
+  }
+
+  private final TestCluster cluster;
+  private final TidemarkClient client;
+  private final Counters counters = new Counters();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<SchemaChecker> checkers = new CopyOnWriteArrayList<>();
+  private final List<String> violations = new CopyOnWriteArrayList<>();
+
+  DifferentialRun(TestCluster cluster) {
+    this.cluster = cluster;
+    client = cluster.connectClient();
+  }
+
+  Counters getCounters() {
+    return counters;
+  }
+
+  List<String> getViolations() {
+    return violations;
+  }
+
+  /** Creates the schemas of {@code seed}, runs their phases with one kill, and drops them. */
+  void runRound(long seed) throws Exception {
+    Choices choices = new Choices(seed);
+    for (int index = 0; index < SCHEMAS_PER_ROUND; index++) {
+      String database = "seed" + seed + "_" + index;
+      SchemaLoad load = new SchemaLoad(database, choices.split(), this::connectSession, counters);
+      checkers.add(new SchemaChecker(cluster, client, load, counters));
+    }
+    int killPhase = choices.nextInt(1, PHASES_PER_ROUND - 1);
+    for (int phase = 0; phase < PHASES_PER_ROUND; phase++) {
+      if (phase == killPhase) {
+        runPhaseWithKill(choices);
+      } else {
+        runPhaseWithoutFault();
+      }
+    }
+    for (SchemaChecker checker : checkers) {
+      removeSchema(checker);
+    }
+  }
+
+  private void runPhaseWithoutFault() throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    long lostCount = counters.get(Counters.LOST_CONNECTIONS);
+    awaitAll(startSessions());
+    compareViews();
+    NodeStatus laterPrimary = cluster.waitForPrimary(0);
+    if (!laterPrimary.term().equals(primary.term())
+        || !laterPrimary.mysqlPid().equals(primary.mysqlPid())
+        || counters.get(Counters.LOST_CONNECTIONS) > lostCount) {
+      runCheck(
+          checker -> {
+            throw new AssertionError("a failover or lost connection without a fault: " + primary);
+          });
+    }
+  }
+
+  private void runPhaseWithKill(Choices choices) throws Exception {
+    String primaryId = cluster.waitForPrimary(0).id();
+    long startCount = counters.get(Counters.STATEMENTS);
+    List<Future<?>> sessions = startSessions();
+    long killCount = startCount + (long) sessions.size() * choices.nextInt(5, 40);
+    while (counters.get(Counters.STATEMENTS) < killCount
+        && !sessions.stream().allMatch(Future::isDone)) {
+      Thread.sleep(1);
+    }
+    if (choices.nextBoolean(50)) {
+      cluster.killNode(primaryId);
+      cluster.startNode(primaryId);
+    } else {
+      Long mysqlPid = cluster.getStatus(primaryId).mysqlPid();
+      cluster.signalMysql(primaryId, "KILL");
+      cluster.waitUntil(
+          "the node notices the kill",
+          () -> !mysqlPid.equals(cluster.getStatus(primaryId).mysqlPid()));
+    }
+    counters.increment("primaries killed");
+    awaitAll(sessions);
+    for (String row : cluster.queryRows(cluster.waitForPrimary(0), "XA RECOVER")) {
+      cluster.executeSql(0, "XA COMMIT '" + row.substring(row.lastIndexOf(' ') + 1) + "'");
+      counters.increment("XA transactions committed after a failover");
+    }
+    compareViews();
+  }
+
+  private List<Future<?>> startSessions() {
+    List<Future<?>> results = new ArrayList<>();
+    for (SchemaChecker checker : checkers) {
+      checker.getLoad().getTranscript().add("-- a phase starts at " + LocalTime.now());
+      for (SqlSession session : checker.getLoad().getSessions()) {
+        results.add(
+            threads.submit(
+                () -> {
+                  session.runStatements(STATEMENTS_PER_SESSION);
+                  return null;
+                }));
+      }
+    }
+    return results;
+  }
+
+  /** Before a repair ends, a replica may refuse a read. After it, every view must be equal. */
+  private void compareViews() throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(0);
+    Token token = cluster.getCommitToken(client, 0);
+    List<NodeStatus> replicas = cluster.getReplicas(0);
+    runCheck(
+        checker -> {
+          checker.readExpectedRows(primary);
+          for (NodeStatus replica : replicas) {
+            checker.checkTokenReads(replica, token, true);
+          }
+        });
+    waitUntilRepaired();
+    Token repairedToken = cluster.getCommitToken(client, 0);
+    List<NodeStatus> nodes = cluster.getStatuses();
+    runCheck(
+        checker -> {
+          for (NodeStatus node : nodes) {
+            checker.checkCopy(node);
+            checker.checkTokenReads(node, repairedToken, false);
+          }
+          checker.checkSnapshotAndEvents(repairedToken);
+        });
+  }
+
+  private void waitUntilRepaired() throws Exception {
+    cluster.waitUntil(
+        "all copies have applied the log and have no quarantined table",
+        () -> {
+          List<NodeStatus> nodes = cluster.getStatuses();
+          return StatusReport.isHealthy(nodes)
+              && nodes.stream().allMatch(node -> node.quarantinedTables().isEmpty())
+              && nodes.stream()
+                      .flatMap(node -> Stream.of(node.durablePosition(), node.visiblePosition()))
+                      .distinct()
+                      .count()
+                  == 1;
+        });
+  }
+
+  private void runCheck(Check check) throws Exception {
+    List<Future<?>> results = new ArrayList<>();
+    for (SchemaChecker checker : checkers) {
+      Callable<Void> task =
+          () -> {
+            try {
+              check.run(checker);
+            } catch (AssertionError | Exception e) {
+              recordViolation(checker, e);
+            }
+            return null;
+          };
+      results.add(threads.submit(task));
+    }
+    awaitAll(results);
+  }
+
+  private void recordViolation(SchemaChecker checker, Throwable failure) throws Exception {
+    Path file =
+        Files.createDirectories(Path.of("target", "differential"))
+            .resolve(checker.getLoad().getSchema().getDatabase() + ".sql");
+    Files.write(file, checker.getLoad().getTranscript());
+    LOGGER.error("Violation; the transcript is in {}", file, failure);
+    violations.add(file + ": " + failure);
+    removeSchema(checker);
+  }
+
+  private void removeSchema(SchemaChecker checker) throws Exception {
+    checkers.remove(checker);
+    checker.close();
+    cluster.executeSql(0, "DROP DATABASE " + checker.getLoad().getSchema().getDatabase());
+  }
+
+  private Connection connectSession() {
+    return Awaitility.await("a connection to the primary")
+        .atMost(TestCluster.TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInSameThread()
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .until(
+            () -> {
+              Connection connection = cluster.openPrimaryConnection(0);
+              try (Statement statement = connection.createStatement()) {
+                statement.execute("SET innodb_lock_wait_timeout = 1, lock_wait_timeout = 1");
+              }
+              return connection;
+            },
+            Objects::nonNull);
+  }
+
+  private static void awaitAll(List<Future<?>> results) throws Exception {
+    for (Future<?> result : results) {
+      result.get();
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    client.close();
+  }
+}

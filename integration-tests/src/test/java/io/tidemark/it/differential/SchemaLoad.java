@@ -1,0 +1,57 @@
+package io.tidemark.it.differential;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** A random schema, the sessions that write to it and their transcript. Not thread-safe. */
+final class SchemaLoad implements AutoCloseable {
+  private final RandomSchema schema;
+  private final List<SqlSession> sessions = new ArrayList<>();
+  private final List<String> transcript = Collections.synchronizedList(new ArrayList<>());
+
+  /** Creates {@code database} through {@code connector}, which connects to the primary. */
+  SchemaLoad(String database, Choices choices, Callable<Connection> connector, Counters counters)
+      throws Exception {
+    schema = new RandomSchema(database, choices);
+    List<String> definitions = new ArrayList<>(schema.getDefinitions());
+    for (int index = choices.nextInt(1, 3); index > 0; index--) {
+      String name = database + "_session" + index;
+      definitions.add("CREATE TABLE " + name + " (id INT PRIMARY KEY)");
+      sessions.add(
+          new SqlSession(name, schema, choices.split(), connector, counters, transcript::add));
+    }
+    try (Connection connection = connector.call();
+        Statement statement = connection.createStatement()) {
+      for (String sql : definitions) {
+        transcript.add(sql + ";");
+        statement.execute(sql);
+      }
+    }
+    counters.increment("schemas");
+  }
+
+  RandomSchema getSchema() {
+    return schema;
+  }
+
+  List<SqlSession> getSessions() {
+    return sessions;
+  }
+
+  /** Returns the statements in order of completion. The caller may add comments. */
+  List<String> getTranscript() {
+    return transcript;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (SqlSession session : sessions) {
+      session.close();
+    }
+  }
+}
