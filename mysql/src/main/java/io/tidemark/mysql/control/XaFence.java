@@ -1,7 +1,6 @@
 package io.tidemark.mysql.control;
 
 import com.mysql.cj.exceptions.MysqlErrorNumbers;
-import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
@@ -59,7 +58,7 @@ record XaFence(AdminSession session, Duration timeout) {
   }
 
   private Set<String> readPreparedXids() throws SQLException {
-    return PreparedXaTransactions.readXids(session.connect(timeout));
+    return PreparedXids.readXids(session.connect(timeout));
   }
 
   private void sleepBeforeRetry(long deadlineNs, String description) throws SQLTimeoutException {

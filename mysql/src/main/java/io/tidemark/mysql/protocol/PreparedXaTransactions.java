@@ -7,14 +7,12 @@ import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.PreparedXids;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,21 +24,7 @@ public final class PreparedXaTransactions {
 
   /** Returns a mutable set of the prepared transactions' xids, spelled as in the binlog. */
   public static Set<String> readXids(Connection connection) throws SQLException {
-    Set<String> xids = new HashSet<>();
-    try (Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery("XA RECOVER")) {
-      while (result.next()) {
-        byte[] data = result.getBytes("data");
-        int globalIdLength = result.getInt("gtrid_length");
-        xids.add(
-            "X'%s',X'%s',%s"
-                .formatted(
-                    HexFormat.of().formatHex(data, 0, globalIdLength),
-                    HexFormat.of().formatHex(data, globalIdLength, data.length),
-                    result.getString("formatID")));
-      }
-    }
-    return xids;
+    return PreparedXids.readXids(connection);
   }
 
   /** Opens a connection whose packet limit is MySQL's maximum. The server must be offline. */

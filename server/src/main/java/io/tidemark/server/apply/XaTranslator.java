@@ -3,6 +3,7 @@ package io.tidemark.server.apply;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.PreparedXids;
 import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.capture.BinlogCapture;
@@ -47,7 +48,7 @@ public final class XaTranslator {
     try (Connection connection = PreparedXaTransactions.openConnection(endpoint);
         Statement statement = connection.createStatement()) {
       statement.execute("SET GLOBAL super_read_only = OFF, SESSION xa_detach_on_prepare = ON");
-      Set<String> existingXids = PreparedXaTransactions.readXids(connection);
+      Set<String> existingXids = PreparedXids.readXids(connection);
       for (LoggedTransaction transaction : unresolved) {
         String xid = Objects.requireNonNull(transaction.getInfo().xid());
         if (!existingXids.contains(xid)) {
