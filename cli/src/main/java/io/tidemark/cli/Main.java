@@ -18,6 +18,7 @@ import io.tidemark.cli.operator.CheckConfigCommand;
 import io.tidemark.cli.operator.ForceRecoverCommand;
 import io.tidemark.cli.operator.GatewayCommand;
 import io.tidemark.cli.operator.HaproxyConfigCommand;
+import io.tidemark.cli.operator.InstallMysqlCommand;
 import io.tidemark.cli.operator.KeysCommand;
 import io.tidemark.cli.operator.NodeCommand;
 import io.tidemark.cli.operator.PasswordsCommand;
@@ -66,6 +67,7 @@ public final class Main {
           ClasspathCommand.class,
           SwitchoverCommand.class,
           RollingRestartCommand.class,
+          InstallMysqlCommand.class,
           ReplaceNodeCommand.class,
           ForceRecoverCommand.class,
           AdoptCommand.class,

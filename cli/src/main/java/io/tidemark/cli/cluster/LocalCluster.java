@@ -55,6 +55,7 @@ public final class LocalCluster implements AutoCloseable {
   private final boolean isTemporary;
   private final AdminClient adminClient;
   private volatile List<String> nodeJavaOptions = List.of();
+  private volatile Map<String, String> nodeEnvironment = Map.of();
   private volatile @Nullable PortReservation portReservation;
   private volatile @Nullable CleanupProcess cleanupProcess;
   private boolean isDeleted;
@@ -156,6 +157,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Sets JVM options, which override the defaults, for the nodes that start from now on. */
   public void setNodeJavaOptions(List<String> options) {
     nodeJavaOptions = List.copyOf(options);
+  }
+
+  /** Overrides environment variables of the nodes that start from now on. */
+  public void setNodeEnvironment(Map<String, String> variables) {
+    nodeEnvironment = Map.copyOf(variables);
   }
 
   /** Starts the nodes that have no process, and returns when every shard accepts writes. */
@@ -319,25 +325,29 @@ public final class LocalCluster implements AutoCloseable {
         new ArrayList<>(LocalSizing.forThisMachine(getNodeIds().size()).getJavaOptions());
     options.add(System.getenv().getOrDefault(NODE_OPTIONS_VARIABLE, ""));
     options.addAll(nodeJavaOptions);
-    Map<String, String> environment = new HashMap<>();
+    Map<String, String> environment = new HashMap<>(nodeEnvironment);
     environment.put(NODE_OPTIONS_VARIABLE, String.join(" ", options));
     // The variable may be relative to this process's working directory.
-    MysqlLocator.SYSTEM
+    createLocator()
         .findConfigured()
         .map(installation -> installation.getHomeDirectory().toString())
         .ifPresent(home -> environment.put(MysqlInstallation.HOME_VARIABLE, home));
     return environment;
   }
 
+  private MysqlLocator createLocator() {
+    return MysqlLocator.SYSTEM.withVariables(nodeEnvironment);
+  }
+
   /** Runs before the nodes start, so that an installation or its failure reaches the terminal. */
   private void installMysql(List<NodeSpec> nodes) throws IOException {
     for (MysqlVersion version : readDataVersions(nodes)) {
-      MysqlLocator.SYSTEM.locateForData(version);
+      createLocator().locateForData(version).logDefectWarning();
     }
     List<NodeSpec> allNodes =
         directory.loadConfig().shards().stream().flatMap(shard -> shard.nodes().stream()).toList();
     if (readDataVersions(allNodes).isEmpty()) {
-      MysqlLocator.SYSTEM.locateDefault();
+      createLocator().locateDefault().logDefectWarning();
     }
   }
 

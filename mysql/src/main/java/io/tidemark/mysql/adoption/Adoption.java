@@ -4,9 +4,9 @@ import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.PreparedXids;
 import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,7 +118,7 @@ public final class Adoption implements AutoCloseable {
     // Preflight reports the missing privilege.
     return source.queryColumn("SHOW GRANTS").stream()
             .anyMatch(grant -> grant.contains("XA_RECOVER_ADMIN"))
-        ? PreparedXaTransactions.readXids(source.getConnection())
+        ? PreparedXids.readXids(source.getConnection())
         : Set.of();
   }
 

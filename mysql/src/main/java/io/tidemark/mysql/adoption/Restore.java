@@ -2,8 +2,8 @@ package io.tidemark.mysql.adoption;
 
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.PreparedXids;
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -55,7 +55,7 @@ public final class Restore {
       throws SQLException {
     staging.getSql().execute("SET sql_log_bin = OFF");
     try (Connection connection = staging.getEndpoint().openConnection()) {
-      for (String xid : PreparedXaTransactions.readXids(connection)) {
+      for (String xid : PreparedXids.readXids(connection)) {
         progress.accept("Rolling back the prepared XA transaction " + xid);
         staging.getSql().execute("XA ROLLBACK " + xid);
       }

@@ -19,6 +19,7 @@ public record GtidEvent(Gtid gtid, long lastCommitted, long sequenceNumber, long
   private static final int LAST_COMMITTED_OFFSET = 26;
   private static final int SEQUENCE_NUMBER_OFFSET = 34;
   private static final int COMMIT_TIME_OFFSET = 42;
+  private static final int COMMIT_TIME_BYTES = 7;
   private static final long COMMIT_TIME_MASK = (1L << 55) - 1;
 
   /**
@@ -32,6 +33,23 @@ public record GtidEvent(Gtid gtid, long lastCommitted, long sequenceNumber, long
       case EventType.GTID_TAGGED -> event.parseBody(body -> new TaggedGtidBody(body).toEvent());
       default -> throw new BinlogFormatException("Expected a GTID event, found " + event);
     };
+  }
+
+  /** Returns the version of the server that logged the GTID {@code event}, such as 80402. */
+  public static int readServerVersionId(BinlogEvent event) {
+    return event.parseBody(
+        body ->
+            event.getType() == EventType.GTID_TAGGED
+                ? new TaggedGtidBody(body).readServerVersionId()
+                : readUntaggedVersionId(body));
+  }
+
+  /** The highest bit of the commit time and of the version says that an original value follows. */
+  private static int readUntaggedVersionId(ByteBuffer body) {
+    boolean hasOriginalTime = body.get(COMMIT_TIME_OFFSET + COMMIT_TIME_BYTES - 1) < 0;
+    body.position(COMMIT_TIME_OFFSET + (hasOriginalTime ? 2 : 1) * COMMIT_TIME_BYTES);
+    PackedInteger.read(body); // The transaction's length.
+    return body.getInt() & Integer.MAX_VALUE;
   }
 
   /** Returns the body of the GTID {@code event} with its two dependency fields replaced. */

@@ -3,6 +3,7 @@ package io.tidemark.mysql.binlog;
 import io.tidemark.mysql.gtid.Gtid;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 
@@ -19,6 +20,7 @@ final class TaggedGtidBody {
   private static final int LAST_COMMITTED_FIELD = 4;
   private static final int SEQUENCE_NUMBER_FIELD = 5;
   private static final int COMMIT_TIME_FIELD = 6;
+  private static final int SERVER_VERSION_FIELD = 9;
   private static final int MAX_TAG_BYTES = 32;
 
   private final long version;
@@ -45,6 +47,14 @@ final class TaggedGtidBody {
     trailingFields = new byte[body.remaining()];
     body.get(body.position(), trailingFields);
     event = new GtidEvent(gtid, lastCommitted, sequenceNumber, readField(body, COMMIT_TIME_FIELD));
+  }
+
+  int readServerVersionId() {
+    ByteBuffer fields = ByteBuffer.wrap(trailingFields).order(ByteOrder.LITTLE_ENDIAN);
+    while (readVarint(fields) != SERVER_VERSION_FIELD) {
+      readVarint(fields);
+    }
+    return (int) readVarint(fields);
   }
 
   GtidEvent toEvent() {

@@ -3,7 +3,6 @@ package io.tidemark.mysql.control;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,7 +29,6 @@ public final class ApplierMonitor {
 
   private final AdminSession session;
   private final Duration timeout;
-  private Set<String> writerXids = Set.of();
   private List<String> verifiedThreadIds = List.of();
 
   /** Why replication has stopped. */
@@ -123,49 +121,20 @@ public final class ApplierMonitor {
   }
 
   /**
-   * Records the XA transactions that the server prepared as a primary, which only the log may
-   * resolve. Call it before the replica admits users.
-   */
-  public void recordWriterXids() throws SQLException {
-    writerXids = readPreparedXids();
-  }
-
-  /**
    * Rolls back the XA transactions that readers have prepared on the replica. MySQL allows that if
    * they changed nothing, and they keep their metadata locks without a connection.
    */
   public void rollBackReaderTransactions() throws SQLException {
-    for (String xid : readPreparedXids()) {
-      if (!writerXids.contains(xid)) {
-        LOGGER.warn("Rolling back XA transaction {}, which a reader prepared on this replica", xid);
-        session.executeIgnoringError(timeout, ER_XAER_NOTA, "XA ROLLBACK " + xid);
-      }
+    for (String xid : PreparedXids.readXids(session.connect(timeout))) {
+      LOGGER.warn("Rolling back XA transaction {}, which a reader prepared on this replica", xid);
+      session.executeIgnoringError(timeout, ER_XAER_NOTA, "XA ROLLBACK " + xid);
     }
-  }
-
-  private Set<String> readPreparedXids() throws SQLException {
-    Set<String> xids = new HashSet<>();
-    for (ResultRow row : session.execute(timeout, "XA RECOVER CONVERT XID")) {
-      String digits = row.get("data").replace("0x", "");
-      int branchIndex = 2 * Integer.parseInt(row.get("gtrid_length"));
-      xids.add(
-          "X'%s',X'%s',%s"
-              .formatted(
-                  digits.substring(0, branchIndex),
-                  digits.substring(branchIndex),
-                  row.get("formatID")));
-    }
-    return xids;
   }
 
   public boolean isWaitingForLock() throws SQLException {
     String isWaiting =
         "p.user = 'system user' AND (p.state LIKE 'Waiting for % lock' OR t.trx_state = 'LOCK WAIT')";
     return !session.execute(timeout, SESSIONS + isWaiting).isEmpty();
-  }
-
-  public boolean hasPreparedWriterTransaction() throws SQLException {
-    return readPreparedXids().stream().anyMatch(writerXids::contains);
   }
 
   /**

@@ -19,6 +19,10 @@ public final class MysqlAdmin {
     this.session = session;
   }
 
+  public MysqlVersion readServerVersion() throws SQLException {
+    return MysqlVersion.readServerVersion(session.connect(TIMEOUT));
+  }
+
   public GtidSet readExecutedGtids() throws SQLException {
     ResultRow row = session.execute(TIMEOUT, "SELECT @@global.gtid_executed AS gtids").get(0);
     return GtidSet.parse(row.get("gtids"));
@@ -104,8 +108,7 @@ public final class MysqlAdmin {
 
   /** Restarts the applier with {@code workerCount} parallel workers, or single-threaded for 0. */
   public void setApplierWorkerCount(int workerCount) throws SQLException {
-    int minCount =
-        MysqlVersion.readServerVersion(session.connect(TIMEOUT)).getMinApplierWorkerCount();
+    int minCount = readServerVersion().getMinApplierWorkerCount();
     session.execute(TIMEOUT, "STOP REPLICA SQL_THREAD");
     session.execute(
         TIMEOUT, "SET GLOBAL replica_parallel_workers = ?", Math.max(minCount, workerCount));

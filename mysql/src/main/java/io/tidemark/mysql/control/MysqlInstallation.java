@@ -6,12 +6,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An installed MySQL, identified by the path of its {@code mysqld}. Immutable. */
 public record MysqlInstallation(Path serverProgram, MysqlVersion version) {
   /** The environment variable that names the installation's base directory. */
   public static final String HOME_VARIABLE = "TIDEMARK_MYSQL_HOME";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(MysqlInstallation.class);
   private static final Pattern VERSION_OUTPUT =
       Pattern.compile(" Ver ([0-9]{1,2}\\.[0-9]{1,2}\\.[0-9]{1,2})\\b");
 
@@ -27,6 +30,19 @@ public record MysqlInstallation(Path serverProgram, MysqlVersion version) {
     // An older client rejects the options of ShutdownWatchdog, which would then kill the server.
     readSupportedVersion(installation.getProgram("mysql"));
     return installation;
+  }
+
+  /** Warns the operator if this version can lose rows. */
+  public void logDefectWarning() {
+    if (version.hasInPlaceRebuildBug()) {
+      LOGGER.warn(
+          "MySQL {} can lose rows in an in-place table rebuild. By default ALTER TABLE, CREATE INDEX"
+              + " and OPTIMIZE TABLE therefore copy the table, which blocks writes to it. Use"
+              + " ALGORITHM=INSTANT where MySQL supports it, and upgrade to MySQL {} as"
+              + " docs/mysql-versions.md describes.",
+          version,
+          MysqlPackageCache.DEFAULT_VERSION);
+    }
   }
 
   public Path getHomeDirectory() {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -29,6 +30,13 @@ public final class MysqlLocator {
 
   MysqlLocator(Map<String, String> environment) {
     this.environment = environment;
+  }
+
+  /** Returns a locator whose environment is overridden by {@code variables}. */
+  public MysqlLocator withVariables(Map<String, String> variables) {
+    Map<String, String> merged = new HashMap<>(environment);
+    merged.putAll(variables);
+    return new MysqlLocator(merged);
   }
 
   /** Returns the installation for a new shard. */

@@ -7,25 +7,18 @@ import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.mysql.control.PreparedXids;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Lists and recreates the prepared XA transactions of a server. Stateless. */
+/** Recreates the prepared XA transactions of a server. Stateless. */
 public final class PreparedXaTransactions {
 
   private PreparedXaTransactions() {}
-
-  /** Returns a mutable set of the prepared transactions' xids, spelled as in the binlog. */
-  public static Set<String> readXids(Connection connection) throws SQLException {
-    return PreparedXids.readXids(connection);
-  }
 
   /** Opens a connection whose packet limit is MySQL's maximum. The server must be offline. */
   public static Connection openConnection(MysqlEndpoint endpoint) throws SQLException {

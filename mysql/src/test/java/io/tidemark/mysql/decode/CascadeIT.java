@@ -122,9 +122,9 @@ class CascadeIT extends RecordingTest {
     for (String ddl :
         List.of(
             "CREATE TABLE a (o INT, CONSTRAINT fk FOREIGN KEY (o) REFERENCES orders (id) ON DELETE CASCADE)",
-            "ALTER TABLE a MODIFY o INT NOT NULL",
-            "ALTER TABLE a RENAME COLUMN o TO p",
-            "ALTER TABLE orders RENAME COLUMN id TO number",
+            "ALTER TABLE a MODIFY o INT NOT NULL, ALGORITHM = INPLACE",
+            "ALTER TABLE a RENAME COLUMN o TO p, ALGORITHM = INPLACE",
+            "ALTER TABLE orders RENAME COLUMN id TO number, ALGORITHM = INPLACE",
             "RENAME TABLE orders TO purchases",
             "ALTER TABLE a ADD v INT AS (1)",
             "CREATE TABLE b LIKE a",

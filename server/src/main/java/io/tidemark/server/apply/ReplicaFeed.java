@@ -1,6 +1,7 @@
 package io.tidemark.server.apply;
 
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.protocol.FeedServer;
 import io.tidemark.mysql.protocol.SourceSession;
 import io.tidemark.server.log.CommittedLog;
@@ -31,17 +32,20 @@ public final class ReplicaFeed extends ReplicationTask {
   private final Watermarks watermarks;
   private final FeedPolicy policy;
   private final ReplicationPacer pacer;
+  private final MysqlVersion serverVersion;
   private final AtomicReference<@Nullable SourceSession> currentSession = new AtomicReference<>();
   private volatile @Nullable Connection currentConnection;
 
   private ReplicaFeed(
       MysqlEndpoint endpoint,
+      MysqlVersion serverVersion,
       CommittedLog log,
       Watermarks watermarks,
       FeedPolicy policy,
       Runnable failureListener) {
     super("replica-feed", failureListener);
     this.endpoint = endpoint;
+    this.serverVersion = serverVersion;
     this.log = log;
     this.watermarks = watermarks;
     this.policy = policy;
@@ -55,17 +59,20 @@ public final class ReplicaFeed extends ReplicationTask {
    * Starts listening.
    *
    * @param endpoint the local MySQL server
+   * @param serverVersion its version; the feed fails at a transaction from a newer series
    * @param feedEndpoint the loopback address to bind and the credentials that the replica presents
    */
   public static ReplicaFeed start(
       MysqlEndpoint endpoint,
+      MysqlVersion serverVersion,
       MysqlEndpoint feedEndpoint,
       CommittedLog log,
       Watermarks watermarks,
       FeedPolicy policy,
       Runnable failureListener)
       throws IOException {
-    ReplicaFeed feed = new ReplicaFeed(endpoint, log, watermarks, policy, failureListener);
+    ReplicaFeed feed =
+        new ReplicaFeed(endpoint, serverVersion, log, watermarks, policy, failureListener);
     FeedServer server = feed.addResource(new FeedServer(feedEndpoint));
     feed.addResource(() -> feed.replaceSession(null));
     feed.addResource(feed::abortConnection);
@@ -153,6 +160,7 @@ public final class ReplicaFeed extends ReplicationTask {
   private void sendCommitted(SourceSession session, TransactionSender sender, LogCursor cursor)
       throws IOException, SQLException {
     for (LoggedTransaction next = cursor.poll(); next != null; next = cursor.poll()) {
+      checkSourceVersion(session, next);
       TransactionSender.Plan plan = sender.planTransaction(next);
       while (!watermarks.getFeedGate().tryAdvance(next.getPosition())) {
         session.flush();
@@ -164,6 +172,16 @@ public final class ReplicaFeed extends ReplicationTask {
       if (plan != null) {
         sender.sendTransaction(plan);
       }
+    }
+  }
+
+  private void checkSourceVersion(SourceSession session, LoggedTransaction transaction)
+      throws IOException {
+    try {
+      SourceVersions.checkApplicable(transaction, serverVersion);
+    } catch (SourceVersions.NewerSourceException e) {
+      session.flush(); // A partly sent transaction would delay the server's shutdown.
+      throw e;
     }
   }
 }

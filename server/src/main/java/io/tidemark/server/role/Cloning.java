@@ -1,5 +1,6 @@
 package io.tidemark.server.role;
 
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.PeerStatus;
 import java.time.Duration;
@@ -32,8 +33,9 @@ final class Cloning implements RoleState {
   }
 
   /**
-   * Finds a serving peer from whose position the local log continues. Prefers the least quarantined
-   * copy and then a replica, unless the clone must make this copy equal to the primary.
+   * Finds a serving peer, of no newer MySQL series, from whose position the local log continues.
+   * Prefers the least quarantined copy and then a replica, unless the clone must make this copy
+   * equal to the primary.
    */
   static Optional<PeerStatus> findDonor(RoleContext context) {
     long minPosition = context.getLog().getFirstPosition() - 1;
@@ -43,6 +45,7 @@ final class Cloning implements RoleState {
     return context
         .listReachablePeers()
         .filter(peer -> peer.role().isServing() && peer.visiblePosition() >= minPosition)
+        .filter(peer -> !context.getSeriesPolicy().isOlderThan(getVersion(peer)))
         .min(
             needsPrimary
                 ? replicaFirst.reversed()
@@ -55,7 +58,7 @@ final class Cloning implements RoleState {
       if (searchDeadline.hasPassed()) {
         throw new DatabaseException("no peer can be cloned, and " + reason);
       }
-      findDonor(context).ifPresent(donor -> startCopy(donor.nodeId()));
+      findDonor(context).ifPresent(this::startCopy);
       return this;
     }
     if (copy.operation().isDone()) {
@@ -67,13 +70,17 @@ final class Cloning implements RoleState {
     return this;
   }
 
-  private void startCopy(String peerId) {
-    donorId = peerId;
+  private static MysqlVersion getVersion(PeerStatus servingPeer) {
+    return SeriesPolicy.findVersion(servingPeer).orElseThrow();
+  }
+
+  private void startCopy(PeerStatus donor) {
+    donorId = donor.nodeId();
     DatabaseState newState = DatabaseState.createJoined(context.getHistoryId(), 0);
     copy =
         new AwaitingOperation(
             "cloning " + donorId,
-            context.database().cloneFrom(donorId, newState),
+            context.database().cloneFrom(donorId, getVersion(donor), newState),
             () -> new Stopped(context, "the clone is complete", Duration.ZERO));
   }
 

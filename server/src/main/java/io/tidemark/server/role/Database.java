@@ -1,8 +1,10 @@
 package io.tidemark.server.role;
 
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.log.LogWriter;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,21 @@ public interface Database {
 
   void writeState(DatabaseState state) throws DatabaseException;
 
-  /** Creates empty data. The server stays stopped. */
-  CompletableFuture<Void> initialize();
+  /** Returns the version that runs the data. It may be unknown until there is data. */
+  Optional<MysqlVersion> getVersion();
+
+  /** Returns whether the operator has chosen the version, so that the shard's does not apply. */
+  boolean isVersionConfigured();
+
+  /** Returns the version that wrote the last transaction of the committed log, if it has any. */
+  Optional<MysqlVersion> readSourceVersion();
+
+  /**
+   * Creates empty data. The server stays stopped.
+   *
+   * @param shardVersion the version whose series to use, or null for a new shard
+   */
+  CompletableFuture<Void> initialize(@Nullable MysqlVersion shardVersion);
 
   /**
    * Makes the stopped server's next start roll back every transaction that it had not committed.
@@ -29,7 +44,8 @@ public interface Database {
   CompletableFuture<Void> start();
 
   /** Atomically replaces the stopped server's data and state with a copy of the donor's data. */
-  CompletableFuture<Void> cloneFrom(String donorId, DatabaseState newState);
+  CompletableFuture<Void> cloneFrom(
+      String donorId, MysqlVersion donorVersion, DatabaseState newState);
 
   /** Ends the outstanding operation, kills the server and voids {@code visible}. */
   void kill();

@@ -14,6 +14,8 @@ public final class DatabaseException extends Exception {
     APPLIER_ERROR,
     /** The log cannot bring the data up to date. */
     DIVERGED,
+    /** The log has a transaction from a newer MySQL series. */
+    UPGRADE_REQUIRED,
     /** Anything else. The server must restart. */
     FAILED
   }

@@ -2,13 +2,21 @@ package io.tidemark.server.role;
 
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.ConsensusState;
+import java.time.Duration;
 
 /** MySQL applies the log and the node serves consumers. */
 final class Replica implements RoleState {
+  /**
+   * How long the only upgraded node waits, as the leader, for an older peer to become a replica.
+   */
+  private static final Duration OLDER_PEER_TIMEOUT = Duration.ofSeconds(60);
+
   private final RoleContext context;
+  private Deadline olderPeerDeadline;
 
   private Replica(RoleContext context) {
     this.context = context;
+    olderPeerDeadline = context.startDeadline(OLDER_PEER_TIMEOUT);
   }
 
   /** Admits users to a server whose applier runs. */
@@ -21,7 +29,17 @@ final class Replica implements RoleState {
   public RoleState runStep() throws DatabaseException {
     context.checkReplica();
     ConsensusState consensus = context.consensus().getState();
-    return consensus.isLeader() ? Promoting.start(context, consensus.term()) : this;
+    if (!consensus.isLeader()) {
+      olderPeerDeadline = context.startDeadline(OLDER_PEER_TIMEOUT);
+      return this;
+    }
+    return canLead() ? Promoting.start(context, consensus.term()) : this;
+  }
+
+  @Override
+  public boolean canLead() {
+    return olderPeerDeadline.hasPassed()
+        || !context.getSeriesPolicy().isOnlyUpgradedNode(context.nodeId());
   }
 
   @Override

@@ -71,8 +71,15 @@ public record RoleContext(
     return consensus.getPeers().stream().filter(peer -> peer.ageMillis() < PEER_TIMEOUT_MS);
   }
 
+  SeriesPolicy getSeriesPolicy() {
+    return new SeriesPolicy(this);
+  }
+
+  /** Lists the replicas that may become primary. */
   Stream<PeerStatus> listReplicas() {
-    return listReachablePeers().filter(peer -> peer.role() == NodeRole.REPLICA);
+    return listReachablePeers()
+        .filter(peer -> peer.role() == NodeRole.REPLICA)
+        .filter(peer -> !getSeriesPolicy().isOnlyUpgradedNode(peer.nodeId()));
   }
 
   Optional<PeerStatus> findMostCurrentReplica() {

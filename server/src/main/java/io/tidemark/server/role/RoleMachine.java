@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  * Stopped -> (initialize | rewind) -> start -> Verifying -> CatchingUp -> Replica
  * Replica -> Promoting -> RestoringPrimaryState -> Primary -> SteppingDown -> Replica
  * (Verifying | Replica) -> Cloning -> Stopped
+ * a transaction from a newer MySQL series -> AwaitingUpgrade
  * any failure -> (Unresponsive | Draining) -> kill MySQL -> Stopped
  * </pre>
  */
@@ -117,6 +118,9 @@ public final class RoleMachine {
     servingState.update(NodeRole.RECOVERING, servingState.hasLeader());
     context.consensus().setLocalStatus(NodeRole.RECOVERING, state.hasBase());
     context.resignLeadership();
+    if (observed.getKind() == DatabaseException.Kind.UPGRADE_REQUIRED) {
+      return AwaitingUpgrade.start(context, String.valueOf(observed.getMessage()));
+    }
     context.database().kill();
     context.watermarks().setPrimary(false);
     DatabaseException failure =

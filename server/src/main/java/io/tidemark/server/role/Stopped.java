@@ -5,14 +5,21 @@ import java.time.Duration;
 
 /** MySQL is not running. Decides whether to initialize, rewind or start it. */
 final class Stopped implements RoleState {
+  private static final int PEER_COUNT = 2;
+
+  /** How long a node without data waits to learn its peers' series, before it installs MySQL. */
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
+
   private final RoleContext context;
   private final String reason;
   private final Deadline retryTime;
+  private final Deadline peerDeadline;
 
   Stopped(RoleContext context, String reason, Duration retryDelay) {
     this.context = context;
     this.reason = reason;
     retryTime = context.startDeadline(retryDelay);
+    peerDeadline = context.startDeadline(PEER_TIMEOUT);
   }
 
   @Override
@@ -23,7 +30,12 @@ final class Stopped implements RoleState {
     Database database = context.database();
     DatabaseState state = database.readState();
     if (state == null) {
-      return new AwaitingOperation("initializing MySQL", database.initialize(), this::startServer);
+      return peerDeadline.hasPassed() || context.listReachablePeers().count() == PEER_COUNT
+          ? initializeData(context)
+          : this;
+    }
+    if (state.origin() != DatabaseState.Origin.EMPTY) {
+      context.getSeriesPolicy().publishVersion();
     }
     Genesis genesis = context.getLog().getGenesis();
     boolean isForeign =
@@ -36,15 +48,23 @@ final class Stopped implements RoleState {
       return new ForeignData();
     }
     if (state.primaryTerm() == 0) {
-      return startServer();
+      return startServer(context);
     }
     return new AwaitingOperation(
         "rewinding the binlog of term " + state.primaryTerm(),
         database.rewind(),
-        this::startServer);
+        () -> startServer(context));
   }
 
-  private RoleState startServer() {
+  /** Replaces missing or empty data with empty data of the shard's MySQL series. */
+  static RoleState initializeData(RoleContext context) {
+    return new AwaitingOperation(
+        "initializing MySQL",
+        context.database().initialize(context.getSeriesPolicy().findShardVersion().orElse(null)),
+        () -> startServer(context));
+  }
+
+  private static RoleState startServer(RoleContext context) {
     return new AwaitingOperation(
         "starting MySQL", context.database().start(), () -> new Verifying(context));
   }

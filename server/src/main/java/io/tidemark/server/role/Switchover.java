@@ -75,7 +75,9 @@ final class Switchover {
                     Comparator.comparingInt(QuarantineRank::getPeerRank)
                         .thenComparingLong(peer -> -peer.visiblePosition()))
             : context.listReplicas().filter(peer -> peer.nodeId().equals(requestedId)).findAny();
-    if (target.isEmpty()) {
+    if (requestedId != null && context.getSeriesPolicy().isOnlyUpgradedNode(requestedId)) {
+      fail(requestedId + " has a newer MySQL series than both peers; upgrade another node first");
+    } else if (target.isEmpty()) {
       fail(
           requestedId == null
               ? "no replica is reachable"

@@ -1,5 +1,6 @@
 package io.tidemark.server.role;
 
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.log.CommittedLog;
@@ -44,6 +45,18 @@ final class Verifying implements RoleState {
       database.shutDown();
       return new ForeignData();
     }
+    SeriesPolicy policy = context.getSeriesPolicy();
+    if (state.origin() == DatabaseState.Origin.EMPTY
+        && state.historyId() == 0
+        && policy.needsOtherSeries()) {
+      database.kill();
+      return Stopped.initializeData(context);
+    }
+    MysqlVersion newerVersion =
+        database.readSourceVersion().filter(policy::isOlderThan).orElse(null);
+    if (newerVersion != null) {
+      return AwaitingUpgrade.start(context, "the log has transactions of MySQL " + newerVersion);
+    }
     if (state.origin() == DatabaseState.Origin.EMPTY
         && (genesis.hasBaseData() || isCloneFasterThanReplay())) {
       return Cloning.start(context, "MySQL has no data");
@@ -72,6 +85,7 @@ final class Verifying implements RoleState {
           : this;
     }
     database.writeState(DatabaseState.createJoined(context.getHistoryId(), 0));
+    context.getSeriesPolicy().publishVersion();
     database.startTracking();
     database.startApplier();
     return new CatchingUp(context);
@@ -90,6 +104,7 @@ final class Verifying implements RoleState {
     Database database = context.database();
     long historyId = state.historyId() != 0 ? state.historyId() : context.historyIds().getAsLong();
     database.writeState(new DatabaseState(state.origin(), historyId, 0));
+    context.getSeriesPolicy().publishVersion();
     boolean hasBaseData = state.origin() == DatabaseState.Origin.ADOPTED;
     Genesis genesis =
         new Genesis(historyId, database.readExecutedGtids(), hasBaseData, database.readCatalog());

@@ -1,6 +1,7 @@
 package io.tidemark.server.supervisor;
 
 import io.tidemark.server.apply.RebuildRequiredException;
+import io.tidemark.server.apply.SourceVersions;
 import io.tidemark.server.role.DatabaseException;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.Callable;
@@ -41,6 +42,8 @@ final class DatabaseFailures {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof RebuildRequiredException) {
         kind = DatabaseException.Kind.DIVERGED;
+      } else if (cause instanceof SourceVersions.NewerSourceException) {
+        kind = DatabaseException.Kind.UPGRADE_REQUIRED;
       } else if (cause instanceof SocketTimeoutException) {
         kind = DatabaseException.Kind.UNRESPONSIVE;
         reason = "MySQL did not answer within the timeout";

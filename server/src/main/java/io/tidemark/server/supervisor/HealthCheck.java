@@ -121,14 +121,6 @@ final class HealthCheck {
     if (!applier.isWaitingForLock()) {
       return;
     }
-    // An XA transaction that this server prepared as the primary also holds the locks of its reads,
-    // which the new primary does not know. It has no connection, but a restart drops those locks.
-    if (applier.hasPreparedWriterTransaction()) {
-      throw new DatabaseException(
-          DatabaseException.Kind.APPLIER_ERROR,
-          "the applier waits for a lock that a prepared XA transaction may hold",
-          null);
-    }
     applier.rollBackReaderTransactions();
     applier.killBlockers(MAX_APPLIER_STALL);
   }

@@ -1,7 +1,9 @@
 package io.tidemark.server.supervisor;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
+import io.tidemark.mysql.control.InPlaceRetry;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.MysqlEndpoint;
@@ -9,6 +11,7 @@ import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.apply.ReplicaFeed;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
@@ -25,6 +28,7 @@ final class ReplicaChannel {
   private final MysqlEndpoint endpoint;
   private final MysqlEndpoint source;
   private final MysqlAdmin admin;
+  private final InPlaceRetry inPlaceRetry;
   private final CommittedLog log;
   private final Watermarks watermarks;
   private final QuarantinePolicy policy;
@@ -32,11 +36,12 @@ final class ReplicaChannel {
 
   ReplicaChannel(
       NodeConfig node,
-      MysqlAdmin admin,
+      AdminSession session,
       CommittedLog log,
       Watermarks watermarks,
       MeterRegistry registry) {
-    this.admin = admin;
+    admin = new MysqlAdmin(session);
+    inPlaceRetry = new InPlaceRetry(session);
     this.log = log;
     this.watermarks = watermarks;
     endpoint = MysqlConfigs.createNodeEndpoint(node);
@@ -55,7 +60,9 @@ final class ReplicaChannel {
   }
 
   void start(Runnable failureListener) throws IOException, SQLException {
-    feed = ReplicaFeed.start(endpoint, source, log, watermarks, policy, failureListener);
+    feed =
+        ReplicaFeed.start(
+            endpoint, admin.readServerVersion(), source, log, watermarks, policy, failureListener);
     admin.startReplica(source);
   }
 
@@ -79,6 +86,9 @@ final class ReplicaChannel {
    */
   void handleStop(ApplierMonitor.StopReason reason, Runnable failureListener)
       throws IOException, SQLException, DatabaseException {
+    if (tryInPlaceRetry(reason)) {
+      return;
+    }
     boolean isEscalated =
         switch (reason.cause()) {
           case APPLIER_ERROR, RECEIVER_ERROR -> escalateFailure();
@@ -97,6 +107,16 @@ final class ReplicaChannel {
   /** Records a crash of the server after {@link #closeFeed}, and returns how to treat it. */
   DatabaseException.Kind recordCrash() {
     return selectKind(policy.recordCrash());
+  }
+
+  private boolean tryInPlaceRetry(ApplierMonitor.StopReason reason) throws SQLException {
+    if (reason.cause() != ApplierMonitor.Cause.APPLIER_ERROR) {
+      return inPlaceRetry.tryResume();
+    }
+    long position = log.findLongestPrefix(admin.readExecutedGtids());
+    LoggedTransaction failed =
+        position == CommittedLog.NO_POSITION ? null : log.openCursor(position).poll();
+    return failed != null && inPlaceRetry.tryRetry(failed.getGtid());
   }
 
   private boolean escalateFailure() throws SQLException {

@@ -14,12 +14,14 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlProcess;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.MysqlStartup;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.control.SafetySettingsCheck;
 import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.apply.ReplicationTask;
+import io.tidemark.server.apply.SourceVersions;
 import io.tidemark.server.apply.VisibilityTracker;
 import io.tidemark.server.apply.XaTranslator;
 import io.tidemark.server.capture.BinlogCapture;
@@ -61,7 +63,8 @@ public final class SupervisedMysql implements Database {
   private static final Duration KILL_RETRY_INTERVAL = Duration.ofMillis(20);
 
   private final NodeConfig node;
-  private final MysqlServerConfig config;
+  private final MysqlEndpoint endpoint;
+  private final InstallationSelector installation;
   private final CommittedLog log;
   private final Watermarks watermarks;
   private final MeterRegistry registry;
@@ -96,16 +99,17 @@ public final class SupervisedMysql implements Database {
     this.log = consensus.getLog();
     this.watermarks = watermarks;
     this.registry = registry;
-    config = MysqlConfigs.createServerConfig(node);
+    endpoint = MysqlConfigs.createNodeEndpoint(node);
     timeout = settings.mysqlTimeout();
     visibilityInterval = settings.visibilityInterval();
     directory = new MysqlDataDirectory(node.self().dataDirectory());
     quarantineFile = new QuarantineFile(directory.getPath(), watermarks.quarantine(), consensus);
-    session = new AdminSession(config.getNodeEndpoint());
+    installation = new InstallationSelector(node, directory.getPath());
+    session = new AdminSession(endpoint);
     admin = new MysqlAdmin(session);
     scheduledEvents = new ScheduledEvents(session);
     applier = new ApplierMonitor(session, timeout);
-    channel = new ReplicaChannel(node, admin, log, watermarks, registry);
+    channel = new ReplicaChannel(node, session, log, watermarks, registry);
     quarantinedPromotions =
         Counter.builder("tidemark.quarantine.promotions")
             .description("Promotions of this copy while it may have lacked acknowledged changes")
@@ -119,7 +123,7 @@ public final class SupervisedMysql implements Database {
   }
 
   public MysqlEndpoint getEndpoint() {
-    return config.getNodeEndpoint();
+    return endpoint;
   }
 
   /** Returns the id of the running server process, or null. */
@@ -140,12 +144,27 @@ public final class SupervisedMysql implements Database {
   }
 
   @Override
-  public CompletableFuture<Void> initialize() {
+  public Optional<MysqlVersion> getVersion() {
+    return installation.getVersion();
+  }
+
+  @Override
+  public boolean isVersionConfigured() {
+    return installation.isConfigured();
+  }
+
+  @Override
+  public Optional<MysqlVersion> readSourceVersion() {
+    return SourceVersions.readLastVersion(log);
+  }
+
+  @Override
+  public CompletableFuture<Void> initialize(@Nullable MysqlVersion shardVersion) {
     return runAsync(
         "initialization",
         () -> {
           Path staged = directory.createStagingDirectory().resolve("empty");
-          MysqlProcess.initialize(config, staged);
+          MysqlProcess.initialize(installation.selectInstallation(shardVersion), staged);
           directory.replaceWith(staged, new DatabaseState(DatabaseState.Origin.EMPTY, 0, 0));
         });
   }
@@ -166,7 +185,8 @@ public final class SupervisedMysql implements Database {
             BinlogRewinder.discardRefusedStatements(directory.getPath());
             hadErrantGtids = false;
           }
-          if (startProcess(directory.getPath()).hasLoggedMissingTablespace()) {
+          if (startProcess(installation.getConfig(), directory.getPath())
+              .hasLoggedMissingTablespace()) {
             throw new DatabaseException(
                 DatabaseException.Kind.DIVERGED,
                 "a tablespace file is missing from " + directory.getPath(),
@@ -178,14 +198,16 @@ public final class SupervisedMysql implements Database {
 
   /** A new, empty server receives the clone, because the old data may be unable to start. */
   @Override
-  public CompletableFuture<Void> cloneFrom(String donorId, DatabaseState newState) {
+  public CompletableFuture<Void> cloneFrom(
+      String donorId, MysqlVersion donorVersion, DatabaseState newState) {
     HostPort donor = node.cluster().getNode(donorId).getMysqlAddress();
     return runAsync(
         "clone of " + donorId,
         () -> {
+          MysqlServerConfig config = installation.createRecipientConfig(donorVersion);
           Path staging = directory.createStagingDirectory();
           MysqlProcess.initialize(config, staging.resolve("recipient"));
-          MysqlProcess recipient = startProcess(staging.resolve("recipient"));
+          MysqlProcess recipient = startProcess(config, staging.resolve("recipient"));
           QuarantineState earlierMarks = quarantineFile.fetchState(donorId);
           if (!directory.hasSpaceForCopy()) {
             if (mustPreserveData(earlierMarks)) {
@@ -212,6 +234,7 @@ public final class SupervisedMysql implements Database {
             directory.preserveData();
           }
           directory.replaceWith(staging.resolve("clone"), newState);
+          installation.selectForClone(donorVersion);
           quarantineFile.loadState(Long.MAX_VALUE);
         });
   }
@@ -223,7 +246,8 @@ public final class SupervisedMysql implements Database {
         && quarantineFile.mayHaveBetterRowsThan(donorState);
   }
 
-  private MysqlProcess startProcess(Path dataDirectory) throws IOException, InterruptedException {
+  private MysqlProcess startProcess(MysqlServerConfig config, Path dataDirectory)
+      throws IOException, InterruptedException {
     return MysqlStartup.startServer(config, dataDirectory, started -> process = started);
   }
 
@@ -341,12 +365,7 @@ public final class SupervisedMysql implements Database {
   @Override
   public void startApplier() throws DatabaseException {
 
-    run(
-        "starting the applier",
-        () -> {
-          applier.recordWriterXids();
-          channel.start(changeListener);
-        });
+    run("starting the applier", () -> channel.start(changeListener));
   }
 
   @Override
@@ -414,6 +433,7 @@ public final class SupervisedMysql implements Database {
     run(
         "allowing writes",
         () -> {
+          MysqlServerConfig config = installation.getConfig();
           watchdog = ShutdownWatchdog.start(config, Objects.requireNonNull(process, "process"));
           admin.allowWrites();
           scheduledEvents.setSchedulerRunning(config.runsScheduledEvents());

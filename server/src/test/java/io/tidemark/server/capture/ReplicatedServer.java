@@ -56,7 +56,13 @@ final class ReplicatedServer implements AutoCloseable {
   void startReplica() throws Exception {
     feed =
         ReplicaFeed.start(
-            mysql.getEndpoint(), feedEndpoint, log.getCommitted(), watermarks, policy, () -> {});
+            mysql.getEndpoint(),
+            mysql.getConfig().installation().version(),
+            feedEndpoint,
+            log.getCommitted(),
+            watermarks,
+            policy,
+            () -> {});
     mysql.getAdmin().startReplica(feedEndpoint);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.log.LogWriter;
@@ -15,6 +16,7 @@ import io.tidemark.server.watermark.QuarantineState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +62,22 @@ final class SimulatedDatabase implements Database {
   }
 
   @Override
-  public CompletableFuture<Void> initialize() {
+  public Optional<MysqlVersion> getVersion() {
+    return Optional.of(new MysqlVersion(8, 4, 0));
+  }
+
+  @Override
+  public boolean isVersionConfigured() {
+    return true;
+  }
+
+  @Override
+  public Optional<MysqlVersion> readSourceVersion() {
+    return getVersion();
+  }
+
+  @Override
+  public CompletableFuture<Void> initialize(@Nullable MysqlVersion shardVersion) {
     DatabaseState state = new DatabaseState(DatabaseState.Origin.EMPTY, 0, 0);
     return startOperation(
         () -> machine.mysqlData = new MysqlData(scheduler, List.of(TableState.EMPTY), state));
@@ -82,7 +99,8 @@ final class SimulatedDatabase implements Database {
   }
 
   @Override
-  public CompletableFuture<Void> cloneFrom(String donorId, DatabaseState newState) {
+  public CompletableFuture<Void> cloneFrom(
+      String donorId, MysqlVersion donorVersion, DatabaseState newState) {
     return startOperation(
         () -> {
           SimulatedNode donorNode = machine.getLink(donorId).target.node;

@@ -1,0 +1,101 @@
+package io.tidemark.server.role;
+
+import io.tidemark.mysql.control.MysqlVersion;
+import io.tidemark.server.consensus.PeerStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Decides what a node may do while its shard has two MySQL series, so that no older server
+ * replicates from or clones a newer one. See journal/mysql-versions.md. Not thread-safe.
+ */
+record SeriesPolicy(RoleContext context) {
+  private static final String VERSION_ATTRIBUTE = "mysql_version";
+
+  /** A release that reports no version supports only this series. */
+  private static final MysqlVersion UNREPORTED_VERSION = new MysqlVersion(8, 4, 0);
+
+  /** A node whose data belongs to the shard. */
+  private record Member(String nodeId, MysqlVersion version, boolean isCandidate) {}
+
+  /** Reports the local version to the peers. Empty data must not influence their choice. */
+  void publishVersion() {
+    context
+        .database()
+        .getVersion()
+        .ifPresent(
+            version ->
+                context.consensus().setLocalAttribute(VERSION_ATTRIBUTE, version.toString()));
+  }
+
+  /** Returns the version of {@code peer}, which is known at least while it serves. */
+  static Optional<MysqlVersion> findVersion(PeerStatus peer) {
+    return Optional.ofNullable(peer.attributes().get(VERSION_ATTRIBUTE))
+        .map(MysqlVersion::parse)
+        .or(() -> peer.role().isServing() ? Optional.of(UNREPORTED_VERSION) : Optional.empty());
+  }
+
+  /** Returns the version for a node without data: the oldest peer's, unless the log's is newer. */
+  Optional<MysqlVersion> findShardVersion() {
+    Optional<MysqlVersion> oldestPeerVersion =
+        context
+            .listReachablePeers()
+            .flatMap(peer -> findVersion(peer).stream())
+            .reduce((first, second) -> first.hasOlderSeriesThan(second) ? first : second);
+    return Stream.concat(
+            oldestPeerVersion.stream(), context.database().readSourceVersion().stream())
+        .reduce((first, second) -> first.hasOlderSeriesThan(second) ? second : first);
+  }
+
+  /** Returns whether the local series is older than that of {@code version}. */
+  boolean isOlderThan(MysqlVersion version) {
+    return context
+        .database()
+        .getVersion()
+        .filter(own -> own.hasOlderSeriesThan(version))
+        .isPresent();
+  }
+
+  /** Returns whether empty local data has another series than {@link #findShardVersion} gives. */
+  boolean needsOtherSeries() {
+    Database database = context.database();
+    return !database.isVersionConfigured()
+        && findShardVersion()
+            .flatMap(shard -> database.getVersion().filter(own -> !own.hasSameSeries(shard)))
+            .isPresent();
+  }
+
+  /**
+   * Returns whether {@code nodeId} alone has the newest series, while another node can become
+   * primary. As the primary it would have no replica.
+   */
+  boolean isOnlyUpgradedNode(String nodeId) {
+    List<Member> members = listMembers();
+    List<Member> others = members.stream().filter(other -> !other.nodeId().equals(nodeId)).toList();
+    return others.stream().anyMatch(Member::isCandidate)
+        && members.stream()
+            .filter(member -> member.nodeId().equals(nodeId))
+            .anyMatch(
+                member ->
+                    others.stream()
+                        .allMatch(other -> other.version().hasOlderSeriesThan(member.version())));
+  }
+
+  private List<Member> listMembers() {
+    List<String> candidateIds =
+        context.listReachablePeers().filter(PeerStatus::hasBase).map(PeerStatus::nodeId).toList();
+    List<Member> members = new ArrayList<>();
+    context
+        .database()
+        .getVersion()
+        .ifPresent(version -> members.add(new Member(context.nodeId(), version, true)));
+    for (PeerStatus peer : context.consensus().getPeers()) {
+      boolean isCandidate = candidateIds.contains(peer.nodeId());
+      findVersion(peer)
+          .ifPresent(version -> members.add(new Member(peer.nodeId(), version, isCandidate)));
+    }
+    return members;
+  }
+}
