@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Stopped -> (initialize | rewind) -> start -> Verifying -> CatchingUp -> Replica
  * Replica -> Promoting -> RestoringPrimaryState -> Primary -> SteppingDown -> Replica
  * (Verifying | Replica) -> Cloning -> Stopped
- * a transaction from a newer MySQL series -> AwaitingUpgrade
+ * data of another history, or a transaction from a newer MySQL series -> AwaitingOperator
  * any failure -> (Unresponsive | Draining) -> kill MySQL -> Stopped
  * </pre>
  */
@@ -119,7 +119,7 @@ public final class RoleMachine {
     context.consensus().setLocalStatus(NodeRole.RECOVERING, state.hasBase());
     context.resignLeadership();
     if (observed.getKind() == DatabaseException.Kind.UPGRADE_REQUIRED) {
-      return AwaitingUpgrade.start(context, String.valueOf(observed.getMessage()));
+      return AwaitingOperator.requestUpgrade(context, String.valueOf(observed.getMessage()));
     }
     context.database().kill();
     context.watermarks().setPrimary(false);

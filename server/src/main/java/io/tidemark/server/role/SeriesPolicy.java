@@ -18,7 +18,8 @@ record SeriesPolicy(RoleContext context) {
   private static final MysqlVersion UNREPORTED_VERSION = new MysqlVersion(8, 4, 0);
 
   /** A node whose data belongs to the shard. */
-  private record Member(String nodeId, MysqlVersion version, boolean isCandidate) {}
+  private record Member(
+      String nodeId, MysqlVersion version, boolean isCandidate, int quarantineRank) {}
 
   /** Reports the local version to the peers. Empty data must not influence their choice. */
   void publishVersion() {
@@ -68,19 +69,21 @@ record SeriesPolicy(RoleContext context) {
   }
 
   /**
-   * Returns whether {@code nodeId} alone has the newest series, while another node can become
-   * primary. As the primary it would have no replica.
+   * Returns whether {@code nodeId} alone has the newest series, while a node with an equally good
+   * copy can become primary. As the primary it would have no replica.
    */
   boolean isOnlyUpgradedNode(String nodeId) {
     List<Member> members = listMembers();
     List<Member> others = members.stream().filter(other -> !other.nodeId().equals(nodeId)).toList();
-    return others.stream().anyMatch(Member::isCandidate)
-        && members.stream()
-            .filter(member -> member.nodeId().equals(nodeId))
+    return members.stream()
+        .anyMatch(member -> member.nodeId().equals(nodeId) && mustDefer(member, others));
+  }
+
+  private static boolean mustDefer(Member member, List<Member> others) {
+    return others.stream().allMatch(other -> other.version().hasOlderSeriesThan(member.version()))
+        && others.stream()
             .anyMatch(
-                member ->
-                    others.stream()
-                        .allMatch(other -> other.version().hasOlderSeriesThan(member.version())));
+                other -> other.isCandidate() && other.quarantineRank() <= member.quarantineRank());
   }
 
   private List<Member> listMembers() {
@@ -90,11 +93,19 @@ record SeriesPolicy(RoleContext context) {
     context
         .database()
         .getVersion()
-        .ifPresent(version -> members.add(new Member(context.nodeId(), version, true)));
+        .ifPresent(
+            version ->
+                members.add(
+                    new Member(
+                        context.nodeId(), version, true, QuarantineRank.getLocalRank(context))));
     for (PeerStatus peer : context.consensus().getPeers()) {
       boolean isCandidate = candidateIds.contains(peer.nodeId());
       findVersion(peer)
-          .ifPresent(version -> members.add(new Member(peer.nodeId(), version, isCandidate)));
+          .ifPresent(
+              version ->
+                  members.add(
+                      new Member(
+                          peer.nodeId(), version, isCandidate, QuarantineRank.getPeerRank(peer))));
     }
     return members;
   }

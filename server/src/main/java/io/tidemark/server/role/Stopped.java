@@ -45,7 +45,7 @@ final class Stopped implements RoleState {
                 && state.origin() == DatabaseState.Origin.JOINED
             : state.conflictsWith(genesis);
     if (isForeign) {
-      return new ForeignData();
+      return AwaitingOperator.FOREIGN_DATA;
     }
     if (state.primaryTerm() == 0) {
       return startServer(context);

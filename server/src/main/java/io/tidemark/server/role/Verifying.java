@@ -43,7 +43,7 @@ final class Verifying implements RoleState {
     }
     if (genesis == null || state.conflictsWith(genesis)) {
       database.shutDown();
-      return new ForeignData();
+      return AwaitingOperator.FOREIGN_DATA;
     }
     SeriesPolicy policy = context.getSeriesPolicy();
     if (state.origin() == DatabaseState.Origin.EMPTY
@@ -55,7 +55,8 @@ final class Verifying implements RoleState {
     MysqlVersion newerVersion =
         database.readSourceVersion().filter(policy::isOlderThan).orElse(null);
     if (newerVersion != null) {
-      return AwaitingUpgrade.start(context, "the log has transactions of MySQL " + newerVersion);
+      return AwaitingOperator.requestUpgrade(
+          context, "the log has transactions of MySQL " + newerVersion);
     }
     if (state.origin() == DatabaseState.Origin.EMPTY
         && (genesis.hasBaseData() || isCloneFasterThanReplay())) {
