@@ -9,6 +9,7 @@ import java.util.List;
  * The facts about one table that its row metadata lacks. Immutable.
  *
  * @param hasUniqueIndex whether it has a unique index although it declares no primary key
+ * @param uniqueColumns the columns of those unique indexes, or none if any column can affect them
  * @param unindexedStoredColumns the stored generated columns that are in no index
  * @param sessionDependentColumns the stored and virtual generated columns whose value can depend on
  *     the variables of the session that computes it
@@ -17,6 +18,7 @@ import java.util.List;
  */
 public record TableDefinition(
     boolean hasUniqueIndex,
+    List<String> uniqueColumns,
     List<String> unindexedStoredColumns,
     List<String> sessionDependentColumns,
     boolean needsTimeZone,
@@ -24,13 +26,14 @@ public record TableDefinition(
 
   /** The definition of an ordinary table, which a catalog does not store. */
   public static final TableDefinition DEFAULT =
-      new TableDefinition(false, List.of(), List.of(), false, false);
+      new TableDefinition(false, List.of(), List.of(), List.of(), false, false);
 
   /** What is assumed of each table under a catalog of format version 1. */
   static final TableDefinition UNKNOWN =
-      new TableDefinition(true, List.of(), List.of(), false, false);
+      new TableDefinition(true, List.of(), List.of(), List.of(), false, false);
 
   public TableDefinition {
+    uniqueColumns = List.copyOf(uniqueColumns);
     unindexedStoredColumns = List.copyOf(unindexedStoredColumns);
     sessionDependentColumns = List.copyOf(sessionDependentColumns);
   }
@@ -39,7 +42,8 @@ public record TableDefinition(
   byte[] toByteArray() {
     RowWriter writer = new RowWriter();
     writer.writeBoolean(hasUniqueIndex);
-    for (List<String> names : List.of(unindexedStoredColumns, sessionDependentColumns)) {
+    for (List<String> names :
+        List.of(uniqueColumns, unindexedStoredColumns, sessionDependentColumns)) {
       writer.writeLong(names.size());
       names.forEach(writer::writeString);
     }
@@ -52,6 +56,7 @@ public record TableDefinition(
     ValueReader reader = new ValueReader(bytes);
     return new TableDefinition(
         reader.readBoolean(),
+        readNames(reader),
         readNames(reader),
         readNames(reader),
         reader.readBoolean(),

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads {@link TableDefinition}s from {@code information_schema}. Each instance reads once. */
@@ -43,6 +44,8 @@ final class TableDefinitionReader {
     final List<String> otherExpressions = new ArrayList<>();
     final Set<String> indexedColumns = new HashSet<>();
     final Set<String> uniqueIndexes = new HashSet<>();
+    final Set<String> uniqueColumns = new TreeSet<>();
+    boolean hasUniqueExpression;
 
     boolean hasExpressions() {
       return !expressionsByColumn.isEmpty() || !otherExpressions.isEmpty();
@@ -118,6 +121,12 @@ final class TableDefinitionReader {
     TableRows rows = getTableRows(row);
     if (!row.getBoolean("NON_UNIQUE")) {
       rows.uniqueIndexes.add(row.getString("INDEX_NAME"));
+      String column = row.getString("COLUMN_NAME");
+      if (column == null) {
+        rows.hasUniqueExpression = true;
+      } else {
+        rows.uniqueColumns.add(column);
+      }
     }
     String expression = row.getString("EXPRESSION");
     if (expression == null) {
@@ -166,8 +175,11 @@ final class TableDefinitionReader {
     for (String expression : rows.otherExpressions) {
       needsTimeZone |= dependencies.analyzeExpression(expression, null);
     }
+    boolean hasUniqueIndex =
+        !rows.uniqueIndexes.isEmpty() && !rows.uniqueIndexes.contains("PRIMARY");
     return new TableDefinition(
-        !rows.uniqueIndexes.isEmpty() && !rows.uniqueIndexes.contains("PRIMARY"),
+        hasUniqueIndex,
+        hasUniqueIndex && !rows.hasUniqueExpression ? List.copyOf(rows.uniqueColumns) : List.of(),
         unindexedStoredColumns,
         dependencies.listDependentColumns(),
         needsTimeZone,

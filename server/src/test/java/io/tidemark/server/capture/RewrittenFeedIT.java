@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -115,6 +116,50 @@ class RewrittenFeedIT extends ReplicationFixture {
         CREATE FUNCTION relabel(n INT) RETURNS INT BEGIN UPDATE entries SET label = n % 2;; RETURN n;; END;
         SELECT relabel(id) FROM orders; UPDATE orders SET note = 'x'""");
     assertEqualWithoutCause();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UNIQUE (code)",
+        "UNIQUE (label(1), code)",
+        "UNIQUE ((code + amount))",
+        "KEY (amount)",
+        "twice INT AS (code * 2) UNIQUE",
+        "twice INT AS (code * 2)"
+      })
+  void randomKeylessUpdatesGiveEqualCopies(String index) throws SQLException {
+    Random random = new Random(1);
+    List<String> assignments =
+        List.of(
+            "code = code + 1",
+            "code = code - 1",
+            "code = NULL",
+            "code = amount",
+            "amount = (amount + 1) % 4",
+            "label = amount",
+            "label = NULL");
+    runScript("CREATE TABLE entries (code INT, amount INT, label TEXT, " + index + ")");
+    for (int round = 0; round < 30; round++) {
+      StringBuilder updates = new StringBuilder();
+      for (int updateCount = 0; updateCount < 4; updateCount++) {
+        updates.append(
+            "UPDATE IGNORE entries SET %s ORDER BY RAND(%d) LIMIT 6;;"
+                .formatted(assignments.get(random.nextInt(assignments.size())), random.nextInt()));
+      }
+      // A function logs the rows of all its updates in one event.
+      runScript(
+          """
+        INSERT IGNORE INTO entries (code, amount, label) VALUES (1, 0, '0'), (2, 1, '0'), (NULL, 2, '0');
+        CREATE FUNCTION update_entries() RETURNS INT BEGIN %s RETURN 0;; END;
+        DO update_entries(); DROP FUNCTION update_entries;
+        DELETE FROM entries WHERE code IS NULL LIMIT 2"""
+              .formatted(updates));
+      String query = "SELECT JSON_ARRAY(code, amount, label) AS text FROM shop.entries";
+      assertThat(replica.query(query))
+          .as("%s", updates)
+          .containsExactlyInAnyOrderElementsOf(primary.query(query));
+    }
   }
 
   @Test

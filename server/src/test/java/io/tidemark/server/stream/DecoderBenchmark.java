@@ -1,12 +1,17 @@
 package io.tidemark.server.stream;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.rewrite.EventSink;
+import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
+import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
+import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
 import io.tidemark.mysql.decode.RecordingSession;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.mysql.testing.TestMysqlServer;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -20,9 +25,11 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
+import org.openjdk.jmh.infra.Blackhole;
 
 /**
- * The time to verify and decode one transaction that updates {@code rowCount} rows of 280 bytes.
+ * The time to verify and decode, or to rewrite, one transaction that updates {@code rowCount} rows
+ * of 280 bytes.
  */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
@@ -35,6 +42,7 @@ public class DecoderBenchmark {
   public int rowCount;
 
   private final TransactionDecoder decoder = new TransactionDecoder();
+  private final TransactionRewriter rewriter = new TransactionRewriter();
   private byte[] events;
 
   @Setup
@@ -56,6 +64,33 @@ public class DecoderBenchmark {
     try (ChangeReader reader = decoder.openChanges(BinlogEventReader.of(events), Catalog.EMPTY)) {
       return reader.readAll();
     }
+  }
+
+  @Benchmark
+  public void rewriteTransaction(Blackhole blackhole) throws IOException {
+    TransactionAnalysis analysis =
+        rewriter.analyzeTransaction(BinlogEventReader.of(events), Catalog.EMPTY);
+    EventSink sink =
+        new EventSink() {
+          @Override
+          public void beginEvent(byte[] header, int bodyLength) {
+            blackhole.consume(header);
+          }
+
+          @Override
+          public void writeBody(byte[] bytes, int offset, int length) {
+            blackhole.consume(bytes);
+          }
+
+          @Override
+          public void endEvent() {}
+        };
+    rewriter.rewriteTransaction(
+        () -> BinlogEventReader.of(events),
+        Catalog.EMPTY,
+        analysis,
+        RewriteOptions.of("+00:00"),
+        sink);
   }
 
   @Benchmark

@@ -9,6 +9,7 @@ import io.tidemark.protocol.row.TableSchema;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32;
 
@@ -18,30 +19,36 @@ import java.util.zip.CRC32;
 final class RowChangeWriter {
   private final RowCursor rows;
   private final boolean hasKey;
-  private final boolean hasUniqueIndex;
   private final BitSet allColumns = new BitSet();
 
   /** The primary key, or all columns of a keyless table. */
   private final BitSet keyColumns = new BitSet();
 
+  /** Whether any column can affect a unique index, and not only {@link #uniqueColumns}. */
+  private final boolean hasUnknownUniqueColumns;
+
+  private final BitSet uniqueColumns;
+
   private final BitSet forcedColumns = new BitSet();
   private final StatementBuilder builder;
 
-  /** The hashes of the keyless after images in the current statement. */
-  private final Set<Integer> writtenImageHashes = new HashSet<>();
+  // The hashes of the keyless updates in the current statement.
+  private final Set<Integer> beforeImageHashes = new HashSet<>();
+  private final Set<Integer> afterImageHashes = new HashSet<>();
+
+  /** Whether the previous row can have freed a unique value, which the current one may take. */
+  private boolean hasFreedUniqueValue;
 
   RowChangeWriter(RowCursor rows, TableDefinition definition, StatementBuilder builder) {
     this.rows = rows;
     TableSchema schema = rows.getTableMap().schema();
     hasKey = schema.hasPrimaryKey();
-    hasUniqueIndex = definition.hasUniqueIndex();
+    uniqueColumns = findColumns(schema, definition.uniqueColumns());
+    hasUnknownUniqueColumns = definition.hasUniqueIndex() && uniqueColumns.isEmpty();
     allColumns.set(0, schema.getColumnCount());
     if (hasKey) {
       schema.getPrimaryKeyIndexes().forEach(keyColumns::set);
-      definition.unindexedStoredColumns().stream()
-          .mapToInt(schema::findColumnIndex)
-          .filter(index -> index >= 0)
-          .forEach(forcedColumns::set);
+      forcedColumns.or(findColumns(schema, definition.unindexedStoredColumns()));
     } else {
       keyColumns.or(allColumns);
     }
@@ -58,9 +65,15 @@ final class RowChangeWriter {
     if (dependsOnOrder || builder.isFull()) {
       endStatement();
     }
+    RowImage before = rows.getBeforeImage();
     RowImage after = rows.getAfterImage();
-    if (!hasKey && rows.getBeforeImage() != null && after != null) {
-      writtenImageHashes.add(hashImage(after));
+    if (!hasKey && before != null && after != null) {
+      hasFreedUniqueValue =
+          hasUnknownUniqueColumns
+              || uniqueColumns.stream()
+                  .anyMatch(index -> !before.isNull(index) && !before.hasEqualValue(index, after));
+      beforeImageHashes.add(hashImage(before));
+      afterImageHashes.add(hashImage(after));
     }
   }
 
@@ -101,7 +114,8 @@ final class RowChangeWriter {
 
   void endStatement() throws IOException {
     builder.endStatement();
-    writtenImageHashes.clear();
+    beforeImageHashes.clear();
+    afterImageHashes.clear();
   }
 
   private StatementBuilder.Form createUncheckedForm(int type, BitSet afterColumns) {
@@ -109,14 +123,20 @@ final class RowChangeWriter {
         type, RowCursor.NO_FOREIGN_KEY_CHECKS_FLAG, keyColumns, afterColumns);
   }
 
-  /** The applier updates an event's keyless rows in the order in which one scan finds them. */
+  /**
+   * The applier updates an event's keyless rows in the order in which one scan finds them. It also
+   * applies to a row that it has just updated any other update that matches the result, and then
+   * misses the change of a large object that keeps its length.
+   */
   private boolean isDependentKeylessUpdate() {
     RowImage before = rows.getBeforeImage();
+    RowImage after = rows.getAfterImage();
     return before != null
-        && rows.getAfterImage() != null
-        && (hasUniqueIndex
+        && after != null
+        && (hasFreedUniqueValue
             || rows.getType() == EventType.PARTIAL_UPDATE_ROWS
-            || writtenImageHashes.contains(hashImage(before)));
+            || afterImageHashes.contains(hashImage(before))
+            || beforeImageHashes.contains(hashImage(after)));
   }
 
   private BitSet findChangedColumns(RowImage before, RowImage after) {
@@ -128,6 +148,15 @@ final class RowChangeWriter {
       changed.set(index, isUnknown || !before.hasEqualValue(index, after));
     }
     return changed.isEmpty() ? keyColumns : changed;
+  }
+
+  private static BitSet findColumns(TableSchema schema, List<String> names) {
+    BitSet columns = new BitSet();
+    names.stream()
+        .mapToInt(schema::findColumnIndex)
+        .filter(index -> index >= 0)
+        .forEach(columns::set);
+    return columns;
   }
 
   private int hashImage(RowImage image) {
