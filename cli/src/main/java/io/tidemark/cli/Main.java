@@ -14,6 +14,7 @@ import io.tidemark.cli.consumer.ReadCommand;
 import io.tidemark.cli.consumer.SqlCommand;
 import io.tidemark.cli.consumer.TailCommand;
 import io.tidemark.cli.operator.CertificatesCommand;
+import io.tidemark.cli.operator.CheckCommand;
 import io.tidemark.cli.operator.CheckConfigCommand;
 import io.tidemark.cli.operator.ForceRecoverCommand;
 import io.tidemark.cli.operator.GatewayCommand;
@@ -23,6 +24,7 @@ import io.tidemark.cli.operator.KeysCommand;
 import io.tidemark.cli.operator.NodeCommand;
 import io.tidemark.cli.operator.PasswordsCommand;
 import io.tidemark.cli.operator.PrometheusConfigCommand;
+import io.tidemark.cli.operator.RepairCommand;
 import io.tidemark.cli.operator.ReplaceNodeCommand;
 import io.tidemark.cli.operator.RollingRestartCommand;
 import io.tidemark.cli.operator.StatusCommand;
@@ -65,6 +67,8 @@ public final class Main {
           SqlCommand.class,
           GroupsCommand.class,
           ClasspathCommand.class,
+          CheckCommand.class,
+          RepairCommand.class,
           SwitchoverCommand.class,
           RollingRestartCommand.class,
           InstallMysqlCommand.class,

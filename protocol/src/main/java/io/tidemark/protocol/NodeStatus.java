@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param term the Raft term
  * @param detail the current step of the role state machine or the cause of a failure; may be empty
  * @param quarantinedTables the tables of this copy that await a comparison or a repair
+ * @param comparison the state of the shard's comparisons, on its primary only
  */
 public record NodeStatus(
     String id,
@@ -25,7 +26,8 @@ public record NodeStatus(
     @Nullable Long visiblePosition,
     @Nullable Long term,
     String detail,
-    List<String> quarantinedTables) {
+    List<String> quarantinedTables,
+    @Nullable ComparisonStatus comparison) {
   /** Copies the list, which a node of an earlier release omits. */
   public NodeStatus {
     quarantinedTables = quarantinedTables == null ? List.of() : List.copyOf(quarantinedTables);

@@ -282,7 +282,8 @@ public final class LocalCluster implements AutoCloseable {
         null,
         null,
         process.isPresent() ? status.detail() : "no process",
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns the process of the node's MySQL server. A primary also has watchdog processes. */

@@ -67,7 +67,8 @@ final class MockOverviewServer implements AutoCloseable {
             durable - gap,
             3L,
             "mock",
-            List.of());
+            List.of(),
+            null);
     var metrics =
         Map.of(
             "uptime_ms",

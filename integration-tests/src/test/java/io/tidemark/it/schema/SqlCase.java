@@ -28,10 +28,10 @@ import java.util.stream.Stream;
  * </ul>
  */
 record SqlCase(Path file, String characterSet, List<String> lines) {
-  static List<SqlCase> loadAll() throws IOException, URISyntaxException {
+  static List<SqlCase> loadAll(String resourceDirectory) throws IOException, URISyntaxException {
     List<SqlCase> cases = new ArrayList<>();
     try (Stream<Path> files =
-        Files.list(Path.of(SqlCase.class.getResource("/sql-cases").toURI()))) {
+        Files.list(Path.of(SqlCase.class.getResource(resourceDirectory).toURI()))) {
       for (Path file : files.sorted().toList()) {
         Optional<String> encoding =
             new SqlCase(file, "", Files.readAllLines(file, ISO_8859_1)).findValue("Encoding");

@@ -49,7 +49,8 @@ class SqlCasesIT {
 
   static Stream<SqlCase> listCases() throws Exception {
     String pattern = System.getProperty("sql.cases", ".*");
-    return SqlCase.loadAll().stream().filter(sqlCase -> sqlCase.getDatabase().matches(pattern));
+    return SqlCase.loadAll("/sql-cases").stream()
+        .filter(sqlCase -> sqlCase.getDatabase().matches(pattern));
   }
 
   @AfterEach

@@ -1,6 +1,8 @@
 package io.tidemark.mysql.query;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableName;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -11,12 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index that MySQL uses as a table's primary key: the declared one, or else the first unique
  * index on whole, stored, NOT NULL columns. Without such an index, {@code columns} is empty.
  */
-record PrimaryIndex(
+public record PrimaryIndex(
     String name,
     List<ColumnDefinition> columns,
     Set<ColumnDefinition> descendingColumns,
@@ -26,7 +30,16 @@ record PrimaryIndex(
     this(name, new ArrayList<>(), new HashSet<>(), new HashSet<>());
   }
 
-  static PrimaryIndex readIndex(
+  /** Returns the key whose columns have, by index, these values of MySQL's text protocol. */
+  public Key encodeKey(IntFunction<byte @Nullable []> values) {
+    RowWriter writer = new RowWriter();
+    for (int index = 0; index < columns.size(); index++) {
+      SelectList.writeValue(columns.get(index).column(), values.apply(index), writer);
+    }
+    return writer.toKey();
+  }
+
+  public static PrimaryIndex readIndex(
       Statement statement, TableName table, List<ColumnDefinition> tableColumns)
       throws SQLException {
     Map<String, PrimaryIndex> candidates = new LinkedHashMap<>();

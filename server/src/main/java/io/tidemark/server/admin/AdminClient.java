@@ -215,7 +215,8 @@ public final class AdminClient {
         null,
         null,
         detail,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns the nodes of all shards. */

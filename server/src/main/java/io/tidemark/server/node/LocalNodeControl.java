@@ -3,6 +3,7 @@ package io.tidemark.server.node;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.role.RoleThread;
 import io.tidemark.server.supervisor.SupervisedMysql;
@@ -19,6 +20,7 @@ record LocalNodeControl(
     Consensus consensus,
     SupervisedMysql mysql,
     RoleThread roles,
+    RepairService repairs,
     Watermarks watermarks,
     ServingState servingState)
     implements NodeControl {
@@ -42,7 +44,8 @@ record LocalNodeControl(
         visiblePosition == Watermark.VOID ? null : visiblePosition,
         consensus.getState().term(),
         roles.describe() + quarantine.describe(),
-        quarantine.listTableNames());
+        quarantine.listTableNames(),
+        repairs.getStatus());
   }
 
   @Override

@@ -24,6 +24,8 @@ import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.read.LocalReadService;
+import io.tidemark.server.repair.RepairContext;
+import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.role.RoleContext;
 import io.tidemark.server.role.RoleThread;
@@ -113,14 +115,20 @@ public final class Node implements AutoCloseable {
             HistoryIds::createInitial);
     RoleThread roles = new RoleThread(roleContext, servingState);
     mysql.setChangeListener(roles::wakeUp);
+    RepairContext repairContext =
+        new RepairContext(
+            config, settings.repair(), consensus, mysql.getEndpoint(), watermarks, servingState);
+    RepairService repairs = addComponent(new RepairService(repairContext, registry));
     LocalNodeControl control =
-        new LocalNodeControl(config.self(), consensus, mysql, roles, watermarks, servingState);
+        new LocalNodeControl(
+            config.self(), consensus, mysql, roles, repairs, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
-    startListeners(consensus, mysql.getEndpoint(), control);
+    startListeners(consensus, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();
   }
 
-  private void startListeners(Consensus consensus, MysqlEndpoint mysql, NodeControl control)
+  private void startListeners(
+      Consensus consensus, MysqlEndpoint mysql, NodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
     CommittedLog log = consensus.getLog();
@@ -158,6 +166,7 @@ public final class Node implements AutoCloseable {
     HttpServer httpServer = addComponent(new HttpServer(self, tls, backend, settings.http()));
     GroupEndpoints.addRoutes(httpServer);
     admin.start(consensus, control, mysql, httpServer.getRouter());
+    repairs.start(control, httpServer.getRouter());
     httpServer.start();
   }
 

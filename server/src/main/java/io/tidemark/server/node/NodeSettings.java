@@ -4,6 +4,7 @@ import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.consensus.ConsensusSettings;
 import io.tidemark.server.http.HttpSettings;
 import io.tidemark.server.read.ReadSettings;
+import io.tidemark.server.repair.RepairSettings;
 import io.tidemark.server.role.RoleSettings;
 import io.tidemark.server.snapshot.SnapshotSettings;
 import io.tidemark.server.stream.StreamSettings;
@@ -15,5 +16,6 @@ public record NodeSettings(
     StreamSettings stream,
     SnapshotSettings snapshot,
     ReadSettings read,
+    RepairSettings repair,
     ListenerSettings binary,
     HttpSettings http) {}

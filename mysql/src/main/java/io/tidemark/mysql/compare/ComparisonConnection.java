@@ -1,0 +1,138 @@
+package io.tidemark.mysql.compare;
+
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.protocol.row.TableName;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection of a comparison or repair, with settings under which all copies print and parse
+ * values alike. {@link #cancelIfBlocking} and {@link #close} are thread-safe; all else is for one
+ * thread at a time.
+ */
+public final class ComparisonConnection implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ComparisonConnection.class);
+  private static final Duration NETWORK_TIMEOUT_MARGIN = Duration.ofSeconds(10);
+  private static final String SETTINGS_SQL =
+      """
+      SET sql_mode = 'ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO', time_zone = '+00:00',
+        autocommit = 1, transaction_isolation = 'REPEATABLE-READ', lock_wait_timeout = 2,
+        innodb_lock_wait_timeout = 1, sql_safe_updates = 0, sql_big_selects = 1,
+        sql_select_limit = 18446744073709551615, range_optimizer_max_mem_size = 0,
+        max_execution_time =
+      """;
+  private static final String LOCK_WAITERS_SQL =
+      "SELECT 1 FROM information_schema.PROCESSLIST WHERE USER <> ?"
+          + " AND STATE IN ('Waiting for table metadata lock', 'Waiting for table flush')"
+          + " LIMIT 1";
+
+  private final MysqlEndpoint endpoint;
+  private final Connection connection;
+  private final Statement statement;
+  private final long connectionId;
+
+  /** Connects. A query fails after {@code queryTimeout}. */
+  public ComparisonConnection(MysqlEndpoint endpoint, Duration queryTimeout) throws SQLException {
+    this.endpoint = endpoint;
+    long socketTimeoutMs = queryTimeout.plus(NETWORK_TIMEOUT_MARGIN).toMillis();
+    connection =
+        endpoint.openConnection(
+            Map.of(
+                "socketTimeout", Long.toString(socketTimeoutMs), "useLocalSessionState", "true"));
+    try {
+      statement = connection.createStatement();
+      statement.setEscapeProcessing(false);
+      execute(SETTINGS_SQL + queryTimeout.toMillis());
+      connectionId = queryRows("SELECT CONNECTION_ID()").get(0).getLong(0);
+    } catch (SQLException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public void execute(String sql) throws SQLException {
+    statement.execute(sql);
+  }
+
+  public List<RawRow> queryRows(String sql) throws SQLException {
+    return RawRow.decodeRows(queryEncodedRows(sql));
+  }
+
+  /** Replaces the connection's snapshot by one of the current state. */
+  public void openSnapshot() throws SQLException {
+    execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY");
+  }
+
+  /**
+   * Runs a query in the snapshot and releases its metadata locks. See {@link RawRow#decodeRows}.
+   */
+  public byte[] querySnapshot(String sql) throws SQLException {
+    execute("SAVEPOINT unlocked");
+    try {
+      return queryEncodedRows(sql);
+    } finally {
+      if (!connection.isClosed()) {
+        execute("ROLLBACK TO unlocked");
+      }
+    }
+  }
+
+  /** Starts a transaction that holds the metadata lock of {@code table}, and returns its layout. */
+  public TableLayout lockLayout(TableName table) throws SQLException {
+    execute("START TRANSACTION");
+    return TableLayout.readLayout(connection, table);
+  }
+
+  /** Returns the current layout of {@code table}, and ends any transaction. */
+  public TableLayout readLayout(TableName table) throws SQLException {
+    try {
+      return lockLayout(table);
+    } finally {
+      rollBack();
+    }
+  }
+
+  public void rollBack() throws SQLException {
+    if (!connection.isClosed()) {
+      execute("ROLLBACK");
+    }
+  }
+
+  /**
+   * Cancels the running query if a user or the applier waits for a table. DDL that waits for a long
+   * scan would block all writers of that table.
+   */
+  public void cancelIfBlocking() {
+    try (AdminSession session = new AdminSession(endpoint)) {
+      Duration timeout = NETWORK_TIMEOUT_MARGIN;
+      if (!session.execute(timeout, LOCK_WAITERS_SQL, endpoint.user()).isEmpty()) {
+        session.execute(timeout, "KILL QUERY " + connectionId);
+      }
+    } catch (SQLException e) {
+      LOGGER.debug("Cannot check whether connection {} blocks DDL", connectionId, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException e) {
+      LOGGER.debug("Cannot close a connection to {}", endpoint, e);
+    }
+  }
+
+  private byte[] queryEncodedRows(String sql) throws SQLException {
+    try (ResultSet result = statement.executeQuery(sql)) {
+      return RawRow.encodeRows(result);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.tidemark.mysql.compare;
+
+import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.protocol.row.TableName;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Formats the queries that compare definitions. They read {@code information_schema}, which follows
+ * a transaction's snapshot and takes no metadata lock. They omit what equal copies need not share,
+ * such as statistics, AUTO_INCREMENT counters and the status of scheduled events. Thread-safe.
+ */
+public final class DefinitionQueries {
+  private static final String TABLE_KEY = "TABLE_SCHEMA TABLE_NAME ";
+
+  /** What an aspect's items are. */
+  public enum Kind {
+    /** Tables or columns, which hold data. */
+    STORAGE,
+    /** Names and options. */
+    STRUCTURE,
+    /** Expressions as MySQL prints them. */
+    PRINTED_TEXT
+  }
+
+  /**
+   * One part of the definitions. Immutable.
+   *
+   * @param columnNames the columns of {@code view}, separated by spaces: the database, the object's
+   *     name, and then those to compare
+   */
+  public record Aspect(String name, Kind kind, String view, String columnNames) {
+    /** Selects database, name, item count and checksum of {@code scope}, or of each object. */
+    public String formatQuery(@Nullable TableName scope) {
+      List<String> names = List.of(columnNames.split(" ", -1));
+      String checksums =
+          names.stream()
+              .skip(2)
+              .map(column -> "IFNULL(CRC32(`" + column + "`), '')")
+              .collect(Collectors.joining(", "));
+      return "SELECT %s, %s, COUNT(*), SUM(CRC32(CONCAT_WS(',', %s))) FROM information_schema.%s WHERE %s GROUP BY 1, 2"
+          .formatted(
+              names.get(0),
+              names.get(1),
+              checksums,
+              view,
+              formatScope(names.get(0), names.get(1), scope));
+    }
+  }
+
+  /** The column types of a view depend on the session that last resolved it. */
+  private static final String TABLE_COLUMNS_VIEW =
+      "COLUMNS JOIN (" + formatTableQuery(null) + ") base_tables USING (TABLE_SCHEMA, TABLE_NAME)";
+
+  public static final List<Aspect> ASPECTS =
+      List.of(
+          new Aspect(
+              "database options",
+              Kind.STRUCTURE,
+              "SCHEMATA",
+              "SCHEMA_NAME '' DEFAULT_COLLATION_NAME"),
+          new Aspect(
+              "table options",
+              Kind.STORAGE,
+              "TABLES",
+              TABLE_KEY + "TABLE_TYPE ENGINE TABLE_COLLATION"),
+          new Aspect(
+              "columns",
+              Kind.STORAGE,
+              TABLE_COLUMNS_VIEW,
+              TABLE_KEY
+                  + "COLUMN_NAME ORDINAL_POSITION COLUMN_TYPE IS_NULLABLE COLLATION_NAME SRS_ID"),
+          new Aspect(
+              "column attributes",
+              Kind.PRINTED_TEXT,
+              TABLE_COLUMNS_VIEW,
+              TABLE_KEY + "COLUMN_NAME COLUMN_DEFAULT EXTRA GENERATION_EXPRESSION COLUMN_COMMENT"),
+          new Aspect(
+              "indexes",
+              Kind.PRINTED_TEXT,
+              "STATISTICS",
+              TABLE_KEY
+                  + "INDEX_NAME SEQ_IN_INDEX NON_UNIQUE COLUMN_NAME COLLATION SUB_PART"
+                  + " INDEX_TYPE IS_VISIBLE EXPRESSION"),
+          new Aspect(
+              "key columns",
+              Kind.STRUCTURE,
+              "KEY_COLUMN_USAGE",
+              TABLE_KEY + "CONSTRAINT_NAME ORDINAL_POSITION COLUMN_NAME REFERENCED_COLUMN_NAME"),
+          new Aspect(
+              "foreign keys",
+              Kind.STRUCTURE,
+              "REFERENTIAL_CONSTRAINTS",
+              "CONSTRAINT_SCHEMA TABLE_NAME CONSTRAINT_NAME UNIQUE_CONSTRAINT_SCHEMA"
+                  + " REFERENCED_TABLE_NAME UPDATE_RULE DELETE_RULE"),
+          new Aspect(
+              "check constraints",
+              Kind.PRINTED_TEXT,
+              "TABLE_CONSTRAINTS JOIN information_schema.CHECK_CONSTRAINTS"
+                  + " USING (CONSTRAINT_SCHEMA, CONSTRAINT_NAME)",
+              TABLE_KEY + "CONSTRAINT_NAME CHECK_CLAUSE ENFORCED"),
+          new Aspect(
+              "partitions",
+              Kind.PRINTED_TEXT,
+              "PARTITIONS",
+              TABLE_KEY
+                  + "PARTITION_NAME SUBPARTITION_NAME PARTITION_ORDINAL_POSITION PARTITION_METHOD"
+                  + " PARTITION_EXPRESSION SUBPARTITION_EXPRESSION PARTITION_DESCRIPTION"),
+          new Aspect(
+              "view definitions",
+              Kind.PRINTED_TEXT,
+              "VIEWS",
+              TABLE_KEY + "VIEW_DEFINITION CHECK_OPTION DEFINER SECURITY_TYPE"),
+          new Aspect(
+              "triggers",
+              Kind.PRINTED_TEXT,
+              "TRIGGERS",
+              "TRIGGER_SCHEMA EVENT_OBJECT_TABLE TRIGGER_NAME EVENT_MANIPULATION ACTION_TIMING"
+                  + " ACTION_ORDER ACTION_STATEMENT DEFINER"),
+          new Aspect(
+              "routine definitions",
+              Kind.PRINTED_TEXT,
+              "ROUTINES",
+              "ROUTINE_SCHEMA ROUTINE_NAME ROUTINE_TYPE DTD_IDENTIFIER ROUTINE_DEFINITION"
+                  + " SECURITY_TYPE DEFINER"),
+          new Aspect(
+              "routine parameters",
+              Kind.STRUCTURE,
+              "PARAMETERS",
+              "SPECIFIC_SCHEMA SPECIFIC_NAME ORDINAL_POSITION PARAMETER_MODE"
+                  + " PARAMETER_NAME DTD_IDENTIFIER"),
+          new Aspect(
+              "event definitions",
+              Kind.PRINTED_TEXT,
+              "EVENTS",
+              "EVENT_SCHEMA EVENT_NAME EVENT_DEFINITION INTERVAL_VALUE INTERVAL_FIELD"));
+
+  private DefinitionQueries() {}
+
+  /** Selects database and name of {@code scope} if it is a table, or of each user table. */
+  public static String formatTableQuery(@Nullable TableName scope) {
+    return "SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.TABLES"
+        + " WHERE TABLE_TYPE = 'BASE TABLE' AND "
+        + formatScope("TABLE_SCHEMA", "TABLE_NAME", scope);
+  }
+
+  private static String formatScope(
+      String databaseColumn, String nameColumn, @Nullable TableName scope) {
+    String condition = databaseColumn + " NOT IN " + SystemDatabases.SQL_LIST;
+    return scope == null
+        ? condition
+        : "%s AND %s = %s AND %s = %s"
+            .formatted(
+                condition,
+                databaseColumn,
+                formatText(scope.database()),
+                nameColumn,
+                formatText(scope.table()));
+  }
+
+  /** Returns a literal of a name. Names are utf8mb3, and an index needs that character set. */
+  static String formatText(String name) {
+    return "_utf8mb3 x'" + HexFormat.of().formatHex(name.getBytes(StandardCharsets.UTF_8)) + "'";
+  }
+}

@@ -1,0 +1,108 @@
+package io.tidemark.mysql.compare;
+
+import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.query.PrimaryIndex;
+import io.tidemark.protocol.row.TableName;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The columns and unique indexes of a table, as a comparison and a repair need them. Immutable.
+ *
+ * @param primaryKey the parts of {@code primaryIndex}; empty for a keyless table
+ * @param uniqueKeys the parts of each other unique index that has no expression
+ */
+public record TableLayout(
+    TableName table,
+    List<Operand> columns,
+    PrimaryIndex primaryIndex,
+    List<Operand> primaryKey,
+    List<List<Operand>> uniqueKeys) {
+  private static final String UNIQUE_INDEXES_SQL =
+      """
+      SELECT INDEX_NAME, COLUMN_NAME, SUB_PART FROM information_schema.STATISTICS
+      WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND NON_UNIQUE = 0 ORDER BY SEQ_IN_INDEX
+      """;
+
+  /**
+   * Reads the layout within the transaction of {@code connection}, which then holds the table's
+   * metadata lock.
+   */
+  public static TableLayout readLayout(Connection connection, TableName table) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute("SELECT 1 FROM " + table.toSql() + " LIMIT 0");
+      List<ColumnDefinition> columns = ColumnDefinition.readColumns(connection, table);
+      PrimaryIndex primaryIndex = PrimaryIndex.readIndex(statement, table, columns);
+      Map<String, List<Operand>> uniqueKeys = readUniqueKeys(connection, table, columns);
+      List<Operand> primaryKey = uniqueKeys.remove(primaryIndex.name());
+      return new TableLayout(
+          table,
+          columns.stream().map(column -> new Operand(column, 0)).toList(),
+          primaryIndex,
+          primaryKey == null ? List.of() : primaryKey,
+          List.copyOf(uniqueKeys.values()));
+    }
+  }
+
+  public boolean isKeyless() {
+    return primaryKey.isEmpty();
+  }
+
+  /** Returns the leading parts of the primary key by which the table can be split into ranges. */
+  public List<Operand> getRangeKey() {
+    return primaryKey.stream().takeWhile(Operand::supportsRanges).toList();
+  }
+
+  /** Returns the columns that are not virtual. */
+  List<Operand> getStoredColumns() {
+    return columns.stream().filter(column -> !column.definition().isVirtual()).toList();
+  }
+
+  /** Returns the columns that are not generated. */
+  public List<Operand> getBaseColumns() {
+    return getStoredColumns().stream()
+        .filter(column -> !column.definition().isStoredGenerated())
+        .toList();
+  }
+
+  /** Returns the quoted names of {@code operands}, separated by commas. */
+  public static String formatNames(List<Operand> operands) {
+    return operands.stream().map(Operand::getQuotedName).collect(Collectors.joining(", "));
+  }
+
+  private static Map<String, List<Operand>> readUniqueKeys(
+      Connection connection, TableName table, List<ColumnDefinition> columns) throws SQLException {
+    Map<String, List<Operand>> keys = new TreeMap<>();
+    Set<String> functionalIndexNames = new HashSet<>();
+    try (PreparedStatement statement = connection.prepareStatement(UNIQUE_INDEXES_SQL)) {
+      statement.setString(1, table.database());
+      statement.setString(2, table.table());
+      try (ResultSet result = statement.executeQuery()) {
+        while (result.next()) {
+          String columnName = result.getString(2);
+          if (columnName == null) {
+            functionalIndexNames.add(result.getString(1));
+            continue;
+          }
+          ColumnDefinition column =
+              columns.get(ColumnDefinition.getColumnIndex(columns, columnName));
+          keys.computeIfAbsent(result.getString(1), name -> new ArrayList<>())
+              .add(new Operand(column, result.getInt(3)));
+        }
+      }
+    }
+    keys.keySet().removeAll(functionalIndexNames);
+    return keys;
+  }
+}

@@ -1,0 +1,122 @@
+package io.tidemark.mysql.compare;
+
+import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.mysql.sql.SqlTokenizer;
+import io.tidemark.protocol.row.TableName;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Finds the triggers and functions that create or drop a temporary table or run {@code ROLLBACK
+ * TO}, themselves or through procedures. If their statement fails, MySQL can log other rows than it
+ * keeps. Thread-safe.
+ */
+public final class UnsafePrograms {
+  private static final String PROGRAMS_SQL =
+      """
+      SELECT 'TRIGGER', TRIGGER_SCHEMA, TRIGGER_NAME, SQL_MODE + 0 FROM information_schema.TRIGGERS
+      WHERE TRIGGER_SCHEMA NOT IN %1$s AND REGEXP_LIKE(ACTION_STATEMENT, '%2$s', 'i')
+      UNION ALL
+      SELECT ROUTINE_TYPE, ROUTINE_SCHEMA, ROUTINE_NAME, SQL_MODE + 0 FROM information_schema.ROUTINES
+      WHERE ROUTINE_SCHEMA NOT IN %1$s AND REGEXP_LIKE(ROUTINE_DEFINITION, '%2$s', 'i')
+      """
+          .formatted(SystemDatabases.SQL_LIST, "TEMPORARY|ROLLBACK|CALL");
+
+  private record Program(String type, TableName name) {
+    boolean isProcedure() {
+      return type.equals("procedure");
+    }
+  }
+
+  private final Map<Program, String> causesByProgram = new HashMap<>();
+  private final Map<TableName, List<Program>> callersByProcedure = new HashMap<>();
+
+  private UnsafePrograms() {}
+
+  /** Returns one warning for each such trigger and function. */
+  public static List<String> listWarnings(Connection connection) throws SQLException {
+    UnsafePrograms programs = new UnsafePrograms();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(PROGRAMS_SQL)) {
+      while (result.next()) {
+        TableName name = new TableName(result.getString(2), result.getString(3));
+        Program program = new Program(result.getString(1).toLowerCase(Locale.ROOT), name);
+        programs.scanBody(
+            program, new SqlTokenizer(readSource(connection, program), result.getLong(4)));
+      }
+    }
+    programs.addCallers();
+    return programs.causesByProgram.entrySet().stream()
+        .filter(entry -> !entry.getKey().isProcedure())
+        .map(
+            entry ->
+                "%s %s %s; if its statement fails, MySQL can log other rows than it keeps"
+                    .formatted(entry.getKey().type(), entry.getKey().name(), entry.getValue()))
+        .sorted()
+        .toList();
+  }
+
+  /** {@code information_schema} has bodies without the escapes of their quotes. */
+  private static String readSource(Connection connection, Program program) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      ResultSet result =
+          statement.executeQuery("SHOW CREATE " + program.type() + " " + program.name().toSql());
+      return result.next() ? result.getString(3) : "";
+    }
+  }
+
+  private void scanBody(Program program, SqlTokenizer tokens) {
+    while (!tokens.isAtEnd()) {
+      switch (tokens.readKeyword()) {
+        case "CREATE", "DROP" -> {
+          if (tokens.acceptKeyword("TEMPORARY")) {
+            causesByProgram.putIfAbsent(program, "creates or drops a temporary table");
+          }
+        }
+        case "ROLLBACK" -> {
+          tokens.acceptKeyword("WORK");
+          if (tokens.acceptKeyword("TO")) {
+            causesByProgram.putIfAbsent(program, "runs ROLLBACK TO");
+          }
+        }
+        case "CALL" ->
+            callersByProcedure
+                .computeIfAbsent(
+                    normalizeName(tokens.readQualifiedName(program.name().database())),
+                    name -> new ArrayList<>())
+                .add(program);
+        default -> {}
+      }
+    }
+  }
+
+  private void addCallers() {
+    Deque<Map.Entry<Program, String>> pending =
+        new ArrayDeque<>(Map.copyOf(causesByProgram).entrySet());
+    while (!pending.isEmpty()) {
+      Map.Entry<Program, String> callee = pending.removeFirst();
+      for (Program caller :
+          callersByProcedure.getOrDefault(normalizeName(callee.getKey().name()), List.of())) {
+        if (callee.getKey().isProcedure()
+            && causesByProgram.putIfAbsent(caller, callee.getValue()) == null) {
+          pending.add(Map.entry(caller, callee.getValue()));
+        }
+      }
+    }
+  }
+
+  /** The names of procedures are not case-sensitive. */
+  private static TableName normalizeName(TableName name) {
+    return new TableName(name.database(), name.table().toLowerCase(Locale.ROOT));
+  }
+}

@@ -1,0 +1,202 @@
+package io.tidemark.mysql.compare;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.mysql.testing.RandomTable;
+import io.tidemark.mysql.testing.RandomValues;
+import io.tidemark.mysql.testing.SharedMysqlServer;
+import io.tidemark.mysql.testing.TestMysqlServer;
+import io.tidemark.protocol.row.TableName;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Checks the comparison's SQL on one server. {@code -Dtidemark.seedCount} adds random tables. */
+@Timeout(60)
+@ExtendWith(SharedMysqlServer.class)
+class TableQueriesIT {
+  private static final TableName TABLE = new TableName("compared", "t");
+
+  private final TestMysqlServer server;
+  private final ComparisonConnection connection;
+
+  TableQueriesIT(TestMysqlServer server) throws SQLException {
+    this.server = server;
+    server.execute("CREATE DATABASE compared");
+    connection = new ComparisonConnection(server.getEndpoint(), Duration.ofMinutes(1));
+  }
+
+  @AfterEach
+  void dropDatabase() throws SQLException {
+    connection.close();
+    server.execute("DROP DATABASE compared");
+  }
+
+  static LongStream getSeeds() {
+    return LongStream.range(0, Long.getLong("tidemark.seedCount", 60));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void rangesKeysAndLiteralsCoverEachRowOnce(long seed) throws SQLException {
+    RandomValues random = new RandomValues(seed);
+    RandomTable table = new RandomTable(TABLE, (int) (seed % 4), random);
+    server.execute(RandomTable.SESSION_SQL, table.getCreateSql(), table.nextInsert(30));
+    TableQueries queries = new TableQueries(connection.readLayout(TABLE));
+    List<RawRow> rows = connection.queryRows(queries.formatKeyQuery("TRUE"));
+
+    assertThat(listByRanges(queries))
+        .as(table.getCreateSql())
+        .containsExactlyInAnyOrderElementsOf(rows);
+    List<RowKey> keys = rows.stream().map(queries::readKey).toList();
+    assertThat(
+            connection.queryRows(queries.formatVersionQuery(keys)).stream()
+                .map(row -> row.getString(0))
+                .distinct())
+        .as(table.getCreateSql())
+        .hasSameSizeAs(rows);
+    for (RawRow row : rows) {
+      String sql =
+          queries.formatKeyQuery(queries.formatKeyCondition(List.of(queries.readKey(row))));
+      assertThat(connection.queryRows(sql))
+          .as("%s; %s", table.getCreateSql(), sql)
+          .containsExactly(row);
+    }
+    reinsertFromLiterals(queries);
+    assertThat(connection.queryRows(queries.formatKeyQuery("TRUE")))
+        .as(table.getCreateSql())
+        .containsExactlyInAnyOrderElementsOf(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          a INT, b INT                 | (1, NULL)          | (NULL, 1)
+          a INT, b INT                 | (1, 1), (2, 2)     | (1, 2), (2, 1)
+          a INT                        | (1), (1), (2), (2) | (1), (1), (1), (1)
+          a TEXT                       | ('')               | (NULL)
+          a TEXT, b TEXT               | ('a,', 'b')        | ('a', ',b')
+          a VARCHAR(9) CHARSET latin1  | ('a')              | ('A ')
+          a FLOAT                      | (16777216)         | (16777218)
+          a DOUBLE | (-1.2345678901234567e-300) | (-1.2345678901234569e-300)
+          a ENUM('', 'x')              | (0)                | (1)
+          a TIMESTAMP(6)               | (20200101000000.1) | (20200101000000.2)
+          a POINT                      | (POINT(1, 2))      | (POINT(2, 1))
+          """)
+  void checksumsTellSimilarRowsApart(String columns, String firstRows, String secondRows)
+      throws SQLException {
+    connection.execute("CREATE TABLE compared.t (" + columns + ")");
+    String sql = new TableQueries(connection.readLayout(TABLE)).formatChecksumQuery("TRUE");
+    connection.execute("INSERT INTO compared.t VALUES " + firstRows);
+    List<RawRow> checksum = connection.queryRows(sql);
+
+    connection.execute("DELETE FROM compared.t");
+    connection.execute("INSERT INTO compared.t VALUES " + secondRows);
+
+    assertThat(connection.queryRows(sql)).isNotEqualTo(checksum);
+  }
+
+  @Test
+  void definitionsFollowTheSnapshotAndShowEachChange() throws SQLException {
+    for (String ddl :
+        List.of(
+            "CREATE TABLE t (id INT PRIMARY KEY, a INT)",
+            "ALTER TABLE t MODIFY a INT NOT NULL",
+            "ALTER TABLE t ALTER a SET DEFAULT 1",
+            "ALTER TABLE t ADD INDEX (a)",
+            "ALTER TABLE t ALTER INDEX a INVISIBLE",
+            "ALTER TABLE t ADD CHECK (a > 0)",
+            "ALTER TABLE t PARTITION BY HASH (id)",
+            "ALTER TABLE t REMOVE PARTITIONING",
+            "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES t (id)",
+            "ALTER DATABASE compared CHARSET latin1",
+            "CREATE VIEW v AS SELECT 1 a",
+            "ALTER VIEW v AS SELECT 2 a",
+            "CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW DO 1",
+            "CREATE PROCEDURE p(a INT) DO 1",
+            "CREATE EVENT e ON SCHEDULE EVERY 1 DAY DISABLE DO DO 1")) {
+      connection.openSnapshot();
+      List<RawRow> definitions = readDefinitions();
+      server.execute("USE compared", ddl);
+      assertThat(readDefinitions()).as(ddl).isEqualTo(definitions);
+      connection.openSnapshot();
+      assertThat(readDefinitions()).as(ddl).isNotEqualTo(definitions);
+    }
+  }
+
+  @Test
+  void namesTriggersAndFunctionsThatCanDamageTheBinlog() throws SQLException {
+    server.execute(
+        "USE compared",
+        "CREATE TABLE t (id INT)",
+        "CREATE PROCEDURE inner_step() BEGIN SAVEPOINT s; ROLLBACK /* */ WORK TO s; CALL outer_step(); END",
+        "CREATE PROCEDURE outer_step() CALL compared.`INNER_STEP`()",
+        "CREATE TRIGGER indirect BEFORE INSERT ON t FOR EACH ROW CALL outer_step()",
+        "CREATE TRIGGER harmless AFTER INSERT ON t FOR EACH ROW DO 'ROLLBACK TO' /* CREATE TEMPORARY */",
+        "CREATE FUNCTION stage() RETURNS INT BEGIN DO 'it''s'; CREATE TEMPORARY TABLE s (id INT); RETURN 1; END");
+
+    try (Connection reader = server.openConnection()) {
+      assertThat(UnsafePrograms.listWarnings(reader))
+          .filteredOn(warning -> warning.contains(" compared."))
+          .map(warning -> warning.substring(0, warning.indexOf(';')))
+          .containsExactly(
+              "function compared.stage creates or drops a temporary table",
+              "trigger compared.indirect runs ROLLBACK TO");
+    }
+  }
+
+  private List<RawRow> readDefinitions() throws SQLException {
+    List<RawRow> rows = new ArrayList<>();
+    for (DefinitionQueries.Aspect aspect : DefinitionQueries.ASPECTS) {
+      rows.addAll(
+          RawRow.decodeRows(connection.querySnapshot(aspect.formatQuery(null) + " ORDER BY 1, 2")));
+    }
+    return rows;
+  }
+
+  private List<RawRow> listByRanges(TableQueries queries) throws SQLException {
+    List<Operand> rangeKey = queries.getLayout().getRangeKey();
+    List<RawRow> rows = new ArrayList<>();
+    RowKey lowerBound = null;
+    do {
+      List<RawRow> bounds =
+          rangeKey.isEmpty()
+              ? List.of()
+              : connection.queryRows(queries.formatBoundQuery(lowerBound, 2));
+      RowKey upperBound = bounds.isEmpty() ? null : RowKey.readKey(rangeKey, bounds.get(0));
+      rows.addAll(
+          connection.queryRows(
+              queries.formatKeyQuery(queries.formatRangeCondition(lowerBound, upperBound))));
+      lowerBound = upperBound;
+    } while (lowerBound != null);
+    return rows;
+  }
+
+  private void reinsertFromLiterals(TableQueries queries) throws SQLException {
+    List<Operand> columns = queries.getLayout().columns();
+    List<RawRow> rows = connection.queryRows(queries.formatSelectionQuery(columns, "TRUE"));
+    connection.execute("DELETE FROM compared.t");
+    for (RawRow row : rows) {
+      connection.execute(
+          "INSERT INTO compared.t ("
+              + TableLayout.formatNames(columns)
+              + ") VALUES "
+              + RowKey.readKey(columns, row));
+    }
+    assertThat(connection.queryRows(queries.formatSelectionQuery(columns, "TRUE")))
+        .containsExactlyInAnyOrderElementsOf(rows);
+  }
+}

@@ -1,0 +1,29 @@
+package io.tidemark.server.repair;
+
+import java.util.List;
+
+/**
+ * The result of comparing all copies of a shard. They are equal if {@code differences} and {@code
+ * failures} are empty. Immutable.
+ *
+ * @param primary the node with which the others were compared
+ * @param failures what could not be compared, and why
+ * @param warnings the triggers and functions that can make the copies differ
+ */
+public record CheckReport(
+    String primary,
+    int tableCount,
+    long rowCount,
+    List<Difference> differences,
+    List<String> failures,
+    List<String> warnings) {
+  static final int MAX_EXAMPLE_KEYS = 5;
+
+  /**
+   * An object that differs between {@code node} and the primary.
+   *
+   * @param aspect {@code rows}, or a part of the definition
+   * @param exampleKeys some primary keys that differ on any replica, as SQL
+   */
+  public record Difference(String table, String node, String aspect, List<String> exampleKeys) {}
+}

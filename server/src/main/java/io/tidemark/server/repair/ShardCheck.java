@@ -1,0 +1,226 @@
+package io.tidemark.server.repair;
+
+import io.tidemark.mysql.compare.RowKey;
+import io.tidemark.mysql.compare.UnsafePrograms;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.apply.ReplicationTask;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One comparison of all definitions and rows at full speed, on several connections. {@link #run} is
+ * for one thread, and starts the others.
+ */
+final class ShardCheck {
+  private static final Duration CHUNK_TIME = Duration.ofMillis(100);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_ATTEMPTS = 10;
+
+  private final ShardCopies shard;
+  private final PolledJob<CheckReport> job;
+  private final ExecutorService executor;
+  private final List<CopyGroup> groups = new ArrayList<>();
+  private final List<CheckReport.Difference> differences = new ArrayList<>();
+  private final Map<TableName, Set<String>> differingNodeIdsByTable = new HashMap<>();
+  private final List<String> failures = new ArrayList<>();
+  private final AtomicLong rowCount = new AtomicLong();
+
+  ShardCheck(ShardCopies shard, PolledJob<CheckReport> job, ExecutorService executor) {
+    this.shard = shard;
+    this.job = job;
+    this.executor = executor;
+  }
+
+  /** Compares the copies, and then quarantines what differs, which starts its repair. */
+  CheckReport run() throws SQLException, IOException, InterruptedException, ExecutionException {
+    Instant startTime = Instant.now();
+    shard.history().readLog();
+    try {
+      CopyGroup copies = openGroups();
+      copies.refreshSnapshots(copies.getLatestPosition());
+      long position = copies.getPosition();
+      List<TableName> tables = DefinitionComparator.listTables(copies, null);
+      for (DefinitionComparator.Difference difference :
+          DefinitionComparator.compareDefinitions(copies, null)) {
+        addDifference(difference.name(), difference.nodeId(), difference.aspect(), List.of());
+      }
+      List<TableName> remaining =
+          tables.stream().filter(table -> !differingNodeIdsByTable.containsKey(table)).toList();
+      for (int attempt = 1; !remaining.isEmpty(); attempt++) {
+        remaining = compareTables(remaining, attempt == MAX_ATTEMPTS);
+      }
+      for (Map.Entry<TableName, Set<String>> entry : differingNodeIdsByTable.entrySet()) {
+        for (String nodeId : entry.getValue()) {
+          shard.reportDifference(entry.getKey(), nodeId, position);
+        }
+      }
+      if (failures.isEmpty()) {
+        shard.metrics().recordComparison(startTime);
+      }
+      return new CheckReport(
+          copies.getPrimaryId(),
+          tables.size(),
+          rowCount.get(),
+          differences,
+          failures,
+          listWarnings());
+    } finally {
+      groups.forEach(CopyGroup::close);
+    }
+  }
+
+  private CopyGroup openGroups() throws SQLException, IOException, InterruptedException {
+    CopyGroup first = shard.openGroup("check-0", shard.context().listReplicaIds());
+    groups.add(first);
+    while (groups.size() < shard.context().settings().checkConnections()) {
+      groups.add(shard.openCompleteGroup("check-" + groups.size(), first.getReplicaIds()));
+    }
+    for (String nodeId : first.listMissingNodeIds()) {
+      failures.add("node " + nodeId + " was not compared, because it does not serve or lags");
+    }
+    return first;
+  }
+
+  /** Returns the tables to compare again, after DDL or a failure. */
+  private List<TableName> compareTables(List<TableName> tables, boolean isLastAttempt)
+      throws IOException, InterruptedException, ExecutionException {
+    List<TablePass> passes = tables.stream().map(TablePass::new).toList();
+    AtomicInteger nextIndex = new AtomicInteger();
+    List<Callable<Boolean>> tasks = new ArrayList<>();
+    groups.forEach(copies -> tasks.add(() -> comparePasses(copies, passes, nextIndex)));
+    for (Future<Boolean> task : executor.invokeAll(tasks)) {
+      if (!task.get()) {
+        throw new IOException("the shard's nodes changed during the check, or it was cancelled");
+      }
+    }
+    List<TableName> remaining = new ArrayList<>();
+    for (TablePass pass : passes) {
+      if (pass.failure == null) {
+        pass.differingNodeIds.forEach(
+            nodeId -> addDifference(pass.table, nodeId, "rows", pass.exampleKeys));
+        continue;
+      }
+      rowCount.addAndGet(-pass.passRowCount.get());
+      if (isLastAttempt) {
+        failures.add("table " + pass.table + " was not compared: " + pass.failure);
+      } else {
+        remaining.add(pass.table);
+      }
+    }
+    if (!remaining.isEmpty()) {
+      Thread.sleep(RETRY_DELAY.toMillis());
+    }
+    return remaining;
+  }
+
+  /**
+   * Takes whole tables first, and then helps with unfinished ones. Returns false to end the check.
+   */
+  private boolean comparePasses(CopyGroup copies, List<TablePass> passes, AtomicInteger nextIndex)
+      throws InterruptedException {
+    for (int index = nextIndex.getAndIncrement();
+        index < passes.size();
+        index = nextIndex.getAndIncrement()) {
+      passes.get(index).compareChunks(copies);
+    }
+    for (TablePass pass : passes) {
+      pass.compareChunks(copies);
+    }
+    return canContinue(copies);
+  }
+
+  private boolean canContinue(CopyGroup copies) {
+    return !job.hasEnded()
+        && shard.context().isCoordinator()
+        && shard.context().listReplicaIds().containsAll(copies.getReplicaIds());
+  }
+
+  /** Adds the first difference of an object on a node. A missing table differs in every aspect. */
+  private void addDifference(
+      TableName name, String nodeId, String aspect, List<String> exampleKeys) {
+    if (differingNodeIdsByTable.computeIfAbsent(name, table -> new HashSet<>()).add(nodeId)) {
+      differences.add(
+          new CheckReport.Difference(
+              name.table().isEmpty() ? name.database() : name.toString(),
+              nodeId,
+              aspect,
+              exampleKeys));
+    }
+  }
+
+  private List<String> listWarnings() {
+    try (Connection connection = ReplicationTask.openTimedConnection(shard.context().mysql())) {
+      return UnsafePrograms.listWarnings(connection);
+    } catch (SQLException e) {
+      return List.of("the triggers and functions were not examined: " + e.getMessage());
+    }
+  }
+
+  /** One attempt to compare a table's rows. Thread-safe. */
+  private final class TablePass {
+    final TableName table;
+    final Set<String> differingNodeIds = new ConcurrentSkipListSet<>();
+    final AtomicLong passRowCount = new AtomicLong();
+    volatile List<String> exampleKeys = List.of();
+    volatile @Nullable String failure;
+    private @Nullable TableComparator comparator;
+
+    TablePass(TableName table) {
+      this.table = table;
+    }
+
+    void compareChunks(CopyGroup copies) throws InterruptedException {
+      try {
+        while (failure == null && canContinue(copies) && !getComparator(copies).isExhausted()) {
+          compareChunk(copies, getComparator(copies));
+        }
+      } catch (SQLException | IOException e) {
+        failure = String.valueOf(e.getMessage());
+      }
+    }
+
+    private void compareChunk(CopyGroup copies, TableComparator rows)
+        throws SQLException, IOException, InterruptedException {
+      TableComparator.Chunk chunk = rows.compareNextChunk(copies);
+      if (chunk == null) {
+        return;
+      }
+      passRowCount.addAndGet(chunk.rowCount());
+      job.setDetail("compared " + rowCount.addAndGet(chunk.rowCount()) + " rows");
+      if (differingNodeIds.addAll(chunk.differingNodeIds()) && !rows.getLayout().isKeyless()) {
+        rows.listKeys(
+            copies,
+            chunk,
+            keys -> {
+              exampleKeys =
+                  keys.stream().limit(CheckReport.MAX_EXAMPLE_KEYS).map(RowKey::toString).toList();
+              return false;
+            });
+      }
+    }
+
+    private synchronized TableComparator getComparator(CopyGroup copies) throws SQLException {
+      if (comparator == null) {
+        comparator = new TableComparator(shard, copies, table, CHUNK_TIME);
+      }
+      return comparator;
+    }
+  }
+}

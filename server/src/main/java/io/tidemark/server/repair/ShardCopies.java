@@ -1,0 +1,70 @@
+package io.tidemark.server.repair;
+
+import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The primary's access to the copies of its shard: their rows and their marks. Thread-safe. */
+record ShardCopies(
+    RepairContext context,
+    NodeRequests<CopyRequest> copyRequests,
+    NodeRequests<MarkRequest> markRequests,
+    ChangeHistory history,
+    RepairMetrics metrics) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardCopies.class);
+  private static final Duration MARK_TIMEOUT = Duration.ofSeconds(3);
+
+  CopyGroup openGroup(String sessionId, List<String> replicaIds)
+      throws SQLException, IOException, InterruptedException {
+    return new CopyGroup(context, copyRequests, sessionId, replicaIds);
+  }
+
+  /** Like {@link #openGroup}, but fails unless all of {@code replicaIds} take part. */
+  CopyGroup openCompleteGroup(String sessionId, List<String> replicaIds)
+      throws SQLException, IOException, InterruptedException {
+    CopyGroup copies = openGroup(sessionId, replicaIds);
+    if (!copies.getReplicaIds().equals(replicaIds)) {
+      copies.close();
+      throw new IOException("nodes " + copies.listMissingNodeIds() + " do not respond or lag");
+    }
+    return copies;
+  }
+
+  MarkRequest.Marks sendMarkRequest(String nodeId, MarkRequest request)
+      throws CopyException, InterruptedException {
+    return Json.fromBytes(
+        markRequests.callNode(nodeId, request, MARK_TIMEOUT), MarkRequest.Marks.class);
+  }
+
+  MarkRequest.Marks readMarks(String nodeId) throws CopyException, InterruptedException {
+    return sendMarkRequest(nodeId, MarkRequest.of(MarkRequest.Type.READ, List.of(), 0));
+  }
+
+  /**
+   * Like {@link #quarantineTable}, unless the replica's table has a mark and so is under repair.
+   */
+  void reportDifference(TableName table, String replicaId, long position)
+      throws CopyException, InterruptedException {
+    MarkRequest.Marks marks = readMarks(replicaId);
+    if (!marks.awaitsClone()
+        && marks.marks().stream().noneMatch(mark -> mark.table().equals(table))) {
+      quarantineTable(table, replicaId, position);
+    }
+  }
+
+  /** Quarantines a replica's table that differed at {@code position}, which starts its repair. */
+  void quarantineTable(TableName table, String replicaId, long position)
+      throws CopyException, InterruptedException {
+    LOGGER.warn(
+        "{} on node {} differs from the primary's at position {}", table, replicaId, position);
+    metrics.countDifference();
+    // The primary's cache is filled from the log, which need not describe its MySQL.
+    context.watermarks().quarantine().invalidateCachedRows();
+    sendMarkRequest(replicaId, MarkRequest.of(MarkRequest.Type.MARK, List.of(table), position));
+  }
+}
