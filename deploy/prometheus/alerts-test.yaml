@@ -31,6 +31,10 @@ tests:
       - {series: 'tidemark_raft_term{shard="0",node="a"}', values: 0+1x40}
       - {series: 'tidemark_raft_failures_total{node="a"}', values: 0x30 1x10}
       - {series: 'tidemark_stream_failed{node="a"}', values: 1x40}
+      - {series: 'tidemark_repair_undecided_tables{shard="0",node="a"}', values: 1x40}
+      - {series: 'tidemark_repair_keys_total{shard="0",node="a"}', values: 0x40}
+      - {series: 'tidemark_comparison_differences_total{shard="0",node="a"}', values: 0x30 1x10}
+      - {series: 'tidemark_comparison_age_seconds{shard="0",node="a"}', values: 700000x40}
       - {series: 'tidemark_read_latency_seconds_bucket{node="a",le="0.025"}', values: 0+90x40}
       - {series: 'tidemark_read_latency_seconds_bucket{node="a",le="0.05"}', values: 0+100x40}
       - {series: 'tidemark_read_latency_seconds_bucket{node="a",le="+Inf"}', values: 0+100x40}
@@ -53,6 +57,9 @@ tests:
           - {labels: '{alertname="TidemarkReplicaLagging"}', value: 1}
           - {labels: '{alertname="TidemarkFrequentElections"}', value: 1}
           - {labels: '{alertname="TidemarkLogStorageFailing"}', value: 1}
+          - {labels: '{alertname="TidemarkRepairNeedsOperator"}', value: 1}
+          - {labels: '{alertname="TidemarkCopiesDiffered"}', value: 1}
+          - {labels: '{alertname="TidemarkComparisonOverdue"}', value: 1}
           - {labels: '{alertname="TidemarkReadsSlow"}', value: 1}
           - {labels: '{alertname="TidemarkReadsRefused"}', value: 1}
           - {labels: '{alertname="TidemarkConsumerGroupLagging"}', value: 1}

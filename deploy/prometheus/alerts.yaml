@@ -79,6 +79,26 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} refuses more than 1% of its reads.
 
+      - alert: TidemarkRepairNeedsOperator
+        expr: max by (shard) (tidemark_repair_undecided_tables) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Copies of shard {{ $labels.shard }} differ, and an operator must name the right one.
+
+      - alert: TidemarkCopiesDiffered
+        expr: >-
+          sum by (shard) (increase(tidemark_comparison_differences_total[15m])
+            + increase(tidemark_repair_keys_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A comparison found differing copies in shard {{ $labels.shard }}.
+
+      - alert: TidemarkComparisonOverdue
+        expr: max by (shard) (tidemark_comparison_age_seconds) > 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A table of shard {{ $labels.shard }} has not been compared for a week.
+
       - alert: TidemarkConsumerGroupLagging
         expr: max by (group) (tidemark_group_lag_transactions) > 100000
         for: 10m
