@@ -11,6 +11,7 @@
   <modules>
     <module>protocol</module>
     <module>client</module>
+    <module>client-shaded</module>
     <module>mysql</module>
     <module>server</module>
     <module>testkit</module>
@@ -68,7 +69,7 @@
       </dependency>
       <dependency>
         <groupId>io.tidemark</groupId>
-        <artifactId>tidemark-client</artifactId>
+        <artifactId>tidemark-client-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -7,7 +7,7 @@
     <artifactId>tidemark-parent</artifactId>
     <version>0.1.0</version>
   </parent>
-  <artifactId>tidemark-client</artifactId>
+  <artifactId>tidemark-client-core</artifactId>
   <description>Subscriptions, token reads, routing and retries</description>
 
   <properties>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-client</artifactId>
+      <artifactId>tidemark-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tidemark</groupId>
