@@ -11,6 +11,9 @@ leader could be backed up with no sign that it lacked writes.
 | SHA-256 per file in a manifest | Chosen. `restore` hashes the bytes that it copies, so verification adds no pass over the data. |
 | The exact position in the manifest | Not built. A local clone's GTID set is known only after recovery, which changes the files. The manifest has a lower bound, which `restore` checks against the recovered data. |
 
+The first verification of 599 MiB took 6.8 s, because short commands run without the optimizing compiler and so without its SHA-256
+intrinsic: 76 against 1,002 MiB/s in one run on a busy machine. `backup` and `restore` now use the `load` profile.
+
 New backups have no marker file, so one that has lost its manifest is refused and not treated as an old one.
 
 A wrong guess: the first test of an old backup changed a row's bytes, and the restore succeeded. The table was so new that the
