@@ -62,6 +62,9 @@ public final class RollingRestartCommand extends BaseCommand {
       List<NodeStatus> nodes = new ArrayList<>(client.fetchStatuses(shard));
       nodes.sort(Comparator.comparing(node -> node.role() == NodeRole.PRIMARY));
       for (NodeStatus node : nodes) {
+        if (node.role() == NodeRole.PRIMARY) {
+          waitForRepairs(client, node);
+        }
         checkHealthy(client, shard, "before the restart of " + node.id());
         printProgress("Restarting " + node.id() + " ...");
         restartNode(node, directory);
@@ -105,6 +108,23 @@ public final class RollingRestartCommand extends BaseCommand {
     if (!Polling.waitUntil(
         timeout, () -> StatusReport.isHealthy(client.fetchStatuses(previous.shard())))) {
       checkHealthy(client, previous.shard(), "after the restart of " + previous.id());
+    }
+  }
+
+  /** The primary can have the only right copy of a table that the replicas have quarantined. */
+  private void waitForRepairs(AdminClient client, NodeStatus primary)
+      throws IOException, InterruptedException {
+    Polling.Condition hasSuccessor =
+        () ->
+            client.fetchStatuses(primary.shard()).stream()
+                .anyMatch(
+                    node -> !node.id().equals(primary.id()) && node.quarantinedTables().isEmpty());
+    if (!Polling.waitUntil(timeout, hasSuccessor)) {
+      throw new CommandException(
+          "stopped before the restart of "
+              + primary.id()
+              + ", because both replicas have quarantined tables:\n"
+              + StatusReport.formatTable(client.fetchStatuses(primary.shard())));
     }
   }
 

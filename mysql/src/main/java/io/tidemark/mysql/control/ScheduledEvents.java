@@ -75,7 +75,19 @@ public final class ScheduledEvents {
           "SET GLOBAL super_read_only = OFF, SESSION sql_log_bin = OFF, lock_wait_timeout = 5");
       for (AdminSession.ResultRow event :
           session.execute(TIMEOUT, ENABLED_EVENTS_SQL, Instant.now().getEpochSecond())) {
-        alterStatus(event, statement);
+        try {
+          alterStatus(event, statement);
+        } catch (SQLException e) {
+          // One event must not keep every node from becoming primary.
+          if (!connection.isValid(1)) {
+            throw e;
+          }
+          LOGGER.error(
+              "Cannot enable scheduled event {}.{}",
+              event.get("EVENT_SCHEMA"),
+              event.get("EVENT_NAME"),
+              e);
+        }
       }
     }
   }

@@ -121,7 +121,7 @@ final class BinlogStatement implements EventSink {
     reader.beginPacket();
     if (reader.read() != OK_MARKER) {
       reader.skipNBytes(ERROR_CODE_AND_STATE_BYTES);
-      throw new IOException(
+      throw new RejectedEventException(
           "BINLOG statement failed: " + new String(reader.readAllBytes(), StandardCharsets.UTF_8));
     }
     reader.transferTo(OutputStream.nullOutputStream());

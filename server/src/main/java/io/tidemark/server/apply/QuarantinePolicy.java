@@ -15,6 +15,7 @@ import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.QuarantineState;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,10 @@ public final class QuarantinePolicy implements FeedPolicy {
   private final QuarantineSet quarantine;
   private final MeterRegistry registry;
   private final ApplyFailures failures = new ApplyFailures();
-  private final Set<TableName> backlogOmissions = new HashSet<>();
+
+  /** The tables that the backlog omits, each after the given position. */
+  private final Map<TableName, Long> backlogOmissions = new HashMap<>();
+
   private Set<TableName> lastOmission = Set.of();
   private long backlogEndPosition;
   private int backlogFailureCount;
@@ -156,7 +160,7 @@ public final class QuarantinePolicy implements FeedPolicy {
         backlogFailureCount = 0;
         backlogOmissions.clear();
       } else if (++backlogFailureCount >= MAX_BACKLOG_FAILURES) {
-        backlogOmissions.addAll(lastOmission);
+        lastOmission.forEach(table -> backlogOmissions.putIfAbsent(table, position));
       }
       backlogEndPosition = log.getLastPosition();
     }
@@ -165,11 +169,16 @@ public final class QuarantinePolicy implements FeedPolicy {
 
   private Set<TableName> selectOmittedTables(LoggedTransaction transaction, int failureCount) {
     long position = transaction.getPosition();
-    Set<TableName> tables =
-        position <= backlogEndPosition ? Set.copyOf(backlogOmissions) : Set.of();
+    Set<TableName> tables = new HashSet<>();
+    backlogOmissions.forEach(
+        (table, startPosition) -> {
+          if (startPosition < position && position <= backlogEndPosition) {
+            tables.add(table);
+          }
+        });
     if (failureCount >= 2) {
       lastOmission = listOmissions(transaction).get(failureCount - 2);
-      tables = new HashSet<>(tables);
+
       tables.addAll(lastOmission);
     }
     if (!tables.isEmpty()) {

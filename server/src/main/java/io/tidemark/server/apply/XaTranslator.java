@@ -16,6 +16,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +37,13 @@ public final class XaTranslator {
    * second time. Call this after {@link BinlogCapture#start} and before admitting users. It may
    * turn {@code super_read_only} off, and has no timeout.
    *
-   * @param quarantinedTables the tables in which this copy can differ from the previous primary
+   * @param quarantineSelector called before each prepare; returns the tables in which this copy can
+   *     differ from the previous primary, or null to leave the transaction out
    */
   public static void restorePreparedTransactions(
-      MysqlEndpoint endpoint, CommittedLog log, Set<TableName> quarantinedTables)
+      MysqlEndpoint endpoint,
+      CommittedLog log,
+      Function<LoggedTransaction, @Nullable Set<TableName>> quarantineSelector)
       throws SQLException, IOException {
     List<LoggedTransaction> unresolved = log.listPreparedTransactions();
     if (unresolved.isEmpty()) {
@@ -48,10 +52,14 @@ public final class XaTranslator {
     try (Connection connection = PreparedXaTransactions.openConnection(endpoint);
         Statement statement = connection.createStatement()) {
       statement.execute("SET GLOBAL super_read_only = OFF, SESSION xa_detach_on_prepare = ON");
+      // Only another prepared transaction can hold a lock, and it keeps that.
+      statement.execute("SET SESSION innodb_lock_wait_timeout = 1");
       Set<String> existingXids = PreparedXids.readXids(connection);
       for (LoggedTransaction transaction : unresolved) {
         String xid = Objects.requireNonNull(transaction.getInfo().xid());
-        if (!existingXids.contains(xid)) {
+        Set<TableName> quarantinedTables =
+            existingXids.contains(xid) ? null : quarantineSelector.apply(transaction);
+        if (quarantinedTables != null) {
           RewriteOptions options =
               new RewriteOptions(
                   transaction.getInfo().attributes().timeZone(), quarantinedTables, Set.of());

@@ -23,7 +23,7 @@ import io.tidemark.protocol.HostPort;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.apply.SourceVersions;
 import io.tidemark.server.apply.VisibilityTracker;
-import io.tidemark.server.apply.XaTranslator;
+import io.tidemark.server.apply.XaRestorer;
 import io.tidemark.server.capture.BinlogCapture;
 import io.tidemark.server.capture.BinlogRewinder;
 import io.tidemark.server.config.NodeConfig;
@@ -76,6 +76,7 @@ public final class SupervisedMysql implements Database {
   private final MysqlAdmin admin;
   private final ApplierMonitor applier;
   private final ReplicaChannel channel;
+  private final XaRestorer xaRestorer;
   private final Counter quarantinedPromotions;
   private final ScheduledEvents scheduledEvents;
   private final HealthCheck healthCheck;
@@ -109,6 +110,7 @@ public final class SupervisedMysql implements Database {
     admin = new MysqlAdmin(session);
     scheduledEvents = new ScheduledEvents(session);
     applier = new ApplierMonitor(session, timeout);
+    xaRestorer = new XaRestorer(log, watermarks.quarantine());
     channel = new ReplicaChannel(node, session, log, watermarks, registry);
     quarantinedPromotions =
         Counter.builder("tidemark.quarantine.promotions")
@@ -289,6 +291,7 @@ public final class SupervisedMysql implements Database {
   public @Nullable DatabaseException takeCrash() {
     MysqlProcess ended = process;
     process = null;
+    xaRestorer.endAttempt(ended != null && ended.hasCrashed());
     if (ended == null || !ended.hasCrashed()) {
       return null;
     }
@@ -386,9 +389,7 @@ public final class SupervisedMysql implements Database {
         "attaching the acknowledger",
         () -> {
           healthCheck.checkSettings(SafetySettingsCheck.REPLICA);
-          if (watermarks.quarantine().getState().mayLackChanges()) {
-            quarantinedPromotions.increment();
-          }
+
           watermarks.quarantine().cancelClone();
           admin.enableSemiSync();
           capture =
@@ -405,8 +406,7 @@ public final class SupervisedMysql implements Database {
     return runAsync(
         "restoring XA transactions and scheduled events",
         () -> {
-          XaTranslator.restorePreparedTransactions(
-              getEndpoint(), log, watermarks.quarantine().getState().marks().keySet());
+          xaRestorer.restoreTransactions(getEndpoint());
           try (AdminSession eventSession = new AdminSession(getEndpoint())) {
             new ScheduledEvents(eventSession).enableEventsOn(getEndpoint());
           }
@@ -435,6 +435,9 @@ public final class SupervisedMysql implements Database {
         () -> {
           MysqlServerConfig config = installation.getConfig();
           watchdog = ShutdownWatchdog.start(config, Objects.requireNonNull(process, "process"));
+          if (watermarks.quarantine().getState().mayLackChanges()) {
+            quarantinedPromotions.increment();
+          }
           admin.allowWrites();
           scheduledEvents.setSchedulerRunning(config.runsScheduledEvents());
         });

@@ -81,7 +81,8 @@ final class ReplicatedServer implements AutoCloseable {
             watermarks,
             new SimpleMeterRegistry(),
             () -> {});
-    XaTranslator.restorePreparedTransactions(mysql.getEndpoint(), log.getCommitted(), Set.of());
+    XaTranslator.restorePreparedTransactions(
+        mysql.getEndpoint(), log.getCommitted(), transaction -> Set.of());
     mysql.getAdmin().allowWrites();
   }
 
