@@ -65,26 +65,20 @@ class GroupConsumerTest {
 
   @Test
   void closeInterruptsABlockedHandlerWithoutCommittingItsEvent() throws Exception {
-    CountDownLatch started = new CountDownLatch(1);
-    EventHandler handler =
-        event -> {
-          started.countDown();
-          Thread.sleep(Long.MAX_VALUE);
-        };
-    GroupConsumer blocked = joinGroup(OPTIONS.withDrainTimeout(Duration.ofMillis(50)), handler);
-    ChangeEvent expected = putOrder(1);
-    started.await();
-    blocked.close();
-    assertNextMemberHandles(expected);
+    assertCloseRedelivers(event -> Thread.sleep(Long.MAX_VALUE));
   }
 
   @Test
   void closeDoesNotCommitAnEventWhoseHandlerCaughtTheInterrupt() throws Exception {
+    assertCloseRedelivers(event -> assertThatThrownBy(() -> Thread.sleep(Long.MAX_VALUE)));
+  }
+
+  private void assertCloseRedelivers(EventHandler blockingHandler) throws Exception {
     CountDownLatch started = new CountDownLatch(1);
     EventHandler handler =
         event -> {
           started.countDown();
-          assertThatThrownBy(() -> Thread.sleep(Long.MAX_VALUE));
+          blockingHandler.handleEvent(event);
         };
     GroupConsumer blocked = joinGroup(OPTIONS.withDrainTimeout(Duration.ofMillis(50)), handler);
     ChangeEvent expected = putOrder(1);

@@ -18,6 +18,7 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
@@ -176,6 +177,60 @@ class ConsumerGroupIT {
       cluster.waitUntil("every row is handled", () -> keys.size() == rowCount);
     }
     assertThat(handled.size()).isLessThan(rowCount);
+  }
+
+  @Test
+  void deleteArrivesAfterACrashBeforeTheSnapshotsFirstCommit() throws Exception {
+    cluster.executeSql(
+        0, "CREATE TABLE shop.carts (id INT PRIMARY KEY)", "INSERT shop.carts VALUES (1)");
+    var request =
+        SubscriptionRequest.builder().table("shop.carts").from(StartPosition.snapshot()).build();
+    try (TidemarkClient deadClient = cluster.connectClient()) {
+      deadClient.joinGroup(
+          GroupOptions.of("carts"),
+          request,
+          event -> {
+            handled.add(event);
+            Thread.sleep(Long.MAX_VALUE);
+          });
+      cluster.waitUntil("the row is in the sink", () -> !handled.isEmpty());
+    }
+    cluster.executeSql(0, "DELETE FROM shop.carts");
+    try (GroupConsumer successor =
+        client.joinGroup(GroupOptions.of("carts"), request, handled::add)) {
+      cluster.waitUntil("the delete is handled", () -> handled.size() == 2);
+    }
+    assertThat(handled)
+        .extracting(ChangeEvent::operation)
+        .containsExactly(Operation.READ, Operation.DELETE);
+  }
+
+  @Test
+  void groupPassesAnEventWhoseTableWasRenamed() throws Exception {
+    var request =
+        SubscriptionRequest.builder().table("shop.drafts").from(StartPosition.earliest()).build();
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.drafts (id INT PRIMARY KEY)",
+        "INSERT shop.drafts VALUES (1)",
+        "RENAME TABLE shop.drafts TO shop.old_drafts");
+    Token end = cluster.getCommitToken(client, 0);
+    EventHandler handler =
+        event -> {
+          if (event.key() != null) {
+            client.read(end, event.table(), List.of(event.key()));
+          }
+          handled.add(event);
+        };
+    try (GroupConsumer member = client.joinGroup(GroupOptions.of("drafts"), request, handler)) {
+      cluster.waitUntil(
+          "the rename is handled",
+          () ->
+              handled.stream()
+                  .map(ChangeEvent::token)
+                  .anyMatch(token -> token.shard() == 0 && token.position() == end.position()));
+    }
+    assertThat(handled).extracting(ChangeEvent::operation).containsOnly(Operation.DDL);
   }
 
   @Test
