@@ -30,6 +30,10 @@ tests:
       - {series: 'tidemark_watermark_position{shard="0",node="b",watermark="visible"}', values: 5x40}
       - {series: 'tidemark_raft_term{shard="0",node="a"}', values: 0+1x40}
       - {series: 'tidemark_raft_failures_total{node="a"}', values: 0x30 1x10}
+      - {series: 'tidemark_quarantine_promotions_total{node="a"}', values: 0x30 1x10}
+      - {series: 'tidemark_quarantine_tables{node="a"}', values: 1x40}
+      - {series: 'tidemark_quarantine_clone_pending{node="a"}', values: 0x40}
+      - {series: 'tidemark_stream_decode_fallbacks_total{node="a"}', values: 0x30 1x10}
       - {series: 'tidemark_stream_failed{node="a"}', values: 1x40}
       - {series: 'tidemark_repair_undecided_tables{shard="0",node="a"}', values: 1x40}
       - {series: 'tidemark_repair_keys_total{shard="0",node="a"}', values: 0x40}
@@ -53,6 +57,9 @@ tests:
           - {labels: '{alertname="TidemarkEventsStopped"}', value: 1}
           - {labels: '{alertname="TidemarkDiskAlmostFull"}', value: 1}
           - {labels: '{alertname="TidemarkNodeDown"}', value: 1}
+          - {labels: '{alertname="TidemarkEventsUndecodable"}', value: 1}
+          - {labels: '{alertname="TidemarkPrimaryQuarantined"}', value: 1}
+          - {labels: '{alertname="TidemarkTablesQuarantined"}', value: 1}
           - {labels: '{alertname="TidemarkNodeRecovering"}', value: 1}
           - {labels: '{alertname="TidemarkReplicaLagging"}', value: 1}
           - {labels: '{alertname="TidemarkFrequentElections"}', value: 1}

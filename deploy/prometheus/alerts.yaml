@@ -11,12 +11,24 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} accepts no writes.
 
+      - alert: TidemarkEventsUndecodable
+        expr: increase(tidemark_stream_decode_fallbacks_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} sent events without values. Its log has the cause.
+
       - alert: TidemarkEventsStopped
         expr: tidemark_stream_failed == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Node {{ $labels.node }} cannot decode a transaction. Its log has the cause.
+          summary: Node {{ $labels.node }} has stopped its events. Its log has the cause.
+
+      - alert: TidemarkPrimaryQuarantined
+        expr: increase(tidemark_quarantine_promotions_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} became primary with tables that may lack acknowledged changes.
 
       - alert: TidemarkDiskAlmostFull
         expr: disk_free_bytes{job="tidemark"} / disk_total_bytes < 0.1
@@ -31,6 +43,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} is down, so its shard tolerates no further failure.
+
+      - alert: TidemarkTablesQuarantined
+        expr: tidemark_quarantine_tables + tidemark_quarantine_clone_pending > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} has quarantined tables or needs a clone. See 'tidemark status'.
 
       - alert: TidemarkNodeRecovering
         expr: tidemark_node_role{role="recovering"} == 1
