@@ -1,21 +1,19 @@
 package io.tidemark.it.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs statements that replicas or a new primary cannot simply repeat, with a heap of 256 MiB. */
 @Timeout(600)
@@ -33,19 +31,38 @@ class EqualCopiesIT {
     cluster.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 300_000})
-  void refusesToDiscardATablespaceAndKeepsTheRows(int paddingLength) throws Exception {
-    String table = "shop.archive_" + paddingLength;
-    cluster.executeSql(0, "CREATE TABLE " + table + " (id INT PRIMARY KEY) SELECT 7 id");
-    Path logFile = cluster.getLogFile(cluster.waitForPrimary(0).id());
-    int logOffset = Files.readString(logFile).length();
-    String discard = "ALTER TABLE " + table + " ".repeat(paddingLength) + " DISCARD TABLESPACE";
-    assertThatThrownBy(() -> cluster.executeSql(0, discard)).isInstanceOf(SQLException.class);
+  @Test
+  void importsATablespaceIntoEveryCopy() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.archive (id INT PRIMARY KEY) SELECT 7 id");
+    cluster.waitUntilHealthy();
+    NodeStatus primary = cluster.waitForPrimary(0);
+    Path file =
+        Path.of(cluster.queryRows(primary, "SELECT @@datadir").get(0), "shop", "archive.ibd");
+    byte[] tablespace;
+    try (Connection connection = cluster.openConnection(primary.mysqlAddress());
+        Statement statement = connection.createStatement()) {
+      statement.execute("FLUSH TABLES shop.archive FOR EXPORT");
+      tablespace = Files.readAllBytes(file);
+    }
+
+    cluster.executeSql(
+        0, "UPDATE shop.archive SET id = 8", "ALTER TABLE shop.archive DISCARD TABLESPACE");
+    Files.write(file, tablespace);
+    cluster.executeSql(
+        0, "ALTER TABLE shop.archive IMPORT TABLESPACE", "INSERT INTO shop.archive VALUES (9)");
+
     cluster.waitUntil(
-        "the former primary logs the cause",
-        () -> Files.readString(logFile).indexOf("replace rows outside the log", logOffset) >= 0);
-    cluster.assertAllCopiesReturn("SELECT id FROM " + table, "7");
+        "every copy has the imported rows",
+        () -> {
+          for (NodeStatus node : cluster.getStatuses()) {
+            if (!cluster.queryRows(node, "TABLE shop.archive").equals(List.of("7", "9"))) {
+              return false;
+            }
+          }
+          return true;
+        });
+    cluster.waitUntilHealthy();
+    assertThat(cluster.waitForPrimary(0).mysqlPid()).isEqualTo(primary.mysqlPid());
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.tidemark.it.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
@@ -12,9 +11,7 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -26,7 +23,7 @@ class SqlModeChangesIT {
   private static final String TRUNCATION_MODE = "TIME_TRUNCATE_FRACTIONAL";
 
   @Test
-  void acknowledgesOnlyTransactionsThatEveryCopyStoresEqually() throws Exception {
+  void everyCopyStoresTheValuesOfThePrimary() throws Exception {
     try (TestCluster cluster = TestCluster.builder().nodeJavaOptions("-Xmx256m").start();
         TidemarkClient client = cluster.connectClient()) {
       cluster.executeSql(
@@ -42,22 +39,22 @@ class SqlModeChangesIT {
           "DELETE FROM shop.t");
       Token start = cluster.getCommitToken(client, 0);
       RandomValues random = new RandomValues(Long.getLong("tidemark.firstSeed", 0));
-      int committedCount = 0;
-      for (int index = 0; index < TRANSACTION_COUNT; index++) {
-        committedCount += runTransaction(cluster, random) ? 1 : 0;
-      }
-      assertThat(committedCount).isBetween(1, TRANSACTION_COUNT - 1);
+      List<String> nodes = cluster.describeNodes();
 
-      ShardMirror mirror = consumeEvents(client, start, 2 * committedCount);
-      cluster.waitUntilHealthy();
+      for (int index = 0; index < TRANSACTION_COUNT; index++) {
+        runTransaction(cluster, random);
+      }
+
+      ShardMirror mirror = consumeEvents(client, start, 2 * TRANSACTION_COUNT);
+      assertThat(cluster.describeNodes()).as("no failover or restart").isEqualTo(nodes);
       for (NodeStatus node : cluster.getStatuses()) {
         new CopyVerifier(cluster, node, cluster.getCommitToken(client, 0)).assertEqualTo(mirror);
       }
     }
   }
 
-  /** Inserts two rows, and returns whether the transaction has committed. */
-  private static boolean runTransaction(TestCluster cluster, RandomValues random) throws Exception {
+  /** Inserts two rows, each under a random mode. */
+  private static void runTransaction(TestCluster cluster, RandomValues random) throws Exception {
     String firstMode = random.chooseFrom("DEFAULT", PADDING_MODE, TRUNCATION_MODE);
     String secondMode = random.chooseFrom("DEFAULT", PADDING_MODE, TRUNCATION_MODE);
     boolean isShort = random.nextChance(5);
@@ -73,22 +70,7 @@ class SqlModeChangesIT {
       insert,
       "COMMIT"
     };
-    boolean diverges =
-        (isShort && firstMode.equals(PADDING_MODE) != secondMode.equals(PADDING_MODE))
-            || (roundsUp
-                && firstMode.equals(TRUNCATION_MODE) != secondMode.equals(TRUNCATION_MODE));
-    if (!diverges) {
-      cluster.executeSql(0, script);
-      return true;
-    }
-    Path logFile = cluster.getLogFile(cluster.waitForPrimary(0).id());
-    int logOffset = Files.readString(logFile).length();
-    assertThatThrownBy(() -> cluster.executeSql(0, script)).isInstanceOf(SQLException.class);
-    cluster.waitUntil(
-        "the former primary logs the cause",
-        () -> Files.readString(logFile).indexOf("under the sql_mode", logOffset) >= 0);
-    cluster.waitUntilHealthy();
-    return false;
+    cluster.executeSql(0, script);
   }
 
   private static ShardMirror consumeEvents(TidemarkClient client, Token start, int eventCount)

@@ -3,7 +3,6 @@ package io.tidemark.mysql.adoption;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.MysqlVersion;
-import io.tidemark.mysql.expression.DependentExpression;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -55,7 +54,6 @@ final class Preflight {
       checkReplication();
       checkClone();
       checkTables();
-      checkExpressions();
       new PluginCheck(source, target, findings).run();
       new VariableCheck(source, target, nodeConfig, builtInVariableNames, findings).run();
       new AccountCheck(source, target, findings)
@@ -172,13 +170,6 @@ final class Preflight {
       findings.addObstacle(
           "Tablespace " + name + " is encrypted, and nodes have no keyring",
           "alter it with ENCRYPTION = 'N', and encrypt the nodes' file systems instead");
-    }
-  }
-
-  private void checkExpressions() throws SQLException {
-    for (DependentExpression expression :
-        DependentExpression.findInAllTables(source.getConnection())) {
-      findings.addObstacle("The " + expression.describeProblem(), expression.dependency().getFix());
     }
   }
 }

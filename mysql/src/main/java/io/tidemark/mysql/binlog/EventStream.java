@@ -144,18 +144,6 @@ public final class EventStream implements Closeable {
     return new BinlogEvent(prefix, 0, length);
   }
 
-  /** Returns the whole current event, of which only {@code start} has been read, unverified. */
-  public BinlogEvent completePrefix(BinlogEvent start) throws IOException {
-    if (remainingBytes == 0) {
-      return start;
-    }
-    checkFitsInHeap();
-    byte[] array = Arrays.copyOf(start.getArray(), HEADER_BYTES + bodyLength);
-    int length = remainingBytes;
-    checkComplete(body.readNBytes(array, array.length - length, length), length);
-    return new BinlogEvent(array, 0, bodyLength);
-  }
-
   /**
    * Discards the unread part of the body and verifies the event's CRC-32.
    *

@@ -11,79 +11,57 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement in the binlog: DDL or transaction control. Immutable. */
 public final class QueryEvent {
-  /** The {@code sql_mode} bit that makes a backslash an ordinary character in strings. */
-  public static final long NO_BACKSLASH_ESCAPES_MODE = SqlTokenizer.NO_BACKSLASH_ESCAPES_MODE;
-
   private static final int THREAD_ID_AND_DURATION_BYTES = 8;
   private static final int USES_TEMPORARY_TABLE_FLAG = 4;
   private static final short UTF8MB4_COLLATION_ID = 255;
 
-  // The status variables that MySQL writes up to and including the locale.
-  private static final int FLAGS2_CODE = 0;
-  private static final int SQL_MODE_CODE = 1;
-  private static final int AUTO_INCREMENT_CODE = 3;
-  private static final int CHARSET_CODE = 4;
-  private static final int TIME_ZONE_CODE = 5;
-  private static final int CATALOG_CODE = 6;
-  private static final int LOCALE_CODE = 7;
-
-  private static final int STATUS_LENGTH_OFFSET = 11;
   private static final int CHARSET_BYTES = 6;
   private static final byte[] BEGIN_BYTES = "BEGIN".getBytes(StandardCharsets.US_ASCII);
 
   private final String database;
   private final int errorCode;
   private final long sqlMode;
-  private final int sqlModeOffset;
+  private final StatusVariables variables;
   private final int clientCollationId;
-  private final int clientCollationOffset;
   private final @Nullable String timeZone;
   private final int localeId;
+  private final int connectionId;
+  private final boolean mayBeGeneratedCreateTable;
   private final boolean isGeneratedCreateTable;
+  private final int statementOffset;
   private final ByteBuffer statement;
 
   private QueryEvent(ByteBuffer body, boolean usesTemporaryTable) {
+    connectionId = body.getInt(0);
     body.position(THREAD_ID_AND_DURATION_BYTES);
     byte[] databaseBytes = new byte[Byte.toUnsignedInt(body.get())];
     errorCode = Short.toUnsignedInt(body.getShort());
-    int statusEnd = Short.toUnsignedInt(body.getShort()) + body.position();
-    long mode = 0;
-    int modeOffset = 0;
-    int collationId = 0;
-    int collationOffset = 0;
-    while (collationId == 0 && body.position() < statusEnd) {
-      int code = Byte.toUnsignedInt(body.get());
-      switch (code) {
-        case FLAGS2_CODE, AUTO_INCREMENT_CODE -> body.position(body.position() + Integer.BYTES);
-        case SQL_MODE_CODE -> {
-          modeOffset = body.position();
-          mode = body.getLong();
-        }
-        case CATALOG_CODE -> body.position(Byte.toUnsignedInt(body.get()) + body.position());
-        case CHARSET_CODE -> {
-          collationOffset = body.position();
-          collationId = Short.toUnsignedInt(body.getShort());
-        }
-        default ->
-            throw new BinlogFormatException(
-                "Query event has status variable " + code + " before its character set");
-      }
-    }
-    sqlModeOffset = modeOffset;
-    clientCollationOffset = collationOffset;
-    body.position(collationOffset == 0 ? statusEnd : collationOffset + CHARSET_BYTES);
-    timeZone = acceptStatusCode(body, statusEnd, TIME_ZONE_CODE) ? readShortString(body) : null;
-    localeId = acceptStatusCode(body, statusEnd, LOCALE_CODE) ? body.getShort() : 0;
-    body.position(statusEnd).get(databaseBytes);
+    variables = new StatusVariables(body);
+    body.get(databaseBytes);
     database = new String(databaseBytes, StandardCharsets.UTF_8);
-    statement = body.position(body.position() + 1).slice();
-    isGeneratedCreateTable =
+    statementOffset = body.position() + 1;
+    statement = body.position(statementOffset).slice();
+
+    int offset = variables.getOffset(StatusVariables.TIME_ZONE);
+    timeZone = offset == 0 ? null : readShortString(body.position(offset));
+    offset = variables.getOffset(StatusVariables.LOCALE);
+    localeId = offset == 0 ? 0 : body.getShort(offset);
+    offset = variables.getOffset(StatusVariables.SQL_MODE);
+    long mode = offset == 0 ? 0 : body.getLong(offset);
+    offset = variables.getOffset(StatusVariables.CHARSET);
+    int collationId = offset == 0 ? 0 : Short.toUnsignedInt(body.getShort(offset));
+
+    mayBeGeneratedCreateTable =
         startsWith("CREATE TABLE ")
-            && isGenerated(getStatement(StandardCharsets.UTF_8), usesTemporaryTable);
+            && GeneratedStatements.resemblesGeneratedTable(
+                getStatement(StandardCharsets.ISO_8859_1), usesTemporaryTable);
+    // Generated text is UTF-8 with backslash escapes, whatever the client's settings are.
+    isGeneratedCreateTable =
+        mayBeGeneratedCreateTable && GeneratedStatements.isUtf8(getStatementBytes());
     clientCollationId = isGeneratedCreateTable ? UTF8MB4_COLLATION_ID : collationId;
     // Under that mode, an applier that opens a table would misread the literals in its expressions.
     sqlMode =
-        isGeneratedCreateTable || isTransactionControl() ? mode & ~NO_BACKSLASH_ESCAPES_MODE : mode;
+        isGeneratedCreateTable || isTransactionControl() ? enableBackslashEscapes(mode) : mode;
   }
 
   /**
@@ -99,11 +77,12 @@ public final class QueryEvent {
   /** Returns whether the statement of {@code event} is {@code BEGIN}, without parsing the rest. */
   public static boolean isBegin(BinlogEvent event) {
     ByteBuffer body = event.getBody();
-    int statusOffset = STATUS_LENGTH_OFFSET + Short.BYTES;
+    int statusOffset = StatusVariables.START_OFFSET;
     if (body.limit() < statusOffset) {
       return false;
     }
-    int databaseOffset = statusOffset + Short.toUnsignedInt(body.getShort(STATUS_LENGTH_OFFSET));
+    int databaseOffset =
+        statusOffset + Short.toUnsignedInt(body.getShort(StatusVariables.LENGTH_OFFSET));
     int offset = databaseOffset + Byte.toUnsignedInt(body.get(THREAD_ID_AND_DURATION_BYTES)) + 1;
     int endOffset = event.getBodyOffset() + body.limit();
     return offset + BEGIN_BYTES.length == body.limit()
@@ -132,31 +111,33 @@ public final class QueryEvent {
             : encodeTimeZone(defaultTimeZone);
     byte[] statement =
         newStatement == null
-            ? query.getStatementBytes()
+            ? query.convertStatement()
             : newStatement.getBytes(StandardCharsets.US_ASCII);
-    ByteBuffer original = event.getBody();
-    int insertOffset =
-        query.clientCollationOffset == 0
-            ? STATUS_LENGTH_OFFSET + Short.BYTES
-            : query.clientCollationOffset + CHARSET_BYTES;
-    int statementOffset = original.limit() - query.statement.limit();
-    ByteBuffer body =
-        ByteBuffer.allocate(statementOffset + timeZoneVariable.length + statement.length)
-            .order(ByteOrder.LITTLE_ENDIAN)
-            .put(original.slice(0, insertOffset))
-            .put(timeZoneVariable)
-            .put(original.slice(insertOffset, statementOffset - insertOffset))
-            .put(statement)
-            .putShort(
-                STATUS_LENGTH_OFFSET,
-                (short) (original.getShort(STATUS_LENGTH_OFFSET) + timeZoneVariable.length));
-    if (query.isGeneratedCreateTable) {
-      body.putShort(query.clientCollationOffset, UTF8MB4_COLLATION_ID);
+    return query.encodeBody(
+        event, timeZoneVariable, statement, query.isGeneratedCreateTable, query.sqlMode);
+  }
+
+  /** Returns the body of {@code event} with {@code statement}, a result of SHOW CREATE TABLE. */
+  static byte[] correctBody(BinlogEvent event, byte[] statement) {
+    QueryEvent query = parse(event);
+    byte[] body =
+        query.encodeBody(
+            event, new byte[0], statement, true, enableBackslashEscapes(query.sqlMode));
+    int offset = query.variables.getOffset(StatusVariables.EXPLICIT_TIMESTAMP_DEFAULTS);
+    if (offset != 0) {
+      body[offset] = 1;
     }
-    if (query.sqlModeOffset != 0) {
-      body.putLong(query.sqlModeOffset, query.sqlMode);
-    }
-    return body.array();
+    return body;
+  }
+
+  /** Returns the writer's {@code CONNECTION_ID()}. */
+  public long getConnectionId() {
+    return Integer.toUnsignedLong(connectionId);
+  }
+
+  /** Returns whether this is DDL that commits in InnoDB, unlike a missing table's DROP. */
+  public boolean hasDdlXid() {
+    return variables.getOffset(StatusVariables.DDL_XID) != 0;
   }
 
   /** Returns the session's {@code time_zone}, or null if the statement did not use it. */
@@ -184,11 +165,6 @@ public final class QueryEvent {
     return sqlMode;
   }
 
-  /** Returns the id of a collation of {@code character_set_client}, the statement's encoding. */
-  public int getClientCollationId() {
-    return clientCollationId;
-  }
-
   /** Returns a copy of the statement's bytes. */
   public byte[] getStatementBytes() {
     byte[] bytes = new byte[statement.limit()];
@@ -203,7 +179,13 @@ public final class QueryEvent {
 
   /** Returns the statement decoded with its character set. */
   public String decodeStatement() {
-    return CharacterSet.fromCollationId(clientCollationId).decodeString(getStatementBytes());
+    return CharacterSet.fromCollationId(clientCollationId).decodeString(convertStatement());
+  }
+
+  /** Returns a tokenizer of {@link #decodeStatement()}. */
+  public SqlTokenizer createTokenizer() {
+    return new SqlTokenizer(
+        decodeStatement(), sqlMode, CharacterSet.fromCollationId(clientCollationId));
   }
 
   /** Returns whether the statement is {@code BEGIN}, {@code SAVEPOINT}, an XA verb or the like. */
@@ -212,12 +194,11 @@ public final class QueryEvent {
   }
 
   /**
-   * Returns whether MySQL generated the statement, for {@code CREATE TABLE ... SELECT} or for
-   * {@code LIKE} a temporary table. It then writes UTF-8 with backslash escapes, but logs the
-   * client's character set and {@code sql_mode}.
+   * Returns whether MySQL may have generated this {@code CREATE TABLE}. Such text can lack table
+   * options, quotes and characters.
    */
-  boolean isGeneratedCreateTable() {
-    return isGeneratedCreateTable;
+  public boolean mayBeGeneratedCreateTable() {
+    return mayBeGeneratedCreateTable;
   }
 
   /** Returns the kind of transaction control statement, or {@link Control#NONE}. */
@@ -235,12 +216,49 @@ public final class QueryEvent {
     return getStatement(StandardCharsets.UTF_8).substring(getControl().prefix.length());
   }
 
-  private static boolean acceptStatusCode(ByteBuffer body, int statusEnd, int code) {
-    if (body.position() >= statusEnd || body.get(body.position()) != code) {
-      return false;
+  /** Returns the statement with all of its parts in the client's character set. */
+  private byte[] convertStatement() {
+    if (isTransactionControl()) {
+      return getStatementBytes();
     }
-    body.position(body.position() + 1);
-    return true;
+    CharacterSet characterSet = CharacterSet.fromCollationId(clientCollationId);
+    return characterSet.isUtf8Compatible()
+        ? getStatementBytes()
+        : GeneratedStatements.convertGeneratedParts(getStatementBytes(), characterSet);
+  }
+
+  private byte[] encodeBody(
+      BinlogEvent event,
+      byte[] timeZoneVariable,
+      byte[] newStatement,
+      boolean isGenerated,
+      long mode) {
+    ByteBuffer original = event.getBody();
+    int collationOffset = variables.getOffset(StatusVariables.CHARSET);
+    int insertOffset =
+        collationOffset == 0 ? StatusVariables.START_OFFSET : collationOffset + CHARSET_BYTES;
+    int statusBytes = original.getShort(StatusVariables.LENGTH_OFFSET) + timeZoneVariable.length;
+    ByteBuffer body =
+        ByteBuffer.allocate(statementOffset + timeZoneVariable.length + newStatement.length)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(original.slice(0, insertOffset))
+            .put(timeZoneVariable)
+            .put(original.slice(insertOffset, statementOffset - insertOffset))
+            .put(newStatement)
+            .putShort(StatusVariables.LENGTH_OFFSET, (short) statusBytes);
+    if (isGenerated && collationOffset != 0) {
+      // The client's collation, and the connection's, to which MySQL converts literals.
+      body.putShort(collationOffset, UTF8MB4_COLLATION_ID);
+      body.putShort(collationOffset + Short.BYTES, UTF8MB4_COLLATION_ID);
+    }
+    if (variables.getOffset(StatusVariables.SQL_MODE) != 0) {
+      body.putLong(variables.getOffset(StatusVariables.SQL_MODE), mode);
+    }
+    return body.array();
+  }
+
+  private static long enableBackslashEscapes(long mode) {
+    return mode & ~SqlTokenizer.NO_BACKSLASH_ESCAPES_MODE;
   }
 
   private static String readShortString(ByteBuffer body) {
@@ -252,15 +270,10 @@ public final class QueryEvent {
   private static byte[] encodeTimeZone(String timeZone) {
     byte[] name = timeZone.getBytes(StandardCharsets.UTF_8);
     return ByteBuffer.allocate(2 + name.length)
-        .put((byte) TIME_ZONE_CODE)
+        .put((byte) StatusVariables.TIME_ZONE)
         .put((byte) name.length)
         .put(name)
         .array();
-  }
-
-  private static boolean isGenerated(String createTable, boolean usesTemporaryTable) {
-    return createTable.contains(" (\n  ")
-        && (usesTemporaryTable || createTable.endsWith(" START TRANSACTION"));
   }
 
   private boolean startsWith(String prefix) {

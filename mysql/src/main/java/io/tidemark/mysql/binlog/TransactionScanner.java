@@ -21,8 +21,6 @@ public final class TransactionScanner {
 
   private static final Pattern CREATE_KEYWORD =
       Pattern.compile("CREATE\\b", Pattern.CASE_INSENSITIVE);
-  private static final Pattern LABEL_WITH_QUESTION_MARK =
-      Pattern.compile(" (?:enum|set)\\((?:'[^'?]*+',?)*+'[^'?]*+\\?");
   private static final String STATEMENT_FORMAT =
       "it logs a change as a statement; binlog_format must be ROW";
   private static final String NON_TRANSACTIONAL = "it changes a table whose engine is not InnoDB";
@@ -34,7 +32,6 @@ public final class TransactionScanner {
   private @Nullable QueryEvent begin;
   private boolean hasRows;
   private boolean isComplete;
-  private boolean mayHaveLostLabels;
   private long sizeBytes;
 
   private TransactionScanner(GtidEvent gtidEvent, RowEventListener listener) {
@@ -69,9 +66,6 @@ public final class TransactionScanner {
       }
       finishEvent(events);
     }
-    checkSupported(
-        !mayHaveLostLabels,
-        "MySQL logs '?' for a character above U+FFFF in an ENUM or SET label of a copied table; create the table with its own CREATE TABLE statement");
     return new TransactionInfo(
         gtidEvent.gtid(), kind, xid, gtidEvent.commitTimeMicros(), sizeBytes);
   }
@@ -116,7 +110,7 @@ public final class TransactionScanner {
     boolean isRowEvent =
         event.getType() == EventType.TABLE_MAP || EventType.isRows(event.getType());
     if (isRowEvent && begin != null && kind != TransactionKind.DDL) {
-      listener.handleEvent(gtidEvent.gtid(), begin, event, events);
+      listener.handleEvent(begin, event);
     }
   }
 
@@ -138,11 +132,6 @@ public final class TransactionScanner {
       case XA_ROLLBACK -> completeAs(TransactionKind.XA_ROLLBACK, query.getControlArgument());
       case NONE -> {
         checkSupported(begin == null || isCreateTableSelect(query), STATEMENT_FORMAT);
-        mayHaveLostLabels =
-            query.isGeneratedCreateTable()
-                && LABEL_WITH_QUESTION_MARK
-                    .matcher(query.getStatement(StandardCharsets.UTF_8))
-                    .find();
         kind = TransactionKind.DDL;
         isComplete = begin == null;
       }
@@ -159,14 +148,6 @@ public final class TransactionScanner {
     checkSupported(
         event.parseBody(TransactionScanner::hasColumnNames),
         "it lacks column names; binlog_row_metadata must be FULL");
-    if (mayHaveLostLabels) {
-      mayHaveLostLabels =
-          event.getBodyLength() == EventStream.MAX_PREFIX_BYTES
-              || StandardCharsets.UTF_8
-                  .decode(event.getBody())
-                  .codePoints()
-                  .anyMatch(Character::isSupplementaryCodePoint);
-    }
   }
 
   private void inspectRows(BinlogEvent event, int imageCount) {

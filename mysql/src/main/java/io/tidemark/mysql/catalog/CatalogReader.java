@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a {@link Catalog} from {@code information_schema}. A full read examines every column on the
@@ -84,20 +83,10 @@ public final class CatalogReader {
     // MySQL can store a non-ASCII name differently from its text in the statement.
     boolean isAscii = StandardCharsets.US_ASCII.newEncoder().canEncode(table.toString());
     if (table.table().isEmpty() || !isAscii || changedTables.size() >= MAX_CHANGED_TABLES) {
-      markAllChanged();
+      needsFullRead = true;
     } else {
       changedTables.add(table);
     }
-  }
-
-  /** Marks every table, for a DDL statement whose tables are not known. */
-  public void markAllChanged() {
-    needsFullRead = true;
-  }
-
-  /** Returns the marked tables, or null if every table is marked. */
-  public @Nullable Set<TableName> getChangedTables() {
-    return needsFullRead ? null : Set.copyOf(changedTables);
   }
 
   /** Removes the marks. Call it after a read that saw all marked DDL statements as committed. */

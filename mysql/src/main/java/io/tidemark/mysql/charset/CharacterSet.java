@@ -110,6 +110,11 @@ public enum CharacterSet {
     return new String(convertToUtf8(bytes, 0, bytes.length), UTF_8);
   }
 
+  /** Returns whether each character has one byte, which need not be ASCII. */
+  public boolean isSingleByte() {
+    return encoding == Encoding.SINGLE_BYTE;
+  }
+
   /** Converts a range of {@code source}. Like MySQL, writes '?' for an unmapped character. */
   public byte[] convertToUtf8(byte[] source, int offset, int length) {
     byte[] utf8 = new byte[Math.toIntExact(measureUtf8(source, offset, length))];

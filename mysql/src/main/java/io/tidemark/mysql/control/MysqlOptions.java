@@ -73,7 +73,11 @@ public final class MysqlOptions {
           entry("partial_revokes", "1"),
           entry("log_bin_trust_function_creators", "1"),
           entry("secure_file_priv", "NULL"),
-          entry("performance_schema", "0"),
+          // MySQL's default without NO_ENGINE_SUBSTITUTION, so that InnoDB replaces a disabled
+          // engine.
+          entry(
+              "sql_mode",
+              "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO"),
           entry("max_connections", "1000"),
           entry("max_allowed_packet", "256M"),
           entry("max_binlog_size", "128M"),

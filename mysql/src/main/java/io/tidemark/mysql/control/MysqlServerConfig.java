@@ -72,6 +72,7 @@ public record MysqlServerConfig(
     if (installation.version().hasInPlaceRebuildBug()) {
       options.putIfAbsent("old_alter_table", "ON");
     }
+    PerformanceSchemaOptions.addOptions(options);
     options.put("event_scheduler", "OFF");
     options.put("port", Integer.toString(port));
     options.put("server_id", Long.toString(serverId));

@@ -2,51 +2,85 @@ package io.tidemark.mysql.ddl;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
-import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.catalog.Catalog;
-import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.StatementDecoder;
-import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.TableName;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
-/**
- * The decoded statement of a DDL transaction. Immutable.
- *
- * @param tables the tables of the statement's events, under their old and new names
- */
-public record DdlStatement(Gtid gtid, String sql, long sqlMode, List<TableName> tables) {
+/** The statement of a DDL transaction, and what its text shows. Immutable. */
+public final class DdlStatement {
+  private static final Set<String> MAINTENANCE_VERBS = Set.of("ANALYZE", "OPTIMIZE", "REPAIR");
+
+  private final QueryEvent query;
+  private final boolean isAccountStatement;
+  private final List<TableName> tables;
+  private final List<TableName> referencedTables = new ArrayList<>();
+
+  private DdlStatement(QueryEvent query, Catalog catalog) {
+    this.query = query;
+    SqlTokenizer tokens = query.createTokenizer();
+    String verb = tokens.readKeyword();
+    String objectType = tokens.readKeyword();
+    isAccountStatement =
+        Set.of("GRANT", "REVOKE", "SET").contains(verb)
+            || Set.of("USER", "ROLE").contains(objectType);
+    tables = new ArrayList<>(StatementDecoder.findTables(query, catalog));
+    if (verb.equals("OPTIMIZE")) {
+      do {
+        tables.add(catalog.normalizeName(tokens.readQualifiedName(query.getDatabase())));
+      } while (tokens.acceptKeyword(","));
+    }
+    while (!tables.isEmpty() && !tokens.isAtEnd()) {
+      if (tokens.readKeyword().equals("REFERENCES")) {
+        referencedTables.add(
+            catalog.normalizeName(tokens.readQualifiedName(tables.get(0).database())));
+      }
+    }
+  }
+
   /**
-   * Decodes {@code transaction}, whose bytes may end after its statement.
+   * Decodes the events of a DDL transaction, which may end after its statement.
    *
    * @throws BinlogFormatException if the statement is truncated or cannot be decoded
    */
-  public static DdlStatement parse(BinlogTransaction transaction, Catalog catalog) {
-    try (BinlogEventReader events = BinlogEventReader.of(transaction.bytes())) {
+  public static DdlStatement parse(byte[] eventBytes, Catalog catalog) {
+    try (BinlogEventReader events = BinlogEventReader.of(eventBytes)) {
       QueryEvent query = QueryEvent.parse(events.readNextQuery());
       if (query.isTransactionControl()) {
         query = QueryEvent.parse(events.readNextQuery()); // BEGIN precedes CREATE TABLE ... SELECT.
       }
-      String sql = query.decodeStatement();
-      List<Change> changes =
-          StatementDecoder.decodeStatement(sql, query.getSqlMode(), query.getDatabase(), catalog);
-      return new DdlStatement(
-          transaction.info().gtid(),
-          sql,
-          query.getSqlMode(),
-          changes.stream().map(Change::table).toList());
+      return new DdlStatement(query, catalog);
     } catch (IllegalArgumentException e) {
       throw new BinlogFormatException("Cannot decode a DDL statement: " + e.getMessage(), e);
     }
   }
 
-  public boolean isOptimizeTable() {
-    return createTokenizer().acceptKeyword("OPTIMIZE");
+  /** Returns whether {@code query} is a statement that even a read-only server logs. */
+  public static boolean isMaintenance(QueryEvent query) {
+    return MAINTENANCE_VERBS.contains(query.createTokenizer().peekKeyword());
   }
 
-  SqlTokenizer createTokenizer() {
-    return new SqlTokenizer(sql, sqlMode);
+  public QueryEvent getQuery() {
+    return query;
+  }
+
+  /** Returns whether the statement changes accounts or privileges. */
+  public boolean isAccountStatement() {
+    return isAccountStatement;
+  }
+
+  /** Returns the tables that it changes or rebuilds, under their old and then their new names. */
+  public List<TableName> getTables() {
+    return Collections.unmodifiableList(tables);
+  }
+
+  /** Returns the parent tables of the foreign keys that it defines. */
+  public List<TableName> getReferencedTables() {
+    return Collections.unmodifiableList(referencedTables);
   }
 }

@@ -21,8 +21,7 @@ public record ScheduledEventChange(TableName name, Status status) {
 
   /** Returns the change that {@code event} makes, or null for any other kind of statement. */
   public static @Nullable ScheduledEventChange parse(QueryEvent event) {
-    return parse(
-        new SqlTokenizer(event.decodeStatement(), event.getSqlMode()), event.getDatabase());
+    return parse(event.createTokenizer(), event.getDatabase());
   }
 
   static @Nullable ScheduledEventChange parse(SqlTokenizer tokens, String defaultDatabase) {

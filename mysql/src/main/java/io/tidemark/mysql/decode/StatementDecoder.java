@@ -20,10 +20,13 @@ import java.util.Set;
  * account statements contain password hashes. The static entry point is thread-safe.
  */
 public final class StatementDecoder {
+  private static final String UNRECOGNIZED_STATEMENT = "/* unrecognized statement */";
+
   private final SqlTokenizer tokens;
   private final String defaultDatabase;
   private final Catalog catalog;
   private final Set<TableName> targets = new LinkedHashSet<>();
+  private boolean isRecognized = true;
 
   private StatementDecoder(SqlTokenizer tokens, String defaultDatabase, Catalog catalog) {
     this.tokens = tokens;
@@ -40,18 +43,12 @@ public final class StatementDecoder {
       }
       return;
     }
-    String sql = event.decodeStatement();
-    changes.addAll(decodeStatement(sql, event.getSqlMode(), event.getDatabase(), catalog));
-  }
-
-  public static List<Change> decodeStatement(
-      String sql, long sqlMode, String defaultDatabase, Catalog catalog) {
-    SqlTokenizer tokens = new SqlTokenizer(sql, sqlMode);
+    SqlTokenizer tokens = event.createTokenizer();
     boolean isTruncate = tokens.peekKeyword().equals("TRUNCATE");
-    StatementDecoder decoder = new StatementDecoder(tokens, defaultDatabase, catalog);
-    decoder.parseStatement();
-    return decoder.targets.stream()
-        .filter(table -> !SystemDatabases.contains(table.database()))
+    StatementDecoder decoder = new StatementDecoder(tokens, event.getDatabase(), catalog);
+    List<TableName> tables = decoder.parseTargets();
+    String sql = decoder.isRecognized ? tokens.getSql() : UNRECOGNIZED_STATEMENT;
+    tables.stream()
         .map(
             table ->
                 new Change(
@@ -62,7 +59,21 @@ public final class StatementDecoder {
                     null,
                     isTruncate ? null : sql,
                     CachePolicy.NONE))
-        .toList();
+        .forEach(changes::add);
+  }
+
+  /** Returns the tables of the changes of {@code event}. An empty name stands for a database. */
+  public static List<TableName> findTables(QueryEvent event, Catalog catalog) {
+    return new StatementDecoder(event.createTokenizer(), event.getDatabase(), catalog)
+        .parseTargets();
+  }
+
+  private List<TableName> parseTargets() {
+    parseStatement();
+    if (!isRecognized) {
+      addDatabase(defaultDatabase);
+    }
+    return targets.stream().filter(table -> !SystemDatabases.contains(table.database())).toList();
   }
 
   private void parseStatement() {
@@ -80,16 +91,18 @@ public final class StatementDecoder {
         addTarget(readQualifiedName());
       }
       case "GRANT", "REVOKE", "SET", "FLUSH", "ANALYZE", "OPTIMIZE", "REPAIR" -> {}
-      default ->
+      case "INSERT", "UPDATE", "DELETE", "REPLACE" ->
           throw new IllegalArgumentException(
               "statement type '" + verb + "' is not supported; binlog_format must be ROW");
+      default -> isRecognized = false;
     }
   }
 
   /** Consumes one keyword, and returns whether it was the type of the statement's object. */
   private boolean parseObject(String verb) {
     if (tokens.isAtEnd()) {
-      throw new IllegalArgumentException(verb + " statement has an unknown object type");
+      isRecognized = false;
+      return true;
     }
     switch (tokens.readKeyword()) {
       case "TABLE", "TABLES" -> parseTables(verb);
@@ -97,7 +110,7 @@ public final class StatementDecoder {
       case "INDEX" -> parseIndex();
       case "TRIGGER" -> parseTrigger(verb);
       case "DATABASE", "SCHEMA" -> parseDatabase(verb);
-      case "PROCEDURE", "FUNCTION", "EVENT" -> addDatabase(readObjectName().database());
+      case "PROCEDURE", "FUNCTION", "EVENT", "LIBRARY" -> addDatabase(readObjectName().database());
       case "USER",
           "ROLE",
           "SERVER",

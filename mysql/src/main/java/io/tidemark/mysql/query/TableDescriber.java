@@ -5,7 +5,6 @@ import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.catalog.SystemDatabases;
-import io.tidemark.mysql.expression.DependentExpression;
 import io.tidemark.mysql.query.TableDescription.FieldSignature;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -74,9 +73,6 @@ final class TableDescriber {
     }
     Connection connection = statement.getConnection();
     List<ColumnDefinition> columns = ColumnDefinition.readColumns(connection, table);
-    if (columns.stream().anyMatch(ColumnDefinition::isStoredGenerated)) {
-      DependentExpression.checkStoredColumns(connection, table);
-    }
     PrimaryIndex primaryIndex = PrimaryIndex.readIndex(statement, table, columns);
     TableSchema schema =
         new TableSchema(

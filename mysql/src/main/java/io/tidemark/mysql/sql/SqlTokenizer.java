@@ -1,5 +1,6 @@
 package io.tidemark.mysql.sql;
 
+import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.protocol.row.TableName;
 import java.util.Locale;
 
@@ -10,19 +11,26 @@ public final class SqlTokenizer {
 
   private static final long ANSI_QUOTES_MODE = 1L << 2;
   private static final int VERSION_DIGITS = 5;
-  private static final String ESCAPED_CHARACTERS = "\\'\0\n\r\032";
+  private static final char NO_BREAK_SPACE = 0xA0;
+  private static final char DELETE = 0x7F;
 
   private final String sql;
   private final long sqlMode;
+  private final boolean isSingleByte;
   private int position;
   private boolean isInExecutableComment;
   private boolean isAtEnd;
-  private boolean needsEscapes;
   private String text = "";
   private String keyword = "";
 
   /** Creates a tokenizer whose current token is the first one of {@code sql}. */
   public SqlTokenizer(String sql, long sqlMode) {
+    this(sql, sqlMode, CharacterSet.UTF8MB4);
+  }
+
+  /** Creates a tokenizer of {@code sql}, which a client sent in {@code characterSet}. */
+  public SqlTokenizer(String sql, long sqlMode, CharacterSet characterSet) {
+    this.isSingleByte = characterSet.isSingleByte();
     this.sql = sql;
     this.sqlMode = sqlMode;
     skipToken();
@@ -36,9 +44,9 @@ public final class SqlTokenizer {
     return !isAtEnd && peekCharacter(-1) == '`';
   }
 
-  /** Returns whether the current token is quoted, and MySQL may print it with a backslash. */
-  public boolean needsEscapes() {
-    return needsEscapes;
+  /** Returns the whole statement. */
+  public String getSql() {
+    return sql;
   }
 
   /** Returns the current word or symbol in upper case, or the empty string if it is quoted. */
@@ -99,7 +107,6 @@ public final class SqlTokenizer {
     // After these symbols a word is part of a name, even if it is a reserved word.
     boolean isNamePart = keyword.equals(".") || keyword.equals("@");
     skipSpaceAndComments();
-    needsEscapes = false;
     keyword = "";
     text = "";
     isAtEnd = position >= sql.length();
@@ -116,7 +123,7 @@ public final class SqlTokenizer {
       position++;
     }
     text = sql.substring(start, position);
-    keyword = isNamePart && isWordCharacter(first) ? "" : text.toUpperCase(Locale.ROOT);
+    keyword = isNamePart && isWordCharacter(first) ? "" : toKeyword(text);
   }
 
   private String readQuoted(char quote) {
@@ -128,7 +135,6 @@ public final class SqlTokenizer {
       if (character == quote && peekCharacter(0) != quote) {
         break;
       }
-      needsEscapes |= ESCAPED_CHARACTERS.indexOf(character) >= 0;
       if (character == quote || (character == '\\' && hasEscapes)) {
         character = peekCharacter(0);
         position++;
@@ -140,7 +146,7 @@ public final class SqlTokenizer {
 
   private void skipSpaceAndComments() {
     while (position < sql.length()) {
-      if (peekCharacter(0) <= ' ') {
+      if (isSpace(peekCharacter(0))) {
         position++;
       } else if (sql.startsWith("/*!", position)) {
         enterExecutableComment();
@@ -151,7 +157,7 @@ public final class SqlTokenizer {
         isInExecutableComment = false;
         position += 2;
       } else if (peekCharacter(0) == '#'
-          || (sql.startsWith("--", position) && peekCharacter(2) <= ' ')) {
+          || (sql.startsWith("--", position) && isSpace(peekCharacter(2)))) {
         skipPast("\n");
       } else {
         return;
@@ -167,7 +173,7 @@ public final class SqlTokenizer {
     while (peekCharacter(digitCount) >= '0' && peekCharacter(digitCount) <= '9') {
       digitCount++;
     }
-    if (digitCount == VERSION_DIGITS + 1 && peekCharacter(digitCount) <= ' ') {
+    if (digitCount == VERSION_DIGITS + 1 && isSpace(peekCharacter(digitCount))) {
       position += digitCount;
     } else if (digitCount >= VERSION_DIGITS) {
       position += VERSION_DIGITS;
@@ -183,8 +189,22 @@ public final class SqlTokenizer {
     return position + offset < sql.length() ? sql.charAt(position + offset) : '\0';
   }
 
-  private static boolean isWordCharacter(char character) {
-    return character >= 0x80
+  /** Control characters count, because MySQL accepts them only as space or after two dashes. */
+  private boolean isSpace(char character) {
+    return character <= ' '
+        || character == DELETE
+        || (isSingleByte && character > DELETE && character <= NO_BREAK_SPACE);
+  }
+
+  /** Java maps some other letters to ASCII, which would turn a name into a keyword. */
+  private static String toKeyword(String word) {
+    return word.chars().allMatch(character -> character < 0x80)
+        ? word.toUpperCase(Locale.ROOT)
+        : word;
+  }
+
+  private boolean isWordCharacter(char character) {
+    return (character > DELETE && !isSpace(character))
         || character == '_'
         || character == '$'
         || Character.isLetterOrDigit(character);

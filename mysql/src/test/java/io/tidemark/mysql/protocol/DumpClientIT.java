@@ -174,8 +174,7 @@ class DumpClientIT {
         "SET binlog_row_image = MINIMAL; DELETE FROM shop.orders | binlog_row_image",
         "SET binlog_row_image = MINIMAL, binlog_transaction_compression = ON; UPDATE shop.orders SET amount = 2 | binlog_row_image",
         "SET GLOBAL binlog_row_metadata = MINIMAL; DELETE FROM shop.orders | binlog_row_metadata",
-        "INSERT INTO shop.legacy VALUES (1) | InnoDB",
-        "CREATE TABLE shop.emoji (e ENUM('a','😀')) SELECT 'a' e | U+FFFF"
+        "INSERT INTO shop.legacy VALUES (1) | InnoDB"
       })
   void refusesTransactionsThatGiveNoCorrectEvents(String statements, String expectedReason)
       throws Exception {

@@ -26,6 +26,7 @@ import org.slf4j.event.Level;
 public final class ReplicaFeed extends ReplicationTask {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFeed.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CORRECTION_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final MysqlEndpoint endpoint;
   private final CommittedLog log;
@@ -157,10 +158,20 @@ public final class ReplicaFeed extends ReplicationTask {
     }
   }
 
+  /** A correction moves no watermark, and follows its statement within about one commit. */
+  private void awaitCorrection(SourceSession session, LoggedTransaction transaction)
+      throws IOException {
+    while (transaction.pollCorrection() == null) {
+      session.sendHeartbeat(); // Flushes, and throws once the session is closed.
+      parkThread(CORRECTION_POLL_INTERVAL);
+    }
+  }
+
   private void sendCommitted(SourceSession session, TransactionSender sender, LogCursor cursor)
       throws IOException, SQLException {
     for (LoggedTransaction next = cursor.poll(); next != null; next = cursor.poll()) {
       checkSourceVersion(session, next);
+      awaitCorrection(session, next);
       TransactionSender.Plan plan = sender.planTransaction(next);
       while (!watermarks.getFeedGate().tryAdvance(next.getPosition())) {
         session.flush();

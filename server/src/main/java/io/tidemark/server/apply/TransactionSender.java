@@ -2,6 +2,7 @@ package io.tidemark.server.apply;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.CorrectedEventReader;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.rewrite.EventSink;
 import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
@@ -107,8 +108,13 @@ final class TransactionSender {
             Objects.requireNonNullElse(content.getInfo().attributes().timeZone(), defaultTimeZone),
             plan.mode.quarantinedTables(),
             plan.mode.omittedTables());
+    byte[] correction = Objects.requireNonNull(content.pollCorrection(), "correction");
     rewriter.rewriteTransaction(
-        content::openEvents, content.getCatalog(), plan.analysis, options, sink);
+        () -> CorrectedEventReader.wrap(content.openEvents(), correction),
+        content.getCatalog(),
+        plan.analysis,
+        options,
+        sink);
   }
 
   private static BinlogEvent readGtidEvent(LoggedTransaction transaction) {

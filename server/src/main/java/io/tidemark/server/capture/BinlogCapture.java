@@ -5,22 +5,16 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tidemark.mysql.binlog.AccountStatements;
-import io.tidemark.mysql.binlog.BinlogEvent;
+import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.EventStream;
-import io.tidemark.mysql.binlog.EventType;
-import io.tidemark.mysql.binlog.QueryEvent;
-import io.tidemark.mysql.binlog.RowEventListener;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.ddl.DdlStatement;
-import io.tidemark.mysql.ddl.TablespaceTransfers;
-import io.tidemark.mysql.decode.ExpressionVerifier;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.protocol.BinlogOffset;
 import io.tidemark.mysql.protocol.DumpClient;
@@ -31,6 +25,7 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,23 +52,23 @@ public final class BinlogCapture extends ReplicationTask {
   private static final int PENDING_DDL_CHECK_INTERVAL_MS = 1;
 
   private final LogWriter writer;
-  private final CommittedLog log;
   private final DumpClient dump;
   private final Acknowledger acknowledger;
   private final CatalogTracker catalogTracker;
-  private final ExpressionGuard expressionGuard = new ExpressionGuard();
-  private final ExpressionVerifier expressionVerifier;
-  private final RowEventListener rowEventListener = this::handleRowEvent;
+  private final TransactionAnnotator annotator;
   private final Timer acknowledgmentTimer;
   private final Counter capturedBytes;
   private final AtomicLong inFlightBytes = new AtomicLong();
   private final ChunkBuffer buffer =
       new ChunkBuffer(LogWriter.TARGET_ENTRY_BYTES, this::proposeChunk);
 
-  private List<BinlogTransaction> batch = new ArrayList<>();
+  private final List<CapturedTransaction> batch = new ArrayList<>();
   private int batchBytes;
   private BinlogOffset batchEnd;
-  private @Nullable Catalog loggedCatalog;
+  private Catalog loggedCatalog;
+
+  /** The tracker's catalog when it was last compared with the logged one. */
+  private @Nullable Catalog comparedCatalog;
 
   private BinlogCapture(
       MysqlEndpoint endpoint,
@@ -85,20 +80,21 @@ public final class BinlogCapture extends ReplicationTask {
       throws SQLException, IOException {
     super("binlog-capture", failureListener);
     this.writer = writer;
-    this.log = log;
     acknowledgmentTimer =
         Timer.builder("tidemark.capture.acknowledgment")
             .description("Time from proposing a group commit to acknowledging it")
             .register(registry);
     capturedBytes = Counter.builder("tidemark.capture.binlog").baseUnit("bytes").register(registry);
-    loggedCatalog = log.getCatalog();
+    loggedCatalog = Objects.requireNonNull(log.getCatalog(), "the log has no genesis");
     try {
-      // A waiting account statement blocks logins, so all connections are opened now.
-      catalogTracker = new CatalogTracker(openConnection(endpoint), openConnection(endpoint));
-      expressionVerifier =
-          new ExpressionVerifier(
-              openConnection(endpoint, ExpressionVerifier.DRIVER_OPTIONS),
-              catalogTracker.getExpressions());
+      Connection connection = openConnection(endpoint);
+      Supplier<BackgroundSession> sessions = () -> new BackgroundSession(endpoint, connection);
+      WriterInspector inspector =
+          new WriterInspector(
+              addResource(sessions.get()), MysqlVersion.readServerVersion(connection));
+      StatementCorrector corrector = addResource(new StatementCorrector(sessions));
+      catalogTracker = new CatalogTracker(connection, addResource(sessions.get()));
+      annotator = new TransactionAnnotator(catalogTracker, inspector, corrector);
       dump =
           DumpClient.open(
               openConnection(endpoint), SourceSession.SERVER_ID, log.getEnd().gtidSet(), true);
@@ -129,150 +125,129 @@ public final class BinlogCapture extends ReplicationTask {
         new BinlogCapture(endpoint, writer, log, watermarks, registry, failureListener);
     try {
       // The previous leader may have failed between a DDL statement and its catalog.
-      capture.proposeCatalog(capture.catalogTracker.readInitialCatalog());
-    } catch (SQLException | IOException | RuntimeException e) {
+      capture.proposeCatalog();
+    } catch (IOException | RuntimeException e) {
       capture.close();
       throw e;
     }
-    ExpressionGuard.logExistingExpressions(capture.catalogTracker.getExpressions());
     capture.startThread();
     return capture;
   }
 
   @Override
-  protected void run() throws IOException {
+  protected void run() throws IOException, SQLException {
     while (isRunning()) {
       if (!dump.hasBufferedBytes()) {
         proposeBatch();
         refreshCatalogWhileIdle();
       }
-      TransactionInfo info = dump.readTransaction(buffer, rowEventListener);
+      CapturedTransaction captured = new CapturedTransaction();
+      TransactionInfo info = dump.readTransaction(buffer, captured);
       if (info != null) {
-        addTransaction(info, buffer.takeRemainder());
+        addTransaction(captured, new BinlogTransaction(info, buffer.takeRemainder()));
       }
     }
   }
 
-  private void handleRowEvent(
-      Gtid gtid, QueryEvent begin, BinlogEvent prefix, EventStream remainder) throws IOException {
-    // No entry may come between two chunks, and the first chunk has refreshed the catalog.
-    if (catalogTracker.hasPendingDdl()
-        && prefix.getType() == EventType.TABLE_MAP
-        && !buffer.hasPassedChunk()) {
-      proposeBatch();
-      refreshCatalog();
-    }
-    expressionVerifier.handleEvent(gtid, begin, prefix, remainder);
-  }
-
-  private void addTransaction(TransactionInfo info, byte[] bytes) throws IOException {
+  private void addTransaction(CapturedTransaction captured, BinlogTransaction scanned)
+      throws IOException, SQLException {
+    TransactionInfo info = scanned.info();
+    byte[] bytes = scanned.bytes();
     capturedBytes.increment((double) info.sizeBytes());
-    if (bytes.length < info.sizeBytes()) {
-      ByteBuf leadingBytes = buffer.takeLeadingBytes();
-      if (info.kind() == TransactionKind.DDL) {
-        addDdl(new BinlogTransaction(info, ByteBufUtil.getBytes(leadingBytes)));
-      }
-      expressionVerifier.verifyPendingRows();
+    boolean isChunked = bytes.length < info.sizeBytes();
+    ByteBuf leadingBytes = isChunked ? buffer.takeLeadingBytes() : Unpooled.wrappedBuffer(bytes);
+    DdlStatement statement =
+        info.kind() == TransactionKind.DDL ? parseStatement(info, leadingBytes) : null;
+    captured.complete(scanned, statement);
+    if (isChunked) {
+      TransactionInfo annotated =
+          annotator.annotateBatch(List.of(captured), loggedCatalog).get(0).info();
       proposeAndAcknowledge(
-          bytes.length, dump.getOffset(), () -> writer.appendLastChunk(info, bytes));
+          bytes.length, dump.getOffset(), () -> writer.appendLastChunk(annotated, bytes));
       return;
     }
     if (batchBytes + bytes.length > LogWriter.TARGET_ENTRY_BYTES) {
       proposeBatch();
     }
-    batch.add(new BinlogTransaction(info, bytes));
+    batch.add(captured);
     batchBytes += bytes.length;
     batchEnd = dump.getOffset();
+    if (statement != null && statement.isAccountStatement()) {
+      proposeBatch(); // Until it is acknowledged, it blocks the queries for later transactions.
+    }
   }
 
-  private void proposeBatch() throws IOException {
+  private DdlStatement parseStatement(TransactionInfo info, ByteBuf leadingBytes) {
+    try {
+      return DdlStatement.parse(ByteBufUtil.getBytes(leadingBytes), loggedCatalog);
+    } catch (BinlogFormatException e) {
+      throw new UnsupportedTransactionException(
+          info.gtid(),
+          "its statement exceeds %d bytes or is malformed: %s"
+              .formatted(ChunkBuffer.MAX_LEADING_BYTES, e.getMessage()));
+    }
+  }
+
+  private void proposeBatch() throws IOException, SQLException {
     if (batch.isEmpty()) {
       return;
     }
-    expressionVerifier.verifyPendingRows();
-    List<BinlogTransaction> transactions = batch;
-    // A DDL statement needs no catalog, and may be the account statement that the lock waits for.
-    if (!catalogTracker.isLockPending() || !transactions.stream().allMatch(BinlogCapture::isDdl)) {
-      refreshCatalog();
-    }
-    for (BinlogTransaction transaction : transactions) {
-      if (isDdl(transaction) && !AccountStatements.isAccountTransaction(transaction)) {
-        addDdl(transaction);
-      }
-    }
+    refreshCatalog(
+        catalogTracker.hasPendingDdl() && batch.stream().anyMatch(this::needsNewCatalog));
+    List<BinlogTransaction> transactions = annotator.annotateBatch(batch, loggedCatalog);
     proposeAndAcknowledge(batchBytes, batchEnd, () -> writer.appendTransactions(transactions));
-    batch = new ArrayList<>();
+    batch.clear();
     batchBytes = 0;
   }
 
-  private void addDdl(BinlogTransaction transaction) throws IOException {
-    DdlStatement statement;
-    try {
-      statement = DdlStatement.parse(transaction, Objects.requireNonNull(loggedCatalog));
-    } catch (BinlogFormatException e) {
-      if (transaction.bytes().length < transaction.info().sizeBytes()) {
-        throw new UnsupportedTransactionException(
-            transaction.info().gtid(),
-            "its statement exceeds %d bytes or is malformed: %s"
-                .formatted(ChunkBuffer.MAX_LEADING_BYTES, e.getMessage()));
-      }
-      // A decode error stops events, but not commits.
-      catalogTracker.addDdl(transaction.info().gtid(), null);
-      return;
-    }
-    if (statement.tables().isEmpty()) {
-      expressionGuard.checkMaintenance(statement, catalogTracker);
-    } else {
-      checkDdl(statement);
-    }
-    catalogTracker.addDdl(statement.gtid(), statement.tables());
-  }
-
-  private void checkDdl(DdlStatement statement) throws IOException {
-    TablespaceTransfers.checkDdl(statement);
-    try {
-      RowNumberingGuard.checkDdl(statement, catalogTracker, log);
-      expressionGuard.checkDdl(statement, catalogTracker);
-    } catch (SQLException e) {
-      throw new IOException("Cannot read the definition of " + statement.tables().get(0), e);
-    }
-  }
-
-  private static boolean isDdl(BinlogTransaction transaction) {
-    return transaction.info().kind() == TransactionKind.DDL;
+  private boolean needsNewCatalog(CapturedTransaction captured) {
+    return captured.getStatement() == null
+        && (captured.hasUnknownTables() || catalogTracker.hasPendingDdl(captured.getTables()));
   }
 
   private void proposeChunk(boolean isFirst, byte[] chunk) throws IOException {
     if (isFirst) {
-      proposeBatch();
-      refreshCatalog();
+      try {
+        proposeBatch();
+        refreshCatalog(true);
+      } catch (SQLException e) {
+        throw new IOException("Cannot query the primary: " + e.getMessage(), e);
+      }
     }
     proposeEntry(chunk.length, () -> writer.appendChunk(isFirst, chunk));
   }
 
-  private void refreshCatalogWhileIdle() throws IOException {
+  private void refreshCatalogWhileIdle() throws IOException, SQLException {
     while (catalogTracker.hasPendingDdl() && !dump.awaitEvent(PENDING_DDL_CHECK_INTERVAL_MS)) {
-      if (!catalogTracker.isLockPending()) {
-        refreshCatalog();
-      }
+      refreshCatalog(false);
     }
   }
 
-  private void refreshCatalog() throws IOException {
-    try {
-      proposeCatalog(catalogTracker.readCatalogIfStale());
-    } catch (SQLException e) {
-      throw new IOException("Cannot read the catalog after a DDL statement: " + e.getMessage(), e);
-    }
+  private void refreshCatalog(boolean awaitsLock) throws IOException, SQLException {
+    catalogTracker.refreshCatalog(awaitsLock);
+    proposeCatalog();
   }
 
-  private void proposeCatalog(@Nullable Catalog current) throws IOException {
-    Catalog catalog =
-        current == null || writer.supportsFormat2() ? current : current.withoutTableDefinitions();
-    if (catalog != null && !catalog.equals(loggedCatalog)) {
+  /** Logs the tracker's catalog if it has changed, or if format version 2 has become available. */
+  @SuppressWarnings("ReferenceEquality") // This runs for each batch, and catalogs can be large.
+  private void proposeCatalog() throws IOException {
+    Catalog current = catalogTracker.getCatalog();
+    boolean usesFormat2 = loggedCatalog.hasTableDefinitions() || writer.supportsFormat2();
+    if (current == comparedCatalog && usesFormat2 == loggedCatalog.hasTableDefinitions()) {
+      return;
+    }
+    comparedCatalog = current;
+    Catalog catalog = usesFormat2 ? current : current.withoutTableDefinitions();
+    if (!catalog.equals(loggedCatalog)) {
       loggedCatalog = catalog;
       proposeEntry(0, () -> writer.appendCatalog(catalog));
     }
+  }
+
+  private void proposeCorrection(Gtid gtid, byte[] statement) {
+    writer
+        .appendCorrection(gtid, statement)
+        .whenComplete((unused, error) -> completeEntry(0, error));
   }
 
   private void proposeAndAcknowledge(
@@ -290,6 +265,7 @@ public final class BinlogCapture extends ReplicationTask {
                       acknowledger.acknowledge(position, end);
                       acknowledgmentTimer.record(System.nanoTime() - startNs, TimeUnit.NANOSECONDS);
                     }));
+    annotator.forwardCorrections(this::proposeCorrection);
   }
 
   /** Waits until the entries in flight are below their limit, and then runs {@code append}. */

@@ -1,6 +1,5 @@
 package io.tidemark.server.capture;
 
-import io.tidemark.mysql.binlog.AtomicDdl;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.EventStream;
@@ -167,7 +166,7 @@ public final class BinlogRewinder {
   private static boolean hasXid(LoggedTransaction ddl) {
     try (StreamEventReader events = new StreamEventReader(ddl.openStream())) {
       // In CREATE TABLE ... SELECT, the rows and an XID event follow the statement.
-      return AtomicDdl.hasXid(events.readNextQuery()) || events.nextPrefix() != null;
+      return QueryEvent.parse(events.readNextQuery()).hasDdlXid() || events.nextPrefix() != null;
     }
   }
 }

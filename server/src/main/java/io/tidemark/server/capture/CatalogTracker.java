@@ -2,8 +2,7 @@ package io.tidemark.server.capture;
 
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
-import io.tidemark.mysql.expression.DependentExpression;
-import io.tidemark.mysql.expression.ExpressionCatalog;
+import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.protocol.ExecutedGtidReader;
@@ -11,9 +10,10 @@ import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.List;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,95 +30,75 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An account statement that waits for its acknowledgment blocks {@code information_schema}, and
  * the acknowledgment may in turn wait for the catalog. To prevent that deadlock, a second
- * connection read-locks {@code mysql.user} before the DDL statement is acknowledged, which delays
- * new account statements until the catalog has been read. Not thread-safe.
+ * connection queues a read lock on {@code mysql.user} before the DDL statement is acknowledged, and
+ * the catalog is read only under that lock. Not thread-safe.
  */
 final class CatalogTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogTracker.class);
 
-  /** After this time the lock request is taken to be queued behind an unacknowledged statement. */
-  private static final Duration LOCK_QUEUE_TIMEOUT = Duration.ofMillis(100);
+  /** Bounds how long an account statement in progress delays DDL, or a write that depends on it. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration LOCKED_READ_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration UNLOCKED_READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration QUEUE_CHECK_INTERVAL = Duration.ofMillis(1);
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_READ_ATTEMPTS = 100;
 
-  /** Both connections are idle between DDL statements, so they get the longest wait_timeout. */
-  private static final String SESSION_SQL = "SET wait_timeout = 31536000, autocommit = 1";
-
   private final Connection readConnection;
-  private final Connection lockConnection;
+  private final BackgroundSession lockSession;
   private final ExecutedGtidReader gtidReader;
   private final CatalogReader catalogReader = new CatalogReader();
-  private final ExpressionCatalog expressions = new ExpressionCatalog();
+  private Catalog catalog;
 
   /** The DDL statements that no catalog read reflects yet. */
   private GtidSet pendingDdl = GtidSet.EMPTY;
 
-  private CompletableFuture<Boolean> isLocked = CompletableFuture.completedFuture(false);
-  private CompletableFuture<?> acknowledgmentGate = isLocked;
+  /** The tables whose catalog entries {@link #pendingDdl} can change. */
+  private final Set<TableName> pendingTables = new HashSet<>();
 
-  CatalogTracker(Connection readConnection, Connection lockConnection) throws SQLException {
-    this.readConnection = readConnection;
-    this.lockConnection = lockConnection;
-    gtidReader = new ExecutedGtidReader(readConnection);
-    executeSql(readConnection, SESSION_SQL);
-    executeSql(lockConnection, SESSION_SQL + ", lock_wait_timeout = 2");
-  }
+  /** Whether a pending statement has committed, and the lock for reading its effect is missing. */
+  private boolean isStale;
+
+  private @Nullable Gtid lastAccountGtid;
+  private CompletableFuture<?> lock = CompletableFuture.completedFuture(true);
+  private CompletableFuture<Boolean> acknowledgmentGate = CompletableFuture.completedFuture(true);
 
   /** Reads the catalog of a server that accepts no writes. */
-  Catalog readInitialCatalog() throws SQLException {
-    setReadTimeout(LOCKED_READ_TIMEOUT);
-    Catalog catalog = readDictionary();
+  CatalogTracker(Connection readConnection, BackgroundSession lockSession) throws SQLException {
+    this.readConnection = readConnection;
+    this.lockSession = lockSession;
+    gtidReader = new ExecutedGtidReader(readConnection);
+    BackgroundSession.executeSql(readConnection, BackgroundSession.SESSION_SQL);
+    readConnection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
+    catalog = catalogReader.readCatalog(readConnection);
     catalogReader.clearChanges();
+  }
+
+  /** Returns the result of the last read. */
+  Catalog getCatalog() {
     return catalog;
   }
 
-  /** Returns the tables' expressions, which each read of the catalog updates. */
-  ExpressionCatalog getExpressions() {
-    return expressions;
-  }
-
-  /** Returns the connection for a guard's query, which a waiting account statement can block. */
-  Connection getUnlockedConnection() throws SQLException {
-    setReadTimeout(UNLOCKED_READ_TIMEOUT);
-    return readConnection;
-  }
-
-  /** Returns the session-dependent expressions that unacknowledged DDL adds to {@code tables}. */
-  List<DependentExpression> findUncommittedExpressions(
-      List<TableName> tables, Set<String> copiedColumns) throws SQLException {
-    setReadTimeout(UNLOCKED_READ_TIMEOUT);
-    // The dictionary is stored in InnoDB, so this level shows the statement's new definitions.
-    readConnection.setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
-    List<DependentExpression> added =
-        DependentExpression.findInTables(readConnection, tables, copiedColumns);
-    readConnection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-    for (DependentExpression committed :
-        DependentExpression.findInTables(readConnection, tables, Set.of())) {
-      added.stream()
-          .filter(expression -> expression.sql().equals(committed.sql()))
-          .findFirst()
-          .ifPresent(added::remove);
+  /** Records a statement that has not been acknowledged yet. */
+  void addStatement(Gtid gtid, DdlStatement statement) throws SQLException {
+    if (statement.isAccountStatement()) {
+      lastAccountGtid = gtid;
+      acknowledgmentGate.complete(true); // The lock waits for this statement's acknowledgment.
+      return;
     }
-    return added;
-  }
-
-  /**
-   * Records a DDL statement that has not been acknowledged yet; {@code tables} is null if unknown.
-   */
-  void addDdl(Gtid gtid, @Nullable List<TableName> tables) {
-    if (tables == null) {
-      catalogReader.markAllChanged();
-    } else {
-      tables.forEach(catalogReader::markChanged);
+    if (statement.getTables().isEmpty()) {
+      return;
     }
+    statement.getTables().forEach(catalogReader::markChanged);
+    pendingTables.addAll(catalog.findConnectedTables(statement.getTables()));
+    pendingTables.addAll(catalog.findConnectedTables(statement.getReferencedTables()));
     if (pendingDdl.isEmpty()) {
-      isLocked = CompletableFuture.supplyAsync(this::lockAccounts, CatalogTracker::startLockThread);
+      queueLock();
       acknowledgmentGate =
-          isLocked
-              .copy()
-              .completeOnTimeout(false, LOCK_QUEUE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+          lock.handle((result, error) -> true)
+              .completeOnTimeout(false, LOCK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      if (lastAccountGtid != null && !gtidReader.readExecuted().contains(lastAccountGtid)) {
+        acknowledgmentGate.complete(true); // The two statements can share a group commit.
+      }
     }
     pendingDdl = pendingDdl.with(gtid);
   }
@@ -127,9 +107,14 @@ final class CatalogTracker {
     return !pendingDdl.isEmpty();
   }
 
-  /** Returns whether {@link #readCatalogIfStale()} would wait for the lock. */
-  boolean isLockPending() {
-    return !isLocked.isDone();
+  /** Returns whether pending DDL can change the catalog entries of any of {@code tables}. */
+  boolean hasPendingDdl(Collection<TableName> tables) {
+    return !Collections.disjoint(pendingTables, tables);
+  }
+
+  /** Returns whether the last refresh may have missed committed DDL of any of {@code tables}. */
+  boolean isStaleFor(Collection<TableName> tables) {
+    return isStale && hasPendingDdl(tables);
   }
 
   /** Returns a future that must complete before the transactions seen so far are acknowledged. */
@@ -137,18 +122,29 @@ final class CatalogTracker {
     return acknowledgmentGate;
   }
 
-  /** Returns the current catalog, or null if no pending DDL statement has become visible. */
-  @Nullable Catalog readCatalogIfStale() throws SQLException {
+  /**
+   * Reads the catalog if a pending statement has become visible and the lock is held.
+   *
+   * @param awaitsLock whether to wait for the lock, for a bounded time
+   */
+  void refreshCatalog(boolean awaitsLock) throws SQLException {
     if (pendingDdl.isEmpty() || findInvisibleDdl().equals(pendingDdl)) {
-      return null;
+      return;
     }
-    setReadTimeout(isLocked.join() ? LOCKED_READ_TIMEOUT : UNLOCKED_READ_TIMEOUT);
-    Catalog catalog = readConsistentCatalog();
+    if (lock.isCompletedExceptionally()) {
+      queueLock();
+    }
+    boolean isDone = awaitsLock ? BackgroundSession.awaitDone(lock, LOCK_TIMEOUT) : lock.isDone();
+    isStale = !isDone || lock.isCompletedExceptionally();
+    if (isStale) {
+      return;
+    }
+    catalog = readConsistentCatalog();
     if (pendingDdl.isEmpty()) {
       catalogReader.clearChanges();
-      executeSql(lockConnection, "UNLOCK TABLES");
+      pendingTables.clear();
+      lock = submitToLockSession("UNLOCK TABLES");
     }
-    return catalog;
   }
 
   /** Repeats the read while further statements, which are already acknowledged, commit. */
@@ -156,10 +152,10 @@ final class CatalogTracker {
     for (int attempt = 1; attempt <= MAX_READ_ATTEMPTS; attempt++) {
       GtidSet invisibleDdl = findInvisibleDdl();
       try {
-        Catalog catalog = readDictionary();
+        Catalog result = catalogReader.readCatalog(readConnection);
         if (findInvisibleDdl().equals(invisibleDdl)) {
           pendingDdl = invisibleDdl;
-          return catalog;
+          return result;
         }
       } catch (SQLTransientException e) {
         LOGGER.debug("DDL committed during catalog read {}", attempt, e);
@@ -168,43 +164,20 @@ final class CatalogTracker {
     throw new SQLException("The catalog changed during each of " + MAX_READ_ATTEMPTS + " reads");
   }
 
-  private Catalog readDictionary() throws SQLException {
-    Set<TableName> changedTables = catalogReader.getChangedTables();
-    if (changedTables == null) {
-      expressions.readAllTables(readConnection);
-    } else {
-      expressions.readTables(readConnection, changedTables);
-    }
-    return catalogReader.readCatalog(readConnection);
-  }
-
   private GtidSet findInvisibleDdl() throws SQLException {
     return pendingDdl.subtract(gtidReader.readExecuted());
   }
 
-  private boolean lockAccounts() {
-    try {
-      executeSql(lockConnection, "LOCK TABLES mysql.user READ");
-      return true;
-    } catch (SQLException e) {
-      LOGGER.warn("Reading the catalog without a lock on mysql.user: {}", e.getMessage());
-      return false;
-    }
+  private void queueLock() throws SQLException {
+    lock = submitToLockSession("LOCK TABLES mysql.user READ");
+    lockSession.awaitDoneOrBlocked(lock, QUEUE_CHECK_INTERVAL);
   }
 
-  private void setReadTimeout(Duration timeout) throws SQLException {
-    readConnection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
-  }
-
-  private static void startLockThread(Runnable task) {
-    Thread thread = new Thread(task, "catalog-lock");
-    thread.setDaemon(true);
-    thread.start();
-  }
-
-  private static void executeSql(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-    }
+  private CompletableFuture<?> submitToLockSession(String sql) {
+    return lockSession.submitQuery(
+        connection -> {
+          BackgroundSession.executeSql(connection, sql);
+          return true;
+        });
   }
 }

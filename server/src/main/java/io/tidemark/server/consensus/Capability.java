@@ -13,4 +13,6 @@ public enum Capability {
 
   /** Requests to a {@link PeerService}. */
   PEER_SERVICES,
+  /** Log entries with transaction attributes, table definitions and corrected statements. */
+  LOG_FORMAT_2,
 }

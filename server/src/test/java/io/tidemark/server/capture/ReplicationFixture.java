@@ -2,6 +2,7 @@ package io.tidemark.server.capture;
 
 import static io.tidemark.server.capture.ReplicatedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
@@ -38,6 +39,7 @@ abstract class ReplicationFixture {
   @BeforeAll
   void startServers(@TempDir Path logDirectory) throws Exception {
     log = new SingleNodeLog(logDirectory);
+    log.supportsFormat2 = startsWithFormat2();
     log.appendGenesis(new Genesis(1, GtidSet.EMPTY, false, Catalog.EMPTY)).join();
     Future<ReplicatedServer> startingReplica = executor.submit(() -> new ReplicatedServer(log));
     primary = new ReplicatedServer(log);
@@ -86,6 +88,23 @@ abstract class ReplicationFixture {
           return log.countProposedTransactions() == expectedCount;
         });
     return result;
+  }
+
+  /** Asserts that the capture stops at {@code script}, and that a failover rolls it back. */
+  void assertRefused(String script, String expectedCause) throws Exception {
+    Future<?> result = startWrite(script.split(";"));
+    waitUntil(() -> result.isDone() || primary.getCapture().getFailure() != null);
+    Throwable failure = primary.getCapture().getFailure();
+    failOver();
+
+    assertThat(failure).hasMessageContaining(expectedCause);
+    assertThatThrownBy(result::get).hasCauseInstanceOf(SQLException.class);
+    assertCopiesEqual();
+  }
+
+  /** Returns whether the log accepts format version 2 from its start. */
+  boolean startsWithFormat2() {
+    return true;
   }
 
   void switchOver() throws Exception {

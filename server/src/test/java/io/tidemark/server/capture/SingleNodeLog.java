@@ -32,6 +32,7 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
   private final List<Watermarks> watermarksOfNodes = new ArrayList<>();
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private boolean isPaused;
+  private int maxFormatVersion;
   volatile boolean supportsFormat2 = true;
 
   SingleNodeLog(Path directory) throws IOException {
@@ -71,6 +72,10 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
 
   synchronized int countProposedTransactions() {
     return proposals.stream().mapToInt(Proposal::transactionCount).sum();
+  }
+
+  synchronized int getMaxFormatVersion() {
+    return maxFormatVersion;
   }
 
   synchronized long countProposedBytes() {
@@ -133,6 +138,7 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
   private synchronized CompletableFuture<Long> propose(byte[] payload, int transactionCount) {
     Proposal proposal = new Proposal(payload, transactionCount, new CompletableFuture<>());
     proposals.add(proposal);
+    maxFormatVersion = Math.max(maxFormatVersion, payload[0]);
     if (!isPaused) {
       commitNextProposal();
     }

@@ -3,6 +3,7 @@ package io.tidemark.server.consensus.raft;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.recovery.VoteStore;
 import io.tidemark.server.consensus.transport.PeerTransport;
 import io.tidemark.server.log.ApplyResult;
@@ -138,7 +139,11 @@ final class RaftNode {
     }
     writer =
         new TermWriter(
-            term, proposal -> proposal.submitTo(node, term), this::getStoredIndex, () -> false);
+            term,
+            proposal -> proposal.submitTo(node, term),
+            this::getStoredIndex,
+            () ->
+                context.capabilities().getEnabledNames().contains(Capability.LOG_FORMAT_2.name()));
     context.tracker().recordLeaderCommit(context.log().getAppliedId());
     context.tracker().setLeader(term, context.config().nodeId());
   }

@@ -1,0 +1,114 @@
+package io.tidemark.mysql.ddl;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.protocol.row.TableName;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads the statement that recreates a table exactly. Its strings have one character for each byte,
+ * because a literal in an expression need not be UTF-8. Stateless.
+ */
+public final class CreateTableReader {
+  private static final String SESSION_SQL =
+      "SET sql_mode = '', sql_quote_show_create = 1, character_set_results = NULL";
+  private static final String COLUMNS_START = " (\n  ";
+  private static final String COLUMNS_END = "\n)";
+  private static final String ROWS_FOLLOW = " START TRANSACTION";
+  private static final String LITERAL = "(?:'[^']*+')++";
+  private static final Pattern LABEL = Pattern.compile(LITERAL);
+
+  /** Only the labels can have a question mark that stands for a character above U+FFFF. */
+  private static final Pattern LABELED_COLUMN =
+      Pattern.compile(
+          ("(?<=\\n  )(?<name>(?:`[^`]*+`)++) (?<type>enum|set)\\((?<labels>(?:%1$s,?)++)\\)"
+                  + "(?:(?<options>[\\w ]*?) DEFAULT (?:%1$s|0x\\w+))?")
+              .formatted(LITERAL));
+
+  private CreateTableReader() {}
+
+  /**
+   * Returns the replacement of the generated {@code CREATE TABLE} in {@code ddl}. It waits until
+   * that statement commits, and then precedes any later DDL of the table.
+   */
+  public static byte[] readStatement(Connection connection, DdlStatement ddl) throws SQLException {
+    TableName table = ddl.getTables().get(0);
+    String loggedSql = ddl.getQuery().getStatement(ISO_8859_1);
+    String prefix =
+        loggedSql.startsWith("CREATE TABLE IF NOT EXISTS ")
+            ? "CREATE TABLE IF NOT EXISTS "
+            : "CREATE TABLE ";
+    StringBuilder sql =
+        new StringBuilder(new String((prefix + table.toSql()).getBytes(UTF_8), ISO_8859_1));
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(SESSION_SQL);
+      Matcher column = LABELED_COLUMN.matcher(readDefinition(statement, table));
+      while (column.find()) {
+        if (column.group("labels").contains("?")) {
+          column.appendReplacement(
+              sql, Matcher.quoteReplacement(readExactColumn(statement, table, column)));
+        }
+      }
+      column.appendTail(sql);
+    }
+    if (loggedSql.endsWith(ROWS_FOLLOW) || loggedSql.contains(ROWS_FOLLOW + "\n")) {
+      // It is a table option, so it must precede a partition clause.
+      sql.insert(sql.lastIndexOf(COLUMNS_END) + COLUMNS_END.length(), ROWS_FOLLOW);
+    }
+    return sql.toString().getBytes(ISO_8859_1);
+  }
+
+  /** Returns the part of SHOW CREATE TABLE after the name, which lacks the database. */
+  private static String readDefinition(Statement statement, TableName table) throws SQLException {
+    try (ResultSet result = statement.executeQuery("SHOW CREATE TABLE " + table.toSql())) {
+      result.next();
+      String sql = new String(result.getBytes(2), ISO_8859_1);
+      return sql.substring(sql.indexOf('`' + COLUMNS_START) + 1);
+    }
+  }
+
+  /** Returns {@code column} with hexadecimal labels, read by storing each in a copy of it. */
+  private static String readExactColumn(Statement statement, TableName table, Matcher column)
+      throws SQLException {
+    long labelCount = LABEL.matcher(column.group("labels")).results().count();
+    String operation = column.group("type").equals("set") ? "1 << " : "1 + ";
+    StringJoiner rows = new StringJoiner("), (", "(", ")");
+    for (int index = 0; index < labelCount; index++) {
+      rows.add(operation + index);
+    }
+    String options = column.group("options");
+    if (options != null) {
+      rows.add("DEFAULT");
+    }
+    String name = new String(column.group("name").getBytes(ISO_8859_1), UTF_8);
+    String copy = new TableName(table.database(), "tidemark_labels").toSql();
+    List<String> values = new ArrayList<>();
+    statement.execute(
+        "CREATE TEMPORARY TABLE %s (id INT AUTO_INCREMENT PRIMARY KEY) SELECT %s label FROM %s LIMIT 0"
+            .formatted(copy, name, table.toSql()));
+    try {
+      statement.execute("INSERT INTO " + copy + " (label) VALUES " + rows);
+      try (ResultSet result =
+          statement.executeQuery("SELECT HEX(label) FROM " + copy + " ORDER BY id")) {
+        while (result.next()) {
+          values.add("x'" + result.getString(1) + "'");
+        }
+      }
+    } finally {
+      statement.execute("DROP TEMPORARY TABLE " + copy);
+    }
+    String suffix = options == null ? "" : options + " DEFAULT " + values.remove(values.size() - 1);
+    return "%s %s(%s)%s"
+        .formatted(column.group("name"), column.group("type"), String.join(",", values), suffix);
+  }
+}

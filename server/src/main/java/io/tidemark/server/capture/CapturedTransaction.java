@@ -1,0 +1,96 @@
+package io.tidemark.server.capture;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.PackedInteger;
+import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.binlog.RowEventListener;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.mysql.ddl.DdlStatement;
+import io.tidemark.protocol.row.TableName;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the capture learns about one transaction before it logs it. Not thread-safe. */
+final class CapturedTransaction implements RowEventListener {
+  private static final long TABLE_ID_MASK = (1L << 48) - 1;
+
+  private final Map<Long, TableName> tablesById = new LinkedHashMap<>(4);
+  private boolean hasUnknownTables;
+  private @Nullable QueryEvent begin;
+  private @Nullable BinlogTransaction transaction;
+  private @Nullable DdlStatement statement;
+
+  @Override
+  public void handleEvent(QueryEvent beginEvent, BinlogEvent prefix) {
+    begin = beginEvent;
+    ByteBuffer body = prefix.getBody();
+    long tableId = body.getLong() & TABLE_ID_MASK;
+    if (tablesById.containsKey(tableId)) {
+      return;
+    }
+    if (prefix.getType() == EventType.TABLE_MAP) {
+      TableName table = new TableName(readName(body), readName(body));
+      tablesById.put(tableId, table);
+      // A repair writes system tables, and has events for the tables that their rows name.
+      hasUnknownTables |= SystemDatabases.contains(table.database());
+    } else {
+      hasUnknownTables = true;
+    }
+  }
+
+  /** Sets the scanned transaction, whose bytes are only the last chunk of a large one. */
+  void complete(BinlogTransaction scanned, @Nullable DdlStatement ddl) {
+    transaction = scanned;
+    statement = ddl;
+  }
+
+  BinlogTransaction getTransaction() {
+    return Objects.requireNonNull(transaction, "the transaction is incomplete");
+  }
+
+  @Nullable DdlStatement getStatement() {
+    return statement;
+  }
+
+  /** Returns the tables that its events name. */
+  Collection<TableName> getTables() {
+    return statement == null ? tablesById.values() : statement.getTables();
+  }
+
+  /** Returns whether it can change a table beyond {@link #getTables()} and their cascades. */
+  boolean hasUnknownTables() {
+    return hasUnknownTables;
+  }
+
+  /** Returns whether appliers need the writer's time zone for its rows, and the events lack it. */
+  boolean lacksTimeZone(Catalog catalog) {
+    if (begin != null && begin.getTimeZone() == null) {
+      for (TableName table : tablesById.values()) {
+        if (catalog.getTableDefinition(table).needsTimeZone()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the connection that wrote its rows. */
+  long getConnectionId() {
+    return Objects.requireNonNull(begin, "the transaction has no rows").getConnectionId();
+  }
+
+  private static String readName(ByteBuffer body) {
+    byte[] name = new byte[(int) PackedInteger.read(body)];
+    body.get(name).get(); // A zero byte follows.
+    return new String(name, UTF_8);
+  }
+}

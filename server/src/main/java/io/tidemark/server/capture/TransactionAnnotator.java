@@ -1,0 +1,138 @@
+package io.tidemark.server.capture;
+
+import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.DivergenceRisk;
+import io.tidemark.mysql.binlog.TransactionAttributes;
+import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.TableDefinition;
+import io.tidemark.mysql.ddl.DdlStatement;
+import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.protocol.row.TableName;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the attributes of transactions that wait for their acknowledgment. Not thread-safe. */
+final class TransactionAnnotator {
+  /** A transaction with more tables is logged with unknown ones. */
+  private static final int MAX_TABLE_COUNT = 1000;
+
+  private final CatalogTracker catalogTracker;
+  private final WriterInspector inspector;
+  private final StatementCorrector corrector;
+  private final Map<Gtid, CompletableFuture<byte[]>> corrections = new LinkedHashMap<>();
+
+  TransactionAnnotator(
+      CatalogTracker catalogTracker, WriterInspector inspector, StatementCorrector corrector) {
+    this.catalogTracker = catalogTracker;
+    this.inspector = inspector;
+    this.corrector = corrector;
+  }
+
+  /**
+   * Returns {@code batch} with its attributes, and passes its DDL to the catalog tracker.
+   *
+   * @param catalog the logged catalog. Under format version 1 there are no attributes
+   * @throws UnsupportedTransactionException if DDL needs a quarantine under format version 1
+   */
+  List<BinlogTransaction> annotateBatch(List<CapturedTransaction> batch, Catalog catalog)
+      throws SQLException {
+    Map<Long, String> timeZones = readTimeZones(batch, catalog);
+    List<BinlogTransaction> annotated = new ArrayList<>(batch.size());
+    for (CapturedTransaction captured : batch) {
+      BinlogTransaction transaction = captured.getTransaction();
+      DdlStatement statement = captured.getStatement();
+      TransactionAttributes attributes =
+          statement == null
+              ? describeRows(captured, catalog, timeZones)
+              : describeDdl(transaction.info().gtid(), statement, catalog);
+      annotated.add(
+          catalog.hasTableDefinitions()
+              ? new BinlogTransaction(
+                  transaction.info().withAttributes(attributes), transaction.bytes())
+              : transaction);
+    }
+    return annotated;
+  }
+
+  /**
+   * Passes each correction that the annotated transactions await to {@code appender}, later and on
+   * any thread. Call it once they have been appended.
+   */
+  void forwardCorrections(BiConsumer<Gtid, byte[]> appender) {
+    for (var correction : corrections.entrySet()) {
+      Gtid gtid = correction.getKey();
+      var unused = correction.getValue().thenAccept(statement -> appender.accept(gtid, statement));
+    }
+    corrections.clear();
+  }
+
+  private @Nullable Map<Long, String> readTimeZones(
+      List<CapturedTransaction> batch, Catalog catalog) throws SQLException {
+    List<Long> connectionIds = new ArrayList<>();
+    for (CapturedTransaction captured : batch) {
+      if (captured.lacksTimeZone(catalog)) {
+        connectionIds.add(captured.getConnectionId());
+      }
+    }
+    return connectionIds.isEmpty() ? Map.of() : inspector.readTimeZones(connectionIds);
+  }
+
+  private TransactionAttributes describeRows(
+      CapturedTransaction captured, Catalog catalog, @Nullable Map<Long, String> timeZones) {
+    boolean isUncertain = catalogTracker.isStaleFor(captured.getTables());
+    String timeZone = null;
+    if (captured.lacksTimeZone(catalog)) {
+      isUncertain |= timeZones == null;
+      timeZone = timeZones == null ? null : timeZones.get(captured.getConnectionId());
+    }
+    return new TransactionAttributes(
+        captured.hasUnknownTables()
+            ? null
+            : limitTables(catalog.findCascadeTargets(captured.getTables())),
+        timeZone,
+        isUncertain ? DivergenceRisk.UNLOGGED_STATE : null,
+        false);
+  }
+
+  private TransactionAttributes describeDdl(Gtid gtid, DdlStatement statement, Catalog catalog)
+      throws SQLException {
+    List<TableName> tables = statement.getTables();
+    boolean hasExpressions =
+        catalogTracker.isStaleFor(tables)
+            || tables.stream()
+                .map(catalogTracker.getCatalog()::getTableDefinition)
+                .anyMatch(TableDefinition::hasExpressions);
+    DivergenceRisk risk = inspector.assessDdl(statement, hasExpressions);
+    if (!catalog.hasTableDefinitions()) {
+      if (risk != null && risk != DivergenceRisk.IN_PLACE_REBUILD) {
+        throw new UnsupportedTransactionException(
+            gtid,
+            "its result for "
+                + tables
+                + " can differ between copies, which only upgraded nodes can repair; repeat it once all three nodes of the shard run this release");
+      }
+    } else if (statement.getQuery().mayBeGeneratedCreateTable() && !tables.isEmpty()) {
+      CompletableFuture<byte[]> correction = corrector.queueRead(statement);
+      if (correction == null) {
+        risk = DivergenceRisk.UNLOGGED_STATE;
+      } else {
+        corrections.put(gtid, correction);
+      }
+    }
+    catalogTracker.addStatement(gtid, statement);
+    return new TransactionAttributes(
+        limitTables(tables), null, risk, corrections.containsKey(gtid));
+  }
+
+  private static @Nullable List<TableName> limitTables(Collection<TableName> tables) {
+    return tables.size() > MAX_TABLE_COUNT ? null : List.copyOf(tables);
+  }
+}
