@@ -208,7 +208,7 @@ class RewrittenFeedIT extends ReplicationFixture {
     runLocked(
         "CALL fail(); SAVEPOINT a; INSERT INTO orders (id) VALUES (4); ROLLBACK TO a; INSERT INTO orders (id) VALUES (5)");
     assertThat(replica.policy.causes).containsOnlyKeys(ALL_TABLES);
-    assertThat(describeLastChanges()).isEmpty();
+    assertThat(describeLastChanges()).containsExactly("DDL  undetermined");
   }
 
   @Test
