@@ -88,7 +88,7 @@ public final class InMemoryClient extends TidemarkClient {
           InMemoryShard shard = getShardShowing(token);
           TableSchema schema = getSchema(table);
           List<@Nullable Row> rows =
-              keys.stream().map(key -> shard.findRow(table, schema.normalizeKey(key))).toList();
+              keys.stream().map(key -> shard.findRow(schema, schema.normalizeKey(key))).toList();
           return new ReadResult(rows, schema, shard.getEndToken(), NODE_ID, true);
         });
   }

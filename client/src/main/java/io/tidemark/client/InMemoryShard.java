@@ -3,9 +3,11 @@ package io.tidemark.client;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
+import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
@@ -65,8 +67,24 @@ final class InMemoryShard {
     return log.stream().anyMatch(event -> event.transaction().gtid().equals(gtid));
   }
 
-  @Nullable Row findRow(TableName table, Key key) {
-    return rows.get(new RowId(table, key));
+  @Nullable Row findRow(TableSchema schema, Key key) {
+    List<String> names = key.getColumnNames();
+    if (schema.matchesPrimaryKey(names)) {
+      return rows.get(new RowId(schema.getTable(), key));
+    }
+    List<Column> columns = schema.resolveKeyColumns(names);
+    List<Row> matches =
+        rows.values().stream()
+            .filter(row -> row.getSchema().equals(schema))
+            .filter(
+                row ->
+                    key.equals(
+                        Key.fromValues(columns, names.stream().map(row::getObject).toList())))
+            .toList();
+    if (matches.size() > 1) {
+      throw schema.createKeyMismatchError(names, "several rows match " + key);
+    }
+    return matches.isEmpty() ? null : matches.get(0);
   }
 
   /** Commits one change; {@code after} is null for a delete. */
@@ -119,6 +137,8 @@ final class InMemoryShard {
 
   private ChangeEvent createSnapshotEvent(Row row) {
     return ChangeEvent.forSnapshot(
-        getEndToken(), row, TransactionInfo.forSnapshot(System.currentTimeMillis()));
+        getEndToken().withCursor(new SnapshotCursor(getEndToken(), new byte[0])),
+        row,
+        TransactionInfo.forSnapshot(System.currentTimeMillis()));
   }
 }

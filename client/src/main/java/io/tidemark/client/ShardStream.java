@@ -10,6 +10,7 @@ import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.snapshot.EventCursors;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.Message;
 import java.util.List;
@@ -127,7 +128,9 @@ final class ShardStream implements Connection.Exchange {
   @Override
   public void onFrame(Connection source, ByteBuf frame) {
     int frameBytes = frame.readableBytes();
-    EventBatch batch = dropDuplicates(EventCodec.readBatch(frame, source), resumePosition);
+    EventBatch batch =
+        EventCursors.attachCursors(
+            dropDuplicates(EventCodec.readBatch(frame, source), resumePosition));
     resumePosition = batch.getResumePosition();
     receivedBytes += frameBytes;
     serverCreditBytes -= frameBytes;

@@ -10,6 +10,7 @@ import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.row.Key;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InMemoryClientTest {
@@ -43,5 +44,14 @@ class InMemoryClientTest {
   void injectsReadErrors() {
     client.setReadError(ErrorCode.UNAVAILABLE);
     assertThatThrownBy(() -> client.readRow(insert)).isInstanceOf(RetryableException.class);
+  }
+
+  @Test
+  void resolvesKeysByColumnName() throws Exception {
+    Key formerKey = Key.of("NEW", 7).withColumnNames(List.of("status", "id"));
+    assertThat(client.readRow(insert.token(), "shop.orders", formerKey)).isEqualTo(insert.after());
+    Key replacedKey = Key.of(7).withColumnNames(List.of("number"));
+    assertThatThrownBy(() -> client.readRow(insert.token(), "shop.orders", replacedKey))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.KEY_MISMATCH);
   }
 }

@@ -11,6 +11,7 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJsonWriter;
+import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.row.Row;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -111,7 +112,7 @@ class LargeRowIT {
     assertValue(client.readRow(event), after);
 
     var expectedBytes = new ByteArrayOutputStream();
-    try (var writer = new EventJsonWriter(expectedBytes, false)) {
+    try (var writer = new EventJsonWriter(expectedBytes, Int64Format.NUMBER)) {
       writer.writeEvent(event, null);
     }
     String expectedLine = expectedBytes.toString(StandardCharsets.UTF_8).stripTrailing();

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param after the new row of an insert, update or snapshot; null in a keys-only subscription
  * @param ddl the statement of a schema change
  * @param transaction the transaction that caused the event
+ * @param parentTable the table from which the values of a cascade come, or null
  */
 public record ChangeEvent(
     Token token,
@@ -29,13 +30,30 @@ public record ChangeEvent(
     @Nullable Row before,
     @Nullable Row after,
     @Nullable String ddl,
-    TransactionInfo transaction) {
-
+    TransactionInfo transaction,
+    @Nullable TableName parentTable) {
   /** Rejects a key or row without a schema with {@link IllegalArgumentException}. */
   public ChangeEvent {
     if (schema == null && (key != null || before != null || after != null)) {
       throw new IllegalArgumentException("event of " + table + " has a key or row but no schema");
     }
+    if (schema != null && key != null) {
+      key = key.withColumnNames(schema.getPrimaryKeyNames());
+    }
+  }
+
+  /** Creates an event without a parent table. */
+  public ChangeEvent(
+      Token token,
+      Operation operation,
+      TableName table,
+      @Nullable TableSchema schema,
+      @Nullable Key key,
+      @Nullable Row before,
+      @Nullable Row after,
+      @Nullable String ddl,
+      TransactionInfo transaction) {
+    this(token, operation, table, schema, key, before, after, ddl, transaction, null);
   }
 
   /** Returns the event of a snapshot's {@code row}. */
@@ -69,5 +87,28 @@ public record ChangeEvent(
    */
   public boolean supersedes(Token storedToken) {
     return operation == Operation.READ ? !storedToken.isAfter(token) : token.isAfter(storedToken);
+  }
+
+  /** Returns this event with {@code newToken}. */
+  public ChangeEvent withToken(Token newToken) {
+    return new ChangeEvent(
+        newToken, operation, table, schema, key, before, after, ddl, transaction, parentTable);
+  }
+
+  /** Returns this event with {@code parent} as its parent table. */
+  public ChangeEvent withParentTable(TableName parent) {
+    return new ChangeEvent(
+        token, operation, table, schema, key, before, after, ddl, transaction, parent);
+  }
+
+  /** Returns whether this is a cascade whose values name exactly the changed rows. */
+  public boolean isDeterminedCascade() {
+    return operation == Operation.CASCADE && before != null;
+  }
+
+  /** Returns the cascade event that says only that rows of this event's table may have changed. */
+  public ChangeEvent toUndeterminedCascade() {
+    return new ChangeEvent(
+        token, Operation.CASCADE, table, null, null, null, null, null, transaction);
   }
 }

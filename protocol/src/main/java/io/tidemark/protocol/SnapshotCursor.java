@@ -17,7 +17,7 @@ public final class SnapshotCursor {
    * @param scanState the server's encoding of the table and key after which the scan continues
    */
   public SnapshotCursor(Token logToken, byte[] scanState) {
-    this.logToken = logToken;
+    this.logToken = logToken.withCursor(null);
     this.scanState = scanState.clone();
   }
 
@@ -42,7 +42,7 @@ public final class SnapshotCursor {
     return logToken;
   }
 
-  /** Returns a copy of the scan state, which only the server interprets. */
+  /** Returns a copy of the scan state, which is opaque to applications. */
   public byte[] getScanState() {
     return scanState.clone();
   }

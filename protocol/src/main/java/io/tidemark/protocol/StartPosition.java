@@ -31,9 +31,9 @@ public sealed interface StartPosition {
     return after(new SnapshotCursor(token, new byte[0]));
   }
 
-  /** Resumes after the event of {@code token}. */
+  /** Resumes after the event of {@code token}, with the rest of its snapshot if it has one. */
   static StartPosition after(Token token) {
-    return new AfterToken(token);
+    return token.cursor() == null ? new AfterToken(token) : new AfterCursor(token.cursor());
   }
 
   /** Resumes an unfinished snapshot. */

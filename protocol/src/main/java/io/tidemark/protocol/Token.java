@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies one event, or the end of one transaction, in a shard's committed log. Tokens are equal
@@ -12,8 +13,11 @@ import java.nio.ByteBuffer;
  * @param shard the shard number, from 0 to {@link #MAX_SHARD}
  * @param position the transaction's number in the log; 0 precedes the first transaction
  * @param index the event's zero-based index in its transaction, or {@link #END_INDEX}
+ * @param cursor where a subscription resumes after this token, if it was delivered during a
+ *     snapshot. Comparisons ignore it
  */
-public record Token(long historyId, int shard, long position, int index)
+public record Token(
+    long historyId, int shard, long position, int index, @Nullable SnapshotCursor cursor)
     implements Comparable<Token> {
   /** The reserved index that follows every event of a position. */
   public static final int END_INDEX = Integer.MAX_VALUE;
@@ -23,6 +27,7 @@ public record Token(long historyId, int shard, long position, int index)
 
   static final String PREFIX = "t1";
   static final int BYTES = 22;
+  private static final int TEXT_LENGTH = PREFIX.length() + 2 * (BYTES + Integer.BYTES);
   private static final ChecksummedText TEXT_FORMAT = new ChecksummedText(PREFIX, "token");
 
   /** Rejects out-of-range components with {@link IllegalArgumentException}. */
@@ -32,6 +37,16 @@ public record Token(long historyId, int shard, long position, int index)
           "token component out of range: shard=%d, position=%d, index=%d"
               .formatted(shard, position, index));
     }
+  }
+
+  /** Creates a token outside a snapshot. */
+  public Token(long historyId, int shard, long position, int index) {
+    this(historyId, shard, position, index, null);
+  }
+
+  /** Returns this token with {@code newCursor}. */
+  public Token withCursor(@Nullable SnapshotCursor newCursor) {
+    return new Token(historyId, shard, position, index, newCursor);
   }
 
   /** Returns the token that follows every event of {@code position}. */
@@ -45,6 +60,10 @@ public record Token(long historyId, int shard, long position, int index)
    * @throws TidemarkException with {@link ErrorCode#INVALID_TOKEN} if {@code text} is malformed
    */
   public static Token parse(String text) {
+    if (text.startsWith(SnapshotCursor.PREFIX, TEXT_LENGTH)) {
+      return parse(text.substring(0, TEXT_LENGTH))
+          .withCursor(SnapshotCursor.parse(text.substring(TEXT_LENGTH)));
+    }
     return TEXT_FORMAT.decode(text, Token::readFrom);
   }
 
@@ -82,7 +101,18 @@ public record Token(long historyId, int shard, long position, int index)
   /** Returns the opaque, URL-safe, lower-case text form. */
   @Override
   public String toString() {
-    return TEXT_FORMAT.encode(BYTES, this::writeTo);
+    String text = TEXT_FORMAT.encode(BYTES, this::writeTo);
+    return cursor == null ? text : text + cursor;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Token token && compareTo(token) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * Long.hashCode(historyId ^ position) + shard) + index;
   }
 
   void writeTo(ByteBuffer output) {

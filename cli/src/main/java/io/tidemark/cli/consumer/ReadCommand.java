@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.List;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,8 +57,7 @@ public final class ReadCommand extends BaseCommand {
       description = "How long to wait and retry. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
-  @Option(names = "--int64-as-string", description = "Print 64-bit integers as strings.")
-  private boolean isInt64AsString;
+  @ArgGroup private Int64Options int64Options = new Int64Options();
 
   @Override
   protected void run() throws IOException, InterruptedException {
@@ -85,7 +85,7 @@ public final class ReadCommand extends BaseCommand {
   private String formatResult(ReadResult result) throws IOException {
     StringWriter text = new StringWriter();
     try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
-      ReadResultJson.writeResult(generator, result, isInt64AsString);
+      ReadResultJson.writeResult(generator, result, int64Options.getFormat());
     }
     return text.toString();
   }

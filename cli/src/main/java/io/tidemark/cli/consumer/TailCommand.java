@@ -8,19 +8,18 @@ import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.EventBatch;
-import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJsonWriter;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.EventCursors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,8 +29,6 @@ import picocli.CommandLine.Option;
 public final class TailCommand extends BaseCommand {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
-
-  private final Map<Integer, @Nullable SnapshotProgress> progressByShard = new HashMap<>();
 
   @Mixin private ClientConfigOption clientConfig;
 
@@ -64,8 +61,7 @@ public final class TailCommand extends BaseCommand {
   @Option(names = "--heartbeats", description = "Print heartbeats too.")
   private boolean printsHeartbeats;
 
-  @Option(names = "--int64-as-string", description = "Print 64-bit integers as strings.")
-  private boolean isInt64AsString;
+  @ArgGroup private Int64Options int64Options = new Int64Options();
 
   @Option(
       names = {"-n", "--limit"},
@@ -119,33 +115,30 @@ public final class TailCommand extends BaseCommand {
   }
 
   private void addBatch(OrderedJsonOutput output, EventBatch batch) throws IOException {
-    SnapshotProgress previousProgress = progressByShard.put(batch.getShard(), batch.snapshot());
+
     int eventCount = (int) Math.min(batch.events().size(), remainingEventCount);
     remainingEventCount -= eventCount;
     output.addBlock(
         eventCount,
         target -> {
-          try (var writer = new EventJsonWriter(target, isInt64AsString)) {
-            writeBatch(writer, batch, eventCount, previousProgress);
+          try (var writer = new EventJsonWriter(target, int64Options.getFormat())) {
+            writeBatch(writer, batch, eventCount);
           }
         });
   }
 
-  private void writeBatch(
-      EventJsonWriter writer,
-      EventBatch batch,
-      int eventCount,
-      @Nullable SnapshotProgress previousProgress)
+  private void writeBatch(EventJsonWriter writer, EventBatch batch, int eventCount)
       throws IOException {
     if (batch.events().isEmpty() && printsHeartbeats) {
       writer.writeHeartbeat(batch.resumeToken(), batch.snapshot());
     }
+    EventCursors cursors =
+        batch.snapshot() == null
+            ? null
+            : new EventCursors(batch.events(), batch.snapshot().cursor());
     for (int index = 0; index < eventCount; index++) {
-      // A batch's cursor resumes after its last event, so it would skip rows on an earlier one.
-      boolean isLast = index == batch.events().size() - 1;
       writer.writeEvent(
-          batch.events().get(index),
-          isLast || batch.snapshot() == null ? batch.snapshot() : previousProgress);
+          batch.events().get(index), cursors == null ? null : cursors.getProgressAfter(index));
     }
   }
 }

@@ -4,18 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.GroupConsumer;
+import io.tidemark.client.GroupOptions;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Gateways;
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,17 +114,7 @@ class ReadBackIT {
   void reportsARemovedTableOrKey(ErrorCode expectedCode, String statements) throws Exception {
     ChangeEvent event = insertTenantRows();
     Token token = interfaces.executeSql(statements.formatted(table).split(";", -1));
-    var laterEvent =
-        new ChangeEvent(
-            token,
-            event.operation(),
-            event.table(),
-            event.schema(),
-            event.key(),
-            null,
-            event.after(),
-            null,
-            event.transaction());
+    ChangeEvent laterEvent = event.withToken(token);
 
     for (TidemarkClient client : interfaces.clients) {
       assertThatThrownBy(() -> client.readRow(laterEvent.withoutRows()))
@@ -163,6 +168,250 @@ class ReadBackIT {
             .isEqualTo(event.get("after"));
       }
     }
+  }
+
+  @Test
+  void quotesTheIntegersThatJavaScriptWouldRound() throws Exception {
+    interfaces.executeSql(
+        "CREATE TABLE " + table + " (id BIGINT PRIMARY KEY, n BIGINT)",
+        "INSERT INTO " + table + " VALUES (-9007199254740993, 9007199254740991)");
+    String expectedRow = "{\"id\":\"-9007199254740993\",\"n\":9007199254740991}";
+    for (String node : ReadInterfaces.HTTP_NODES) {
+      JsonNode event =
+          interfaces.takeJsonEvents(node, table, "earliest", Operation.CREATE, 1).get(0);
+      assertThat(event.get("after")).hasToString(expectedRow);
+      assertThat(
+              interfaces
+                  .readOverHttp(
+                      node, event.get("token").asText(), table, event.get("key").toString())
+                  .at("/rows/0"))
+          .hasToString(expectedRow);
+      assertThat(
+              interfaces
+                  .takeJsonEvents(node, table, "earliest&int64=number", Operation.CREATE, 1)
+                  .get(0)
+                  .get("key"))
+          .hasToString("{\"id\":-9007199254740993}");
+    }
+    assertThat(
+            interfaces
+                .cluster
+                .runCommand("tail", "--table", table, "--from=snapshot", "-n1")
+                .stdout())
+        .contains(expectedRow);
+    assertThat(
+            interfaces
+                .cluster
+                .runCommand("tail", "--table", table, "--from=snapshot", "-n1", "--int64-as-number")
+                .stdout())
+        .contains(":-9007199254740993");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "true | INT | INT | %1$s_parent (id) ON DELETE CASCADE",
+        "false | INT | INT | %1$s_middle (id) ON DELETE CASCADE",
+        "false | INT | INT | %1$s_parent (id) ON DELETE CASCADE, FOREIGN KEY (id) REFERENCES %1$s_middle (id) ON DELETE SET NULL",
+        "false | ENUM('a', 'b') | ENUM('b', 'a') | %1$s_parent (id) ON DELETE CASCADE",
+        "false | CHAR(1) | CHAR(1) | %1$s_parent (id) ON DELETE CASCADE"
+      })
+  void givesValuesOnlyForAnExactCascade(
+      boolean isExact, String parentType, String childType, String reference) throws Exception {
+    StartPosition start = deleteParent(parentType, childType, reference);
+    for (TidemarkClient client : interfaces.clients) {
+      assertThat(
+              ReadInterfaces.takeEvents(client, table, start, Operation.CASCADE, 1)
+                  .get(0)
+                  .isDeterminedCascade())
+          .isEqualTo(isExact);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void givesCascadeValuesOnlyToAKeyForTheParent(boolean canReadParent) throws Exception {
+    StartPosition start = deleteParent("INT", "INT", "%1$s_parent (id) ON DELETE CASCADE");
+    Path file = interfaces.cluster.getDirectory().resolve(table + ".json");
+    interfaces
+        .cluster
+        .runCommand(
+            "keys",
+            "create",
+            "key" + tableCount,
+            "--table",
+            table,
+            "--table",
+            table + (canReadParent ? "_parent" : "_other"),
+            "--output",
+            file)
+        .assertSuccess();
+    String apiKey = ClientConfig.load(file).apiKey();
+
+    for (ClientConfig config : interfaces.configs) {
+      interfaces.cluster.waitUntil(
+          "the key is known", () -> Gateways.isAuthenticated(config.withApiKey(apiKey)));
+      try (TidemarkClient client = TidemarkClient.connect(config.withApiKey(apiKey))) {
+        for (StartPosition from : List.of(start, StartPosition.earliest())) {
+          assertThat(
+                  ReadInterfaces.takeEvents(client, table, from, Operation.CASCADE, 1)
+                      .get(0)
+                      .isDeterminedCascade())
+              .isEqualTo(canReadParent);
+        }
+      }
+    }
+    for (String node : ReadInterfaces.HTTP_NODES) {
+      var request =
+          interfaces
+              .cluster
+              .newHttpRequest(node, "/v1/events?shard=0&table=" + table + "&from=" + start)
+              .setHeader("Authorization", "Bearer " + apiKey);
+      try (var stream = new HttpEventStream(interfaces.cluster, request)) {
+        assertThat(stream.readEvent().get("before"))
+            .hasToString(canReadParent ? "{\"id\":1}" : "null");
+      }
+    }
+  }
+
+  @Test
+  void resumesASnapshotFromAnyOfItsTokens() throws Exception {
+    createNumberedRows();
+    for (TidemarkClient client : interfaces.clients) {
+      StartPosition start = takeSnapshotPrefix(client);
+      assertThat(finishSnapshot(client, start, table))
+          .isEqualTo(LongStream.rangeClosed(11, 100).boxed().toList());
+    }
+    for (String node : ReadInterfaces.HTTP_NODES) {
+      String token =
+          interfaces
+              .takeJsonEvents(node, table, "snapshot", Operation.READ, 10)
+              .get(9)
+              .get("token")
+              .asText();
+      assertThat(
+              interfaces
+                  .takeJsonEvents(node, table, token, Operation.READ, 90)
+                  .get(89)
+                  .at("/after/n")
+                  .asInt())
+          .isEqualTo(100);
+      assertThat(interfaces.readOverHttp(node, token, table, "{\"id\": 7}").at("/rows/0/n").asInt())
+          .isEqualTo(7);
+    }
+  }
+
+  @Test
+  void restartsATableWhoseKeyColumnIsReplaced() throws Exception {
+    createNumberedRows();
+    TidemarkClient client = interfaces.clients.get(0);
+    StartPosition start =
+        StartPosition.after(
+            ReadInterfaces.takeEvents(client, table, StartPosition.snapshot(), Operation.READ, 40)
+                .get(39)
+                .token());
+    interfaces.executeSql(
+        "ALTER TABLE " + table + " ADD other INT NOT NULL",
+        "UPDATE " + table + " SET other = 101 - id",
+        "ALTER TABLE " + table + " DROP id, RENAME COLUMN other TO id, ADD PRIMARY KEY (id)");
+    interfaces.cluster.assertAllCopiesReturn("SELECT id FROM " + table + " WHERE n = 1", "100");
+    assertThat(finishSnapshot(client, start, table)).hasSize(100).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void scansATableThatIsAddedToAResumedSnapshot() throws Exception {
+    createNumberedRows();
+    interfaces.executeSql(
+        "CREATE TABLE added (n INT PRIMARY KEY)", "INSERT INTO added VALUES (-1)");
+    interfaces.cluster.assertAllCopiesReturn("SELECT n FROM shop.added", "-1");
+    TidemarkClient client = interfaces.clients.get(0);
+    assertThat(finishSnapshot(client, takeSnapshotPrefix(client), table, "shop.added"))
+        .contains(-1L, 11L, 100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void groupContinuesAfterItsEventsTableIsRenamed(boolean isKeysOnly) throws Exception {
+    interfaces.executeSql("CREATE TABLE " + table + "_new (id INT PRIMARY KEY)");
+    interfaces.executeSql(
+        "INSERT INTO " + table + "_new VALUES (1)",
+        "RENAME TABLE " + table + "_new TO " + table,
+        "INSERT INTO " + table + " VALUES (2)");
+    interfaces.cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM " + table, "2");
+    var request =
+        SubscriptionRequest.builder()
+            .table(table)
+            .table(table + "_new")
+            .keysOnly(isKeysOnly)
+            .from(StartPosition.earliest())
+            .build();
+    List<Long> ids = new CopyOnWriteArrayList<>();
+    TidemarkClient client = interfaces.clients.get(0);
+    GroupConsumer member =
+        client.joinGroup(
+            GroupOptions.of("group" + tableCount),
+            request,
+            event -> {
+              if (event.key() != null) {
+                ids.add(client.readRow(event).getLong("id"));
+              }
+            });
+    try (member) {
+      interfaces.cluster.waitUntil("the last event is handled", () -> ids.contains(2L));
+    }
+    assertThat(ids).isEqualTo(isKeysOnly ? List.of(2L) : List.of(1L, 2L));
+  }
+
+  private StartPosition takeSnapshotPrefix(TidemarkClient client) throws InterruptedException {
+    return StartPosition.parse(
+        ReadInterfaces.takeEvents(client, table, StartPosition.snapshot(), Operation.READ, 10)
+            .get(9)
+            .token()
+            .toString());
+  }
+
+  /** Returns the column {@code n} of the remaining snapshot rows. */
+  private static List<Long> finishSnapshot(
+      TidemarkClient client, StartPosition start, String... tables) throws InterruptedException {
+    var request = SubscriptionRequest.builder().shard(0).from(start);
+    Stream.of(tables).forEach(request::table);
+    List<Long> numbers = new ArrayList<>();
+    try (Subscription subscription = client.subscribe(request.build())) {
+      EventBatch batch;
+      do {
+        batch = subscription.pollBatch(TestCluster.TIMEOUT);
+        batch.events().stream()
+            .filter(event -> event.operation() == Operation.READ)
+            .forEach(event -> numbers.add(event.after().getLong("n")));
+      } while (batch.snapshot() != null);
+    }
+    return numbers;
+  }
+
+  private void createNumberedRows() throws Exception {
+    interfaces.executeSql(
+        "CREATE TABLE " + table + " (id INT PRIMARY KEY, n INT)",
+        "INSERT INTO "
+            + table
+            + " WITH RECURSIVE s (n) AS (SELECT 1 UNION SELECT n + 1 FROM s WHERE n < 100) SELECT n, n FROM s");
+    interfaces.cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM " + table, "100");
+  }
+
+  /** Deletes a row from which a cascade can reach the table, and returns the position before. */
+  private StartPosition deleteParent(String parentType, String childType, String reference)
+      throws Exception {
+    Token start =
+        interfaces.executeSql(
+            "CREATE TABLE %s_parent (id %s PRIMARY KEY)".formatted(table, parentType),
+            "CREATE TABLE %s_middle (id %s PRIMARY KEY, FOREIGN KEY (id) REFERENCES %1$s_parent (id) ON DELETE CASCADE)"
+                .formatted(table, parentType),
+            "CREATE TABLE %s (n INT PRIMARY KEY, id %s, FOREIGN KEY (id) REFERENCES %s)"
+                .formatted(table, childType, reference.formatted(table)),
+            "INSERT INTO " + table + "_parent VALUES (1)");
+    interfaces.executeSql("DELETE FROM " + table + "_parent");
+    return StartPosition.after(start);
   }
 
   /** Inserts the keys (1, 2) and (2, 1), and returns the event of the first. */

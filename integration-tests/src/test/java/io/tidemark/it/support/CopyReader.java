@@ -13,6 +13,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
@@ -70,7 +71,7 @@ public final class CopyReader implements AutoCloseable {
       generator.writeStringField("table", schema.getTable().toString());
       generator.writeArrayFieldStart("keys");
       for (Key key : keys) {
-        RowJson.writeKey(generator, schema, key, false);
+        RowJson.writeKey(generator, schema, key, Int64Format.AUTO);
       }
       generator.writeEndArray();
       generator.writeEndObject();

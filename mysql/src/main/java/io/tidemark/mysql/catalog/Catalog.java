@@ -42,6 +42,7 @@ public final class Catalog {
   private final Set<TableName> virtualColumnTables;
   private final boolean hasLowerCaseNames;
   private final Map<TableName, List<ForeignKey>> foreignKeysByParent;
+  private final Map<TableName, List<ForeignKey>> foreignKeysByChild;
   private final Set<TableName> uncacheableTables;
   private final @Nullable Map<TableName, TableDefinition> definitions;
   private final List<TableReference> references;
@@ -83,6 +84,8 @@ public final class Catalog {
     this.foreignKeys = List.copyOf(foreignKeys);
     this.virtualColumnTables = new TreeSet<>(virtualColumnTables);
     this.hasLowerCaseNames = hasLowerCaseNames;
+    this.foreignKeysByChild =
+        foreignKeys.stream().collect(groupingBy(ForeignKey::getChildTable, toUnmodifiableList()));
     this.foreignKeysByParent =
         foreignKeys.stream().collect(groupingBy(ForeignKey::parentTable, toUnmodifiableList()));
     this.uncacheableTables = new HashSet<>(virtualColumnTables);
@@ -136,6 +139,15 @@ public final class Catalog {
   /** Returns {@code tables} and all into which their changes can cascade. */
   public Set<TableName> findCascadeTargets(Collection<TableName> tables) {
     return computeClosure(tables, this::getReferencingKeys, ForeignKey::getChildTable);
+  }
+
+  /** Returns whether a child column of {@code foreignKey} is in another cascading key too. */
+  public boolean hasSharedColumn(ForeignKey foreignKey) {
+    List<Column> columns = foreignKey.childColumns().getColumns();
+    return foreignKeysByChild.getOrDefault(foreignKey.getChildTable(), List.of()).stream()
+            .filter(key -> !Collections.disjoint(columns, key.childColumns().getColumns()))
+            .count()
+        > 1;
   }
 
   /** Returns the cascading foreign keys that reference {@code parentTable}. */

@@ -5,13 +5,16 @@ import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ForeignKey;
 import io.tidemark.mysql.catalog.ReferentialAction;
 import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.RowWriter;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -42,7 +45,7 @@ final class CascadeResolver {
 
   /** Returns the cascades of updating {@code before} to {@code after}, or of deleting it. */
   static Collection<Change> resolveCascades(Catalog catalog, Row before, @Nullable Row after) {
-    Set<Change> changes = new LinkedHashSet<>();
+    Map<Change, Change> changes = new LinkedHashMap<>();
     Set<Effect> visitedEffects = new HashSet<>();
     Queue<Effect> pendingEffects = new ArrayDeque<>(2);
     pendingEffects.add(new Effect(before.getSchema(), after == null, before, after, true));
@@ -52,19 +55,51 @@ final class CascadeResolver {
         Effect child = propagateEffect(parent, foreignKey);
         if (child != null && visitedEffects.add(child)) {
           pendingEffects.add(child);
-          changes.add(
-              new Change(
-                  Operation.CASCADE,
-                  child.columns,
-                  null,
-                  child.before,
-                  child.after,
-                  null,
-                  CachePolicy.NONE));
+          boolean isExact =
+              parent.isLoggedRow
+                  && child.before != null
+                  && isExact(catalog, foreignKey, parent.columns);
+          changes.putIfAbsent(
+              createChange(child, null),
+              createChange(child, isExact ? foreignKey.parentTable() : null));
         }
       }
     }
-    return changes;
+    return changes.values();
+  }
+
+  private static Change createChange(Effect effect, @Nullable TableName exactParent) {
+    return new Change(
+        Operation.CASCADE,
+        effect.columns,
+        null,
+        effect.before,
+        effect.after,
+        null,
+        CachePolicy.NONE,
+        exactParent);
+  }
+
+  /**
+   * Returns whether the columns compare by bytes, and no other cascade can change them first. Only
+   * the first level can be exact, because a later one skips orphans.
+   */
+  private static boolean isExact(Catalog catalog, ForeignKey foreignKey, TableSchema parentSchema) {
+    for (int index = 0; index < foreignKey.parentColumnNames().size(); index++) {
+      Column child = foreignKey.childColumns().getColumn(index);
+      Column parent =
+          parentSchema.getColumn(
+              parentSchema.getColumnIndex(foreignKey.parentColumnNames().get(index)));
+      if (child.type().isCollated()
+          || child.type().isFloatingPoint()
+          || child.type() != parent.type()
+          || child.unsigned() != parent.unsigned()
+          || child.precision() != parent.precision()
+          || child.scale() != parent.scale()) {
+        return false;
+      }
+    }
+    return !catalog.hasSharedColumn(foreignKey);
   }
 
   private static @Nullable Effect propagateEffect(Effect parent, ForeignKey foreignKey) {

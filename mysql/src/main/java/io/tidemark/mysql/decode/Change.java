@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param after the new row; for a cascade, the new foreign key values, or null if rows were deleted
  * @param ddl the statement of a DDL change
  * @param cachePolicy what a cache may keep of a row change
+ * @param exactParent for a cascade that changed exactly the rows with the bytes of {@code before},
+ *     the table from which its values come. Otherwise null, and the values only bound the changed
+ *     rows
  */
 public record Change(
     Operation operation,
@@ -27,7 +30,19 @@ public record Change(
     @Nullable Row before,
     @Nullable Row after,
     @Nullable String ddl,
-    CachePolicy cachePolicy) {
+    CachePolicy cachePolicy,
+    @Nullable TableName exactParent) {
+  /** Creates a change other than an exact cascade. */
+  public Change(
+      Operation operation,
+      TableSchema schema,
+      @Nullable Key key,
+      @Nullable Row before,
+      @Nullable Row after,
+      @Nullable String ddl,
+      CachePolicy cachePolicy) {
+    this(operation, schema, key, before, after, ddl, cachePolicy, null);
+  }
 
   /** Returns the changed table. For DDL that names no table, the table part is empty. */
   public TableName table() {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Row;
 import java.io.StringWriter;
@@ -69,7 +70,7 @@ class ColumnValueIT extends RecordingTest {
 
     StringWriter json = new StringWriter();
     try (JsonGenerator generator = new JsonFactory().createGenerator(json)) {
-      RowJson.writeRow(generator, row, false);
+      RowJson.writeRow(generator, row, Int64Format.NUMBER);
     }
     assertThat(json).hasToString("{\"v\":" + expectedJson + "}");
   }

@@ -34,13 +34,13 @@ public final class EventJsonChunks implements Iterator<byte[]> {
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private final Deque<Step> steps = new ArrayDeque<>();
   private final JsonOutput json;
-  private final boolean int64AsString;
+  private final Int64Format int64Format;
 
   /** Takes the parameters of {@link EventJsonWriter#writeEvent}. */
   public EventJsonChunks(
-      ChangeEvent event, @Nullable SnapshotProgress snapshot, boolean int64AsString) {
-    this.int64AsString = int64AsString;
-    var writer = new EventJsonWriter(output, int64AsString);
+      ChangeEvent event, @Nullable SnapshotProgress snapshot, Int64Format int64Format) {
+    this.int64Format = int64Format;
+    var writer = new EventJsonWriter(output, int64Format);
     json = writer.getOutput();
     steps.add(() -> writer.writeFieldsBeforeRows(event, snapshot));
     addRow(EventJsonWriter.BEFORE, event.before());
@@ -85,7 +85,7 @@ public final class EventJsonChunks implements Iterator<byte[]> {
     ValueKind kind = values.next();
     if ((kind != ValueKind.TEXT && kind != ValueKind.BYTES)
         || values.getPayloadLength() <= CHUNK_LENGTH) {
-      json.writeValue(schema.getColumn(index), values, int64AsString);
+      json.writeValue(schema.getColumn(index), values, int64Format);
       return;
     }
     json.write('"');

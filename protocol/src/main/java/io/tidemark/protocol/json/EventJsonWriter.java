@@ -42,12 +42,12 @@ public final class EventJsonWriter implements Closeable {
   private static final byte[] END = encodeFragment("}}\n");
 
   private final JsonOutput output;
-  private final boolean int64AsString;
+  private final Int64Format int64Format;
 
-  /** Creates a writer; {@link RowJson#writeRow} describes {@code int64AsString}. */
-  public EventJsonWriter(OutputStream target, boolean int64AsString) {
+  /** Creates a writer to {@code target}. */
+  public EventJsonWriter(OutputStream target, Int64Format int64Format) {
     this.output = new JsonOutput(target);
-    this.int64AsString = int64AsString;
+    this.int64Format = int64Format;
   }
 
   /**
@@ -117,7 +117,7 @@ public final class EventJsonWriter implements Closeable {
 
   private void writeHeader(Token token, String operation, @Nullable SnapshotProgress snapshot)
       throws IOException {
-    writeText(TOKEN, token.toString());
+    writeText(TOKEN, (snapshot == null ? token : token.withCursor(snapshot.cursor())).toString());
     writeText(OPERATION, operation);
     if (snapshot != null) {
       writeText(CURSOR, snapshot.cursor().toString());
@@ -144,7 +144,7 @@ public final class EventJsonWriter implements Closeable {
     for (int index = 0; index < columns.size(); index++) {
       reader.next();
       output.write(prefixes[index]);
-      output.writeValue(columns.get(index), reader, int64AsString);
+      output.writeValue(columns.get(index), reader, int64Format);
     }
     output.write('}');
   }

@@ -66,16 +66,16 @@ final class JsonOutput extends OutputStream {
   }
 
   /** Writes the current value of {@code reader}, as {@link RowJson#writeRow} does. */
-  void writeValue(Column column, ValueReader reader, boolean int64AsString) throws IOException {
+  void writeValue(Column column, ValueReader reader, Int64Format int64Format) throws IOException {
     ValueKind kind = reader.getKind();
     if (kind == ValueKind.NULL) {
       write(NULL);
-    } else if (kind == ValueKind.INTEGER && !(int64AsString && RowJson.isWideInteger(column))) {
+    } else if (kind == ValueKind.INTEGER && !int64Format.isQuoted(column, reader)) {
       writeLong(reader.getLong());
     } else if ((kind != ValueKind.TEXT && kind != ValueKind.DECIMAL)
         || !tryWritePlainText(
             reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength())) {
-      RowJson.writeValue(getGenerator(), column, reader, int64AsString);
+      RowJson.writeValue(getGenerator(), column, reader, int64Format);
       getGenerator().flush();
     }
   }

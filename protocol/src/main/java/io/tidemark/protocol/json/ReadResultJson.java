@@ -10,12 +10,12 @@ public final class ReadResultJson {
   private ReadResultJson() {}
 
   /** Writes an object with the fields {@code rows}, {@code token} and {@code node}. */
-  public static void writeResult(JsonGenerator generator, ReadResult result, boolean int64AsString)
-      throws IOException {
+  public static void writeResult(
+      JsonGenerator generator, ReadResult result, Int64Format int64Format) throws IOException {
     generator.writeStartObject();
     generator.writeArrayFieldStart("rows");
     for (Row row : result.rows()) {
-      RowJson.writeRow(generator, row, int64AsString);
+      RowJson.writeRow(generator, row, int64Format);
     }
     generator.writeEndArray();
     generator.writeStringField("token", result.token().toString());

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class RowJson {
   static final JsonFactory JSON_FACTORY = new JsonFactory();
 
-  /** The widest integer that a JavaScript number represents exactly. */
-  private static final int MAX_SAFE_INTEGER_BITS = 53;
-
   /**
    * From this size text is streamed, because creating a String takes up to four times its bytes.
    */
@@ -41,28 +38,24 @@ public final class RowJson {
 
   private RowJson() {}
 
-  /**
-   * Writes {@code row} as an object, or as null.
-   *
-   * @param int64AsString whether BIGINT columns and BIT columns above 53 bits become strings
-   */
-  public static void writeRow(JsonGenerator generator, @Nullable Row row, boolean int64AsString)
+  /** Writes {@code row} as an object, or as null. */
+  public static void writeRow(JsonGenerator generator, @Nullable Row row, Int64Format int64Format)
       throws IOException {
     if (row == null) {
       generator.writeNull();
     } else {
-      writeFields(generator, row.getSchema().getColumns(), row.openReader(), int64AsString);
+      writeFields(generator, row.getSchema().getColumns(), row.openReader(), int64Format);
     }
   }
 
   /** Writes {@code key} as an object of the primary key columns of {@code schema}, or as null. */
   public static void writeKey(
-      JsonGenerator generator, TableSchema schema, @Nullable Key key, boolean int64AsString)
+      JsonGenerator generator, TableSchema schema, @Nullable Key key, Int64Format int64Format)
       throws IOException {
     if (key == null) {
       generator.writeNull();
     } else {
-      writeFields(generator, schema.getPrimaryKeyColumns(), key.openReader(), int64AsString);
+      writeFields(generator, schema.getPrimaryKeyColumns(), key.openReader(), int64Format);
     }
   }
 
@@ -107,22 +100,22 @@ public final class RowJson {
   }
 
   private static void writeFields(
-      JsonGenerator generator, List<Column> columns, ValueReader reader, boolean int64AsString)
+      JsonGenerator generator, List<Column> columns, ValueReader reader, Int64Format int64Format)
       throws IOException {
     generator.writeStartObject();
     for (Column column : columns) {
       reader.next();
       generator.writeFieldName(column.name());
-      writeValue(generator, column, reader, int64AsString);
+      writeValue(generator, column, reader, int64Format);
     }
     generator.writeEndObject();
   }
 
   /** Writes the current value of {@code reader} as a value of {@code column}. */
   static void writeValue(
-      JsonGenerator generator, Column column, ValueReader reader, boolean int64AsString)
+      JsonGenerator generator, Column column, ValueReader reader, Int64Format int64Format)
       throws IOException {
-    if (reader.getKind() != ValueKind.NULL && int64AsString && isWideInteger(column)) {
+    if (int64Format.isQuoted(column, reader)) {
       generator.writeString(reader.getString());
     } else {
       writeByKind(generator, reader);
@@ -135,11 +128,6 @@ public final class RowJson {
         new ByteArrayInputStream(
             value.getArray(), value.getPayloadOffset(), value.getPayloadLength());
     return new InputStreamReader(utf8, StandardCharsets.UTF_8);
-  }
-
-  static boolean isWideInteger(Column column) {
-    return column.type() == ColumnType.BIGINT
-        || (column.type() == ColumnType.BIT && column.precision() > MAX_SAFE_INTEGER_BITS);
   }
 
   private static void writeByKind(JsonGenerator generator, ValueReader reader) throws IOException {

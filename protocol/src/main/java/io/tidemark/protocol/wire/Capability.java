@@ -5,6 +5,8 @@ package io.tidemark.protocol.wire;
  * Capabilities} have it. The constant's name is transmitted, so it must never change. Immutable.
  */
 public enum Capability {
+  /** The client accepts the parent tables of cascades in EVENTS frames. */
+  CASCADE_PARENTS,
   /** The server accepts the key columns of a {@link Message.DefineTable}. */
   KEY_COLUMNS,
 }

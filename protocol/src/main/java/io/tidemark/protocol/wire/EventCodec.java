@@ -14,6 +14,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +31,36 @@ public final class EventCodec {
   private static final int HAS_AFTER = 8;
   private static final int HAS_DDL = 16;
 
+  private static final int BATCH_HAS_SNAPSHOT = 1;
+  private static final int BATCH_HAS_PARENT_TABLES = 2;
+
   private EventCodec() {}
 
   /** Writes the header of an EVENTS frame, as in {@link EventBatch}, and returns its index. */
   public static int beginBatch(
       ByteBuf output, int subscriptionId, Token resumeToken, @Nullable SnapshotProgress snapshot) {
+    return beginBatch(output, subscriptionId, resumeToken, snapshot, List.of());
+  }
+
+  /**
+   * Like the other overload, with the parent table of each determined cascade in order, for a
+   * client with {@link Capability#CASCADE_PARENTS}.
+   */
+  public static int beginBatch(
+      ByteBuf output,
+      int subscriptionId,
+      Token resumeToken,
+      @Nullable SnapshotProgress snapshot,
+      List<TableName> parentTables) {
     int frameIndex = Frames.beginFrame(output, FrameType.EVENTS, subscriptionId);
     Fields.writeToken(output, resumeToken);
-    output.writeBoolean(snapshot != null);
+    output.writeByte(
+        (snapshot == null ? 0 : BATCH_HAS_SNAPSHOT)
+            | (parentTables.isEmpty() ? 0 : BATCH_HAS_PARENT_TABLES));
+    if (!parentTables.isEmpty()) {
+      output.writeInt(parentTables.size());
+      parentTables.forEach(table -> Fields.writeTable(output, table));
+    }
     if (snapshot != null) {
       Fields.writeToken(output, snapshot.cursor().getLogToken());
       Fields.writeBytes(output, snapshot.cursor().getScanState());
@@ -86,14 +109,23 @@ public final class EventCodec {
     try {
       frame.skipBytes(Frames.HEADER_BYTES);
       Token resumeToken = Fields.readToken(frame);
+      int flags = frame.readByte();
+      Iterator<TableName> parentTables =
+          (flags & BATCH_HAS_PARENT_TABLES) == 0
+              ? Collections.emptyIterator()
+              : readTables(frame).iterator();
       SnapshotProgress snapshot = null;
-      if (frame.readBoolean()) {
+      if ((flags & BATCH_HAS_SNAPSHOT) != 0) {
         var cursor = new SnapshotCursor(Fields.readToken(frame), Fields.readBytes(frame));
         snapshot = new SnapshotProgress(cursor, frame.readLong(), frame.readLong());
       }
       List<ChangeEvent> events = new ArrayList<>();
       while (frame.isReadable()) {
-        events.add(readEvent(frame, resumeToken.historyId(), resumeToken.shard(), schemas));
+        ChangeEvent event = readEvent(frame, resumeToken.historyId(), resumeToken.shard(), schemas);
+        events.add(
+            event.isDeterminedCascade() && parentTables.hasNext()
+                ? event.withParentTable(parentTables.next())
+                : event);
       }
       return new EventBatch(Collections.unmodifiableList(events), resumeToken, snapshot);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
@@ -120,6 +152,14 @@ public final class EventCodec {
     Row after = (flags & HAS_AFTER) == 0 ? null : Fields.sliceRow(input, schema, input.readInt());
     return new ChangeEvent(
         token, operation, schema.getTable(), schema, key, before, after, ddl, transaction);
+  }
+
+  private static List<TableName> readTables(ByteBuf input) {
+    List<TableName> tables = new ArrayList<>();
+    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+      tables.add(Fields.readTable(input));
+    }
+    return tables;
   }
 
   private static int computeFlags(ChangeEvent event) {

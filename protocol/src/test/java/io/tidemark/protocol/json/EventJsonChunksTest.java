@@ -34,7 +34,7 @@ class EventJsonChunksTest {
       List.of("a", "\"", "\\", "\n", "\u0001", "é", "€", "😀");
 
   @Property(tries = 60, seed = "1")
-  void boundedChunksEqualTheWholeEncoding(@ForAll long seed, @ForAll boolean int64AsString)
+  void boundedChunksEqualTheWholeEncoding(@ForAll long seed, @ForAll Int64Format int64Format)
       throws IOException {
     Random random = new Random(seed);
     var event =
@@ -49,12 +49,12 @@ class EventJsonChunksTest {
             null,
             new TransactionInfo("uuid:9", 1000, 1));
     var expected = new ByteArrayOutputStream();
-    try (var writer = new EventJsonWriter(expected, int64AsString)) {
+    try (var writer = new EventJsonWriter(expected, int64Format)) {
       writer.writeEvent(event, null);
     }
 
     var actual = new ByteArrayOutputStream();
-    for (var chunks = new EventJsonChunks(event, null, int64AsString); chunks.hasNext(); ) {
+    for (var chunks = new EventJsonChunks(event, null, int64Format); chunks.hasNext(); ) {
       byte[] chunk = chunks.next();
       assertThat(chunk.length).isBetween(1, 256 << 10);
       actual.writeBytes(chunk);

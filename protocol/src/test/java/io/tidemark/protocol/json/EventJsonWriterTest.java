@@ -36,7 +36,7 @@ class EventJsonWriterTest {
 
   @Example
   void writesTheDebeziumEnvelope() throws IOException {
-    assertThat(formatEvent(createInsert(ROW), null, false))
+    assertThat(formatEvent(createInsert(ROW), null, Int64Format.NUMBER))
         .isEqualTo(
             """
             {"token":"%s","op":"c","key":{"id":7},"before":null,"after":{"id":7},\
@@ -53,7 +53,7 @@ class EventJsonWriterTest {
     var event =
         new ChangeEvent(TOKEN, Operation.DDL, database, null, null, null, null, sql, TRANSACTION);
 
-    assertThat(formatEvent(event, null, false))
+    assertThat(formatEvent(event, null, Int64Format.NUMBER))
         .isEqualTo(
             """
             {"token":"%s","op":"ddl","key":null,"before":null,"after":null,\
@@ -69,7 +69,7 @@ class EventJsonWriterTest {
     var progress = new SnapshotProgress(new SnapshotCursor(TOKEN, new byte[] {1}), 5, 8);
     var event = ChangeEvent.forSnapshot(TOKEN, ROW, TransactionInfo.forSnapshot(1000));
 
-    assertThat(formatEvent(event, progress, true))
+    assertThat(formatEvent(event, progress, Int64Format.STRING))
         .isEqualTo(
             """
             {"token":"%s","op":"r","cursor":"%s","progress":{"row_count":5,"estimated_row_count":8},\
@@ -77,13 +77,13 @@ class EventJsonWriterTest {
             "source":{"shard":3,"db":"shop","table":"orders","gtid":null,"ts_ms":1000},\
             "transaction":null}
             """,
-            TOKEN, progress.cursor());
+            TOKEN.withCursor(progress.cursor()), progress.cursor());
   }
 
   @Example
   void writesAHeartbeat() throws IOException {
     var output = new ByteArrayOutputStream();
-    try (var writer = new EventJsonWriter(output, false)) {
+    try (var writer = new EventJsonWriter(output, Int64Format.NUMBER)) {
       writer.writeHeartbeat(TOKEN, null);
 
       assertThat(output.toString(UTF_8))
@@ -92,17 +92,17 @@ class EventJsonWriterTest {
   }
 
   @Property(seed = "1", tries = 5000)
-  void writesRowsExactlyAsJacksonDoes(@ForAll long seed, @ForAll boolean int64AsString)
+  void writesRowsExactlyAsJacksonDoes(@ForAll long seed, @ForAll Int64Format int64Format)
       throws IOException {
     Row row = createRow(new Random(seed));
     var expected = new ByteArrayOutputStream();
     try (JsonGenerator generator = Json.MAPPER.createGenerator(expected)) {
       generator.writeRaw("\"after\":");
-      RowJson.writeRow(generator, row, int64AsString);
+      RowJson.writeRow(generator, row, int64Format);
       generator.writeRaw(",\"source\":");
     }
 
-    assertThat(formatEvent(createInsert(row), null, int64AsString))
+    assertThat(formatEvent(createInsert(row), null, int64Format))
         .contains(expected.toString(UTF_8));
   }
 
@@ -148,9 +148,9 @@ class EventJsonWriterTest {
 
   /** Returns what the target has received before the writer is closed, which must be UTF-8. */
   private static String formatEvent(
-      ChangeEvent event, SnapshotProgress snapshot, boolean int64AsString) throws IOException {
+      ChangeEvent event, SnapshotProgress snapshot, Int64Format int64Format) throws IOException {
     var output = new ByteArrayOutputStream();
-    try (var writer = new EventJsonWriter(output, int64AsString)) {
+    try (var writer = new EventJsonWriter(output, int64Format)) {
       writer.writeEvent(event, snapshot);
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(output.toByteArray())).toString();
     }

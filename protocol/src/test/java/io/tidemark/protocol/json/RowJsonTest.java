@@ -39,7 +39,7 @@ class RowJsonTest {
 
   @Property(seed = "1", tries = 5000)
   void rowsRoundTrip(
-      @ForAll long bits, @ForAll byte[] hash, @ForAll String note, @ForAll boolean int64AsString)
+      @ForAll long bits, @ForAll byte[] hash, @ForAll String note, @ForAll Int64Format int64Format)
       throws IOException {
     float single = Float.intBitsToFloat(Integer.reverse((int) bits));
     double real = Double.longBitsToDouble(Long.reverse(bits));
@@ -53,7 +53,7 @@ class RowJsonTest {
             real,
             BigDecimal.valueOf(bits, 2),
             note);
-    assertThat(RowJson.readRow(JSON_FACTORY.createParser(formatRow(row, int64AsString)), SCHEMA))
+    assertThat(RowJson.readRow(JSON_FACTORY.createParser(formatRow(row, int64Format)), SCHEMA))
         .isEqualTo(row);
   }
 
@@ -61,14 +61,16 @@ class RowJsonTest {
   void largeTextRoundTrips() throws IOException {
     Row row = Row.of(SCHEMA, 7, new byte[0], null, null, null, "a€😀\"\né".repeat(200_000));
 
-    Row parsed = RowJson.readRow(JSON_FACTORY.createParser(formatRow(row, false)), SCHEMA);
+    Row parsed =
+        RowJson.readRow(JSON_FACTORY.createParser(formatRow(row, Int64Format.NUMBER)), SCHEMA);
 
     assertThat(parsed).isEqualTo(row);
   }
 
   @Example
   void quotesWideIntegersOnRequest() throws IOException {
-    assertThat(formatRow(Row.of(SCHEMA, 7, new byte[] {-1}, 0.1f, null, 3, "é"), true))
+    assertThat(
+            formatRow(Row.of(SCHEMA, 7, new byte[] {-1}, 0.1f, null, 3, "é"), Int64Format.STRING))
         .isEqualTo(
             "{\"id\":\"7\",\"hash\":\"/w==\",\"single\":0.1,\"real\":null,\"total\":\"3.00\",\"note\":\"é\"}");
   }
@@ -100,10 +102,10 @@ class RowJsonTest {
         .withMessageContaining(expectedMessage);
   }
 
-  private static String formatRow(Row row, boolean int64AsString) throws IOException {
+  private static String formatRow(Row row, Int64Format int64Format) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = JSON_FACTORY.createGenerator(output)) {
-      RowJson.writeRow(generator, row, int64AsString);
+      RowJson.writeRow(generator, row, int64Format);
     }
     return output.toString(UTF_8);
   }

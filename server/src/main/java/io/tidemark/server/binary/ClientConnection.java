@@ -149,7 +149,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   int sendDelivery(int subscriptionId, Delivery delivery) {
     markUnflushed();
     resources.sentEvents.increment(delivery.getEventCount());
-    return writer.writeEvents(subscriptionId, delivery);
+    return writer.writeEvents(subscriptionId, delivery, clientCapabilities);
   }
 
   /** Writes a result, or throws {@code OVERLOADED} if there is no memory to hold it. */

@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.Capabilities;
+import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
@@ -51,15 +54,22 @@ final class FrameWriter {
   }
 
   /** Writes one EVENTS frame and returns its length. */
-  int writeEvents(int subscriptionId, Delivery delivery) {
+  int writeEvents(int subscriptionId, Delivery delivery, Capabilities client) {
     List<TableSchema> schemas = delivery.getSchemas();
     for (int index = 0; index < schemas.size(); index++) {
       writeSchemaOnce(schemas.get(index));
     }
+    List<TableName> parentTables = delivery.getParentTables();
     ByteBuf buffer = output.getBuffer();
     int frameIndex =
         EventCodec.beginBatch(
-            buffer, subscriptionId, delivery.getResumeToken(), delivery.getSnapshot());
+            buffer,
+            subscriptionId,
+            delivery.getResumeToken(),
+            delivery.getSnapshot(),
+            parentTables.isEmpty() || client.hasCapability(Capability.CASCADE_PARENTS)
+                ? parentTables
+                : List.of());
     endHeader(buffer, frameIndex, delivery.getByteCount());
     int frameBytes = buffer.writerIndex() - frameIndex + delivery.getByteCount();
     delivery.forEachRange(appendShared);

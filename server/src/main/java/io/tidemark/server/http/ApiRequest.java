@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.security.Principal;
 import java.io.IOException;
@@ -105,13 +106,16 @@ public final class ApiRequest {
     }
   }
 
-  /** Returns whether the query asks for 64-bit integers as JSON strings. */
-  public boolean isInt64AsString() {
-    String value = getParameter("int64");
-    if (value != null && !value.equals("string") && !value.equals("number")) {
-      throw createInvalidError("int64='" + value + "' is neither 'string' nor 'number'");
-    }
-    return "string".equals(value);
+  /** Returns the JSON form of 64-bit integers that the query asks for. */
+  public Int64Format getInt64Format() {
+    String value = Objects.requireNonNullElse(getParameter("int64"), "auto");
+    return switch (value) {
+      case "auto" -> Int64Format.AUTO;
+      case "string" -> Int64Format.STRING;
+      case "number" -> Int64Format.NUMBER;
+      default ->
+          throw createInvalidError("int64='" + value + "' is not 'auto', 'string' or 'number'");
+    };
   }
 
   /** Returns the body, which callers must not modify. */

@@ -6,6 +6,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJsonChunks;
 import io.tidemark.protocol.json.EventJsonWriter;
+import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.server.stream.BatchEncoder;
 import io.tidemark.server.stream.Delivery;
 import java.io.IOException;
@@ -21,13 +22,13 @@ final class EventLineWriter {
 
   private final boolean isServerSent;
   private final boolean isSingleShard;
-  private final boolean isInt64AsString;
+  private final Int64Format int64Format;
   private @Nullable String nextEventId;
 
   EventLineWriter(EventsQuery query) {
     this.isServerSent = query.isServerSent();
     this.isSingleShard = query.starts().size() == 1;
-    this.isInt64AsString = query.isInt64AsString();
+    this.int64Format = query.int64Format();
   }
 
   /** Sets the id of the next server-sent event of a stream of several shards. */
@@ -61,7 +62,7 @@ final class EventLineWriter {
     if (isServerSent) {
       writePrefix(output, resumePosition);
     }
-    output.writeChunks(new EventJsonChunks(event, snapshot, isInt64AsString));
+    output.writeChunks(new EventJsonChunks(event, snapshot, int64Format));
     writeSuffix(output);
   }
 
@@ -81,7 +82,7 @@ final class EventLineWriter {
     if (isServerSent) {
       writePrefix(output, resumePosition);
     }
-    try (var writer = new EventJsonWriter(output, isInt64AsString)) {
+    try (var writer = new EventJsonWriter(output, int64Format)) {
       line.writeTo(writer);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

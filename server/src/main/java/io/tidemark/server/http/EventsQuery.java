@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.row.TableName;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +22,7 @@ record EventsQuery(
     SubscriptionRequest subscription,
     SortedMap<Integer, StartPosition> starts,
     boolean isServerSent,
-    boolean isInt64AsString) {
+    Int64Format int64Format) {
   static final String SERVER_SENT_TYPE = "text/event-stream";
 
   /** The memory for the unsent events of other shards, per stream and at least per shard. */
@@ -52,7 +53,7 @@ record EventsQuery(
         builder.build(),
         starts,
         accept.toLowerCase(Locale.ROOT).contains(SERVER_SENT_TYPE),
-        request.isInt64AsString());
+        request.getInt64Format());
   }
 
   private static void addStartPositions(

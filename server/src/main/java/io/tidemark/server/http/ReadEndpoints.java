@@ -6,6 +6,7 @@ import io.tidemark.client.VisiblePosition;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.json.ReadResultJson;
 import io.tidemark.protocol.json.RowJson;
@@ -33,7 +34,7 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
 
   CompletableFuture<ApiResponse> handleRead(ApiRequest request) {
     request.checkParameterNames(List.of("int64"));
-    boolean isInt64AsString = request.isInt64AsString();
+    Int64Format int64Format = request.getInt64Format();
     JsonBody body = request.parseBody(List.of("token", "table", "keys", "timeout_ms"));
     Token token = parseToken(body.getString("token"));
     TableName table =
@@ -53,7 +54,7 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
                     parseKeys(request.getBody(), described.schema()),
                     timeout.minusNanos(System.nanoTime() - startTimeNs)),
             request.getExecutor())
-        .thenApplyAsync(result -> formatRows(result, isInt64AsString), request.getExecutor());
+        .thenApplyAsync(result -> formatRows(result, int64Format), request.getExecutor());
   }
 
   CompletableFuture<ApiResponse> handleWait(ApiRequest request) {
@@ -177,9 +178,9 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
     }
   }
 
-  private static ApiResponse formatRows(ReadResult result, boolean isInt64AsString) {
+  private static ApiResponse formatRows(ReadResult result, Int64Format int64Format) {
     ApiResponse.JsonWriter writer =
-        generator -> ReadResultJson.writeResult(generator, result, isInt64AsString);
+        generator -> ReadResultJson.writeResult(generator, result, int64Format);
     long rowBytes =
         result.rows().stream().mapToLong(row -> row == null ? 0 : row.getLength()).sum();
     return rowBytes < LARGE_RESULT_BYTES

@@ -8,7 +8,7 @@ import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.server.snapshot.EventCursors;
+import io.tidemark.protocol.snapshot.EventCursors;
 import io.tidemark.server.stream.Delivery;
 import io.tidemark.server.stream.EventFormat;
 import io.tidemark.server.stream.EventSource;
@@ -171,8 +171,7 @@ final class ShardStream implements AutoCloseable {
   private void subscribeLocally() {
     StartPosition from = getResumePosition();
     isLocalSnapshot = SubscriptionRequest.isSnapshot(from);
-    EventFormat jsonFormat =
-        context.query().isInt64AsString() ? EventFormat.JSON_INT64_AS_STRING : EventFormat.JSON;
+    EventFormat jsonFormat = EventFormat.forJson(context.query().int64Format());
     var request =
         new SubscriptionRequest(
             from,

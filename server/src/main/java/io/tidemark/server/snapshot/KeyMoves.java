@@ -2,6 +2,7 @@ package io.tidemark.server.snapshot;
 
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.LinkedHashSet;
@@ -36,7 +37,9 @@ final class KeyMoves {
     hasUpdateCascade |= isInUpdateCascade;
     hasUnknownTargets |= hasUpdateCascade && change.operation() == Operation.DDL;
     if (isInUpdateCascade && hasKeyColumn(change.schema())) {
-      if (change.before() == null || targets.size() == MAX_TARGET_COUNT) {
+      if (change.before() == null
+          || hasLabelColumn(change.schema())
+          || targets.size() == MAX_TARGET_COUNT) {
         hasUnknownTargets = true;
       } else if (change.after() != null) {
         targets.add(change.after());
@@ -56,6 +59,12 @@ final class KeyMoves {
 
   boolean isEmpty() {
     return targets.isEmpty() && !hasUnknownTargets;
+  }
+
+  /** InnoDB cascades the number of an ENUM or SET, whose labels can differ in the child. */
+  private static boolean hasLabelColumn(TableSchema foreignKey) {
+    return foreignKey.getColumns().stream()
+        .anyMatch(column -> column.type() == ColumnType.ENUM || column.type() == ColumnType.SET);
   }
 
   private boolean hasKeyColumn(TableSchema foreignKey) {

@@ -5,6 +5,8 @@ import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.protocol.snapshot.TableCursor;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;

@@ -9,6 +9,8 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.protocol.snapshot.TableCursor;
 import java.lang.ref.SoftReference;
 import java.sql.Connection;
 import java.sql.SQLException;

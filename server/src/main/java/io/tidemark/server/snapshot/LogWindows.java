@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Bounds the state that a query saw by two log positions, and reads the changes in such a window.
@@ -34,6 +36,18 @@ final class LogWindows {
 
   /** A DDL or TRUNCATE statement; {@code sql} is empty for TRUNCATE. */
   record SchemaChange(long position, String sql, List<TableName> tables) {
+    /** Returns false only if the columns of the primary key certainly keep their values. */
+    boolean mayReplaceKey(List<String> keyNames) {
+      return Stream.of("DROP", "CHANGE", "MODIFY", "RENAME").anyMatch(this::containsWord)
+          && (containsWord("PRIMARY") || keyNames.stream().anyMatch(this::containsWord));
+    }
+
+    private boolean containsWord(String word) {
+      // Quoting and case folding can give such a name another spelling.
+      return !word.matches("\\w+")
+          || Pattern.compile("(?i)(?<![a-z_])" + word + "(?!\\w)").matcher(sql).find();
+    }
+
     boolean affectsTable(TableName table) {
       return tables.contains(table) || tables.contains(new TableName(table.database(), ""));
     }

@@ -1,6 +1,7 @@
 package io.tidemark.server.snapshot;
 
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.snapshot.ScanState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

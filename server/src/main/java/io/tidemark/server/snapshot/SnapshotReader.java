@@ -1,6 +1,7 @@
 package io.tidemark.server.snapshot;
 
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.server.stream.Delivery;
 import io.tidemark.server.stream.EncodedBatch;
 import io.tidemark.server.stream.EventFilter;

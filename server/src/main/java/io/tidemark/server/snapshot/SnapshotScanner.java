@@ -5,12 +5,15 @@ import io.tidemark.mysql.query.SchemaChangedException;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.protocol.snapshot.TableCursor;
 import io.tidemark.server.snapshot.LogWindows.SchemaChange;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,8 @@ final class SnapshotScanner {
   private final KeyedTableScanner keyedScanner;
   private final KeylessTableScanner keylessScanner;
   private final Map<TableName, Long> lastDdlPositions = new HashMap<>();
+  private final List<SchemaChange> currentTableChanges = new ArrayList<>();
+  private final long selectionHash;
   private long lastDdlSearchPosition;
   private ScanState state;
   private boolean isEstimated;
@@ -45,6 +50,7 @@ final class SnapshotScanner {
   SnapshotScanner(
       LogWindows windows,
       Predicate<TableName> tableFilter,
+      long selectionHash,
       ScanState state,
       long deliveredPosition,
       long keylessRangeBytes) {
@@ -53,6 +59,7 @@ final class SnapshotScanner {
     this.keyedScanner = new KeyedTableScanner(windows);
     this.keylessScanner = new KeylessTableScanner(windows, keylessRangeBytes);
     this.state = state;
+    this.selectionHash = selectionHash;
     this.position = deliveredPosition;
     this.lastDdlSearchPosition = state.startPosition();
   }
@@ -62,6 +69,7 @@ final class SnapshotScanner {
     long lowPosition = windows.awaitLowerBound(position);
     RowChunk chunk;
     try {
+      applySelection(connection);
       TableCursor cursor = state.current();
       boolean isInKeylessTable =
           cursor != null
@@ -116,7 +124,26 @@ final class SnapshotScanner {
     return chunk;
   }
 
+  /** A cursor that is resumed with other tables can have passed some that it never delivered. */
+  private void applySelection(Connection connection) throws SQLException {
+    if (state.current() != null && !tableFilter.test(state.current().table())) {
+      state = state.completeTable();
+    }
+    if (state.hasOtherSelection(selectionHash)) {
+      state =
+          state.addRescanTables(
+              TableReader.listTables(connection).stream()
+                  .filter(tableFilter)
+                  .filter(table -> table.compareTo(state.highestTable()) <= 0)
+                  .toList());
+    }
+    state = state.withSelection(selectionHash);
+  }
+
   private void applySchemaChange(SchemaChange statement) {
+    if (state.current() != null && statement.affectsTable(state.current().table())) {
+      currentTableChanges.add(statement);
+    }
     cachedTables = null;
     cachedDescription = null;
     if (statement.tables().size() > 1 && ROW_MOVE_KEYWORD.matcher(statement.sql()).find()) {
@@ -136,6 +163,7 @@ final class SnapshotScanner {
       isEstimated = true;
     }
     return state.rescanTables().stream()
+        .filter(tableFilter)
         .filter(table -> table.compareTo(state.highestTable()) <= 0)
         .findFirst()
         .orElse(tables.higher(state.highestTable()));
@@ -155,6 +183,14 @@ final class SnapshotScanner {
       return new RowChunk(position, position, List.of(), startState, startState.completeTable());
     }
     if (description.getSchema().hasPrimaryKey()) {
+      List<String> keyNames = description.getSchema().getPrimaryKeyNames();
+      if (currentTableChanges.stream().anyMatch(statement -> statement.mayReplaceKey(keyNames))) {
+        startState =
+            state.withCurrent(TableCursor.createAtStart(table, TableCursor.NO_PRIMARY_KEY));
+        // Stored now, because a conflict discards the chunk.
+        state = state.current() == null ? state : startState;
+      }
+      currentTableChanges.clear();
       return keyedScanner.scanChunk(connection, description, startState, position);
     }
     checkNoRowDelivered(table);
@@ -165,7 +201,8 @@ final class SnapshotScanner {
   /** Refuses a table without a primary key if the subscriber may already have some of its rows. */
   private void checkNoRowDelivered(TableName table) {
     if (state.rescanTables().contains(table)) {
-      throw KeylessTableScanner.createRefusal(table, "was renamed during the snapshot");
+      throw KeylessTableScanner.createRefusal(
+          table, "was renamed during the snapshot, or the snapshot was resumed with other tables");
     }
     for (SchemaChange statement : windows.readSchemaChanges(lastDdlSearchPosition, position)) {
       statement.tables().forEach(name -> lastDdlPositions.put(name, statement.position()));

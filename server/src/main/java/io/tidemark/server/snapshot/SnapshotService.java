@@ -14,6 +14,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.query.QueryPools;
@@ -133,6 +134,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
         new SnapshotScanner(
             new LogWindows(log, watermarks),
             tableFilter,
+            ScanState.hashSelection(request.tables()),
             state,
             startToken.position(),
             settings.keylessRangeBytes());

@@ -7,6 +7,7 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJsonWriter;
+import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.server.stream.EncodedBatch.EventHeader;
@@ -111,7 +112,8 @@ public final class BatchEncoder {
             endOffset,
             event.table(),
             event.schema(),
-            EventScope.of(event)));
+            EventScope.of(event),
+            EncodedBatch.Cascade.of(event, format)));
   }
 
   int getByteCount() {
@@ -155,16 +157,16 @@ public final class BatchEncoder {
   }
 
   private void addJson(ChangeEvent event) throws IOException {
-    boolean int64AsString = format == EventFormat.JSON_INT64_AS_STRING;
+    Int64Format int64Format = format.getInt64Format();
     if (countValueBytes(event) >= LARGE_EVENT_BYTES) {
       var counter = new CountingOutputStream();
-      try (var countingWriter = new EventJsonWriter(counter, int64AsString)) {
+      try (var countingWriter = new EventJsonWriter(counter, int64Format)) {
         countingWriter.writeEvent(event, null);
       }
       reserveBytes(counter.getByteCount());
     }
     if (jsonWriter == null) {
-      jsonWriter = new EventJsonWriter(new ByteBufOutputStream(buffer), int64AsString);
+      jsonWriter = new EventJsonWriter(new ByteBufOutputStream(buffer), int64Format);
     }
     jsonWriter.writeEvent(event, null);
   }

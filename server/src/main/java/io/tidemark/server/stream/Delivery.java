@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ public final class Delivery {
 
   private final List<EncodedBatch> batches = new ArrayList<>();
   private final List<TableSchema> schemas = new ArrayList<>();
+  private final List<TableName> parentTables = new ArrayList<>();
   // The first index and the exclusive end index of each element of batches.
   private int[] bounds = new int[32];
   private int byteCount;
@@ -58,6 +60,11 @@ public final class Delivery {
   /** Returns the distinct schemas to which the events refer. */
   public List<TableSchema> getSchemas() {
     return schemas;
+  }
+
+  /** Returns the parent table of each determined cascade, in order. */
+  public List<TableName> getParentTables() {
+    return parentTables;
   }
 
   public int getByteCount() {
@@ -145,10 +152,10 @@ public final class Delivery {
     int endIndex = batch.findIndexAfter(limitToken);
     int rangeStart = batch.findIndexAfter(afterToken);
     for (int index = rangeStart; index < endIndex; index++) {
-      if (!filter.accepts(batch.getTable(index), batch.getScope(index))) {
-        addRange(batch, rangeStart, index);
+      if (endRangeUnlessShared(batch, rangeStart, index, filter)) {
         rangeStart = index + 1;
-      } else if (index + 1 < endIndex
+      }
+      if (index + 1 < endIndex
           && batch.getOffset(index + 1) - batch.getOffset(rangeStart) >= maxBytes - byteCount) {
         addRange(batch, rangeStart, index + 1);
         return batch.getToken(index);
@@ -162,8 +169,7 @@ public final class Delivery {
   public void addAccepted(EncodedBatch batch, EventFilter filter) {
     int rangeStart = 0;
     for (int index = 0; index < batch.getEventCount(); index++) {
-      if (!filter.accepts(batch.getTable(index), batch.getScope(index))) {
-        addRange(batch, rangeStart, index);
+      if (endRangeUnlessShared(batch, rangeStart, index, filter)) {
         rangeStart = index + 1;
       }
     }
@@ -189,6 +195,10 @@ public final class Delivery {
       if (schema != null) {
         addSchema(schema);
       }
+      EncodedBatch.Cascade cascade = batch.getCascade(index);
+      if (cascade != null) {
+        parentTables.add(cascade.parentTable());
+      }
     }
   }
 
@@ -208,10 +218,30 @@ public final class Delivery {
   public void clear() {
     batches.clear();
     schemas.clear();
+    parentTables.clear();
     byteCount = 0;
     eventCount = 0;
     snapshot = null;
     hasMore = false;
+  }
+
+  /**
+   * Returns false if the subscriber gets event {@code index} as it is encoded. Otherwise appends
+   * the range before it, and the event without its values if only those are withheld.
+   */
+  private boolean endRangeUnlessShared(
+      EncodedBatch batch, int rangeStart, int index, EventFilter filter) {
+    boolean isAccepted = filter.accepts(batch.getTable(index), batch.getScope(index));
+    EncodedBatch.Cascade cascade = batch.getCascade(index);
+    if (isAccepted
+        && (cascade == null || filter.accepts(cascade.parentTable(), EventScope.CASCADED_VALUES))) {
+      return false;
+    }
+    addRange(batch, rangeStart, index);
+    if (isAccepted && cascade != null) {
+      addRange(cascade.encodeUndetermined(), 0, 1);
+    }
+    return true;
   }
 
   private void addSchema(TableSchema schema) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class EncodedBatch {
   private static final int BATCH_OVERHEAD_BYTES = 128;
   private static final int EVENT_OVERHEAD_BYTES = 48;
+  private static final int CASCADE_OVERHEAD_BYTES = 128;
 
   /** The metadata of one event; {@code endOffset} is the exclusive end of its bytes. */
   record EventHeader(
@@ -29,12 +30,33 @@ public final class EncodedBatch {
       int endOffset,
       TableName table,
       @Nullable TableSchema schema,
-      EventScope scope) {}
+      EventScope scope,
+      @Nullable Cascade cascade) {}
+
+  /** A determined cascade's parent, and its form for subscribers that may not read that table. */
+  record Cascade(TableName parentTable, ChangeEvent undeterminedEvent, EventFormat format) {
+    /** Only an API key for all tables may read it. A gateway's upstream can omit the parent. */
+    private static final TableName UNKNOWN_PARENT = new TableName("", "");
+
+    static @Nullable Cascade of(ChangeEvent event, EventFormat format) {
+      return event.isDeterminedCascade()
+          ? new Cascade(
+              Objects.requireNonNullElse(event.parentTable(), UNKNOWN_PARENT),
+              event.toUndeterminedCascade(),
+              format)
+          : null;
+    }
+
+    EncodedBatch encodeUndetermined() {
+      return BatchEncoder.encode(List.of(undeterminedEvent), undeterminedEvent.token(), format);
+    }
+  }
 
   private final byte[] data;
   private final @Nullable LargeEvent largeEvent;
   private final EventHeader[] headers;
   private final Token endToken;
+  private final int cascadeCount;
 
   EncodedBatch(
       byte[] data, @Nullable LargeEvent largeEvent, EventHeader[] headers, Token endToken) {
@@ -42,6 +64,11 @@ public final class EncodedBatch {
     this.largeEvent = largeEvent;
     this.headers = headers;
     this.endToken = endToken;
+    int count = 0;
+    for (EventHeader header : headers) {
+      count += header.cascade() == null ? 0 : 1;
+    }
+    this.cascadeCount = count;
   }
 
   public int getEventCount() {
@@ -57,6 +84,7 @@ public final class EncodedBatch {
   public long getRetainedBytes() {
     return BATCH_OVERHEAD_BYTES
         + (long) EVENT_OVERHEAD_BYTES * headers.length
+        + (long) CASCADE_OVERHEAD_BYTES * cascadeCount
         + data.length
         + (largeEvent == null ? 0 : largeEvent.getByteCount());
   }
@@ -89,12 +117,14 @@ public final class EncodedBatch {
     int arrayEndIndex = getArrayEndIndex(toIndex);
     for (int index = fromIndex; index < arrayEndIndex; index++) {
       TableSchema schema = getSchema(index);
-      events.add(
+      ChangeEvent event =
           EventCodec.readEvent(
               input,
               endToken.historyId(),
               endToken.shard(),
-              fingerprint -> Objects.requireNonNull(schema)));
+              fingerprint -> Objects.requireNonNull(schema));
+      Cascade cascade = getCascade(index);
+      events.add(cascade == null ? event : event.withParentTable(cascade.parentTable()));
     }
     if (arrayEndIndex < toIndex) {
       events.add(getLargeEvent().getEvent());
@@ -131,6 +161,10 @@ public final class EncodedBatch {
   Token getToken(int index) {
     EventHeader header = headers[index];
     return new Token(endToken.historyId(), endToken.shard(), header.position(), header.index());
+  }
+
+  @Nullable Cascade getCascade(int index) {
+    return headers[index].cascade();
   }
 
   EventScope getScope(int index) {

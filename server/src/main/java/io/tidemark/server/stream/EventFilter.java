@@ -49,6 +49,8 @@ public interface EventFilter {
     return (table, scope) ->
         table.table().isEmpty()
             ? databases.contains(table.database()) && permitted.accepts(table, scope)
-            : tables.contains(table) || wholeDatabases.contains(table.database());
+            : scope == EventScope.CASCADED_VALUES
+                ? principal.canRead(table)
+                : tables.contains(table) || wholeDatabases.contains(table.database());
   }
 }

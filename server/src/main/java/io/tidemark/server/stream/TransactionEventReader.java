@@ -6,6 +6,7 @@ import io.tidemark.mysql.decode.RowTooLargeException;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
@@ -117,16 +118,21 @@ final class TransactionEventReader implements AutoCloseable {
               .formatted(nextIndex, transactionInfo.eventCount()));
     }
     boolean hasRow = change.before() != null || change.after() != null;
-    return new ChangeEvent(
-        takeToken(),
-        change.operation(),
-        change.table(),
-        hasRow ? change.schema() : null,
-        change.key(),
-        change.before(),
-        change.after(),
-        change.ddl(),
-        transactionInfo);
+    var event =
+        new ChangeEvent(
+            takeToken(),
+            change.operation(),
+            change.table(),
+            hasRow ? change.schema() : null,
+            change.key(),
+            change.before(),
+            change.after(),
+            change.ddl(),
+            transactionInfo,
+            change.exactParent());
+    return change.operation() == Operation.CASCADE && change.exactParent() == null
+        ? event.toUndeterminedCascade()
+        : event;
   }
 
   Token getEndToken() {

@@ -10,6 +10,7 @@ import io.tidemark.mysql.query.TableReader;
 import io.tidemark.mysql.testing.TestMysqlServer;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.Genesis;
 import io.tidemark.server.log.LogSettings;
@@ -65,6 +66,6 @@ class SnapshotScannerIT {
   }
 
   private static SnapshotScanner createScanner(LogWindows windows, ScanState state) {
-    return new SnapshotScanner(windows, table -> true, state, 0, 1 << 20);
+    return new SnapshotScanner(windows, table -> true, 0, state, 0, 1 << 20);
   }
 }

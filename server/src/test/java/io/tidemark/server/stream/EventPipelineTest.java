@@ -398,7 +398,7 @@ class EventPipelineTest {
 
     private void checkLine(Token token, String line) {
       Insert insert = takeExpected(token).insert();
-      String idFormat = request.format() == EventFormat.JSON ? "%d" : "\"%d\"";
+      String idFormat = request.format() != EventFormat.JSON_INT64_AS_STRING ? "%d" : "\"%d\"";
       assertThat(line)
           .startsWith("{\"token\":\"" + token)
           .contains(

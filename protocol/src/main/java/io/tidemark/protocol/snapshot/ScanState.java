@@ -1,4 +1,6 @@
-package io.tidemark.server.snapshot;
+package io.tidemark.protocol.snapshot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.SnapshotCursor;
@@ -14,12 +16,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of a snapshot's scan, which its cursor carries. Tables are scanned in name order,
  * after any tables that must be scanned again. Immutable and thread-safe.
  *
+ * @param selectionHash identifies the subscribed tables, or is {@link #UNKNOWN_SELECTION}
  * @param startPosition the log position at which the snapshot started
  * @param minEndPosition the last position whose event can replace a row that the scan dropped
  * @param rowCount the rows delivered so far
@@ -28,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param rescanTables tables whose rows were moved by DDL, so the subscriber may have only some
  * @param current the table in progress, or null between two tables
  */
-record ScanState(
+public record ScanState(
+    long selectionHash,
     long startPosition,
     long minEndPosition,
     long rowCount,
@@ -37,28 +42,61 @@ record ScanState(
     List<TableName> rescanTables,
     @Nullable TableCursor current) {
   private static final int FORMAT_VERSION = 1;
+  private static final long UNKNOWN_SELECTION = 0;
   private static final TableName BEFORE_ALL_TABLES = new TableName("", "");
 
-  static ScanState createInitial(long startPosition) {
-    return new ScanState(startPosition, startPosition, 0, 0, BEFORE_ALL_TABLES, List.of(), null);
+  public static ScanState createInitial(long startPosition) {
+    return new ScanState(
+        UNKNOWN_SELECTION, startPosition, startPosition, 0, 0, BEFORE_ALL_TABLES, List.of(), null);
   }
 
-  boolean isInitial() {
+  public boolean isInitial() {
     return highestTable.equals(BEFORE_ALL_TABLES) && current == null;
   }
 
   /** Returns whether the subscriber has received every row of {@code table}. */
-  boolean isComplete(TableName table) {
+  public boolean isComplete(TableName table) {
     return table.compareTo(highestTable) <= 0 && !isCurrent(table) && !rescanTables.contains(table);
   }
 
-  ScanState withEstimate(long value) {
+  public ScanState withSelection(long hash) {
     return new ScanState(
-        startPosition, minEndPosition, rowCount, value, highestTable, rescanTables, current);
+        hash,
+        startPosition,
+        minEndPosition,
+        rowCount,
+        estimatedRowCount,
+        highestTable,
+        rescanTables,
+        current);
   }
 
-  ScanState extendEndPosition(long position) {
+  /** Returns whether the scan so far was of another set of tables than {@code hash} identifies. */
+  public boolean hasOtherSelection(long hash) {
+    return selectionHash != UNKNOWN_SELECTION && selectionHash != hash;
+  }
+
+  /** Returns the nonzero hash of a subscription's {@code tables}. */
+  public static long hashSelection(Collection<TableName> tables) {
+    return UUID.nameUUIDFromBytes(new TreeSet<>(tables).toString().getBytes(UTF_8))
+        .getMostSignificantBits();
+  }
+
+  public ScanState withEstimate(long value) {
     return new ScanState(
+        selectionHash,
+        startPosition,
+        minEndPosition,
+        rowCount,
+        value,
+        highestTable,
+        rescanTables,
+        current);
+  }
+
+  public ScanState extendEndPosition(long position) {
+    return new ScanState(
+        selectionHash,
         startPosition,
         Math.max(minEndPosition, position),
         rowCount,
@@ -68,10 +106,11 @@ record ScanState(
         current);
   }
 
-  ScanState withCurrent(TableCursor cursor) {
+  public ScanState withCurrent(TableCursor cursor) {
     TableName table = cursor.table();
     boolean isInNameOrder = table.compareTo(highestTable) > 0;
     return new ScanState(
+        selectionHash,
         startPosition,
         minEndPosition,
         rowCount,
@@ -82,15 +121,23 @@ record ScanState(
   }
 
   /** Returns the state after the last row of the current table. */
-  ScanState completeTable() {
+  public ScanState completeTable() {
     List<TableName> remaining = rescanTables.stream().filter(table -> !isCurrent(table)).toList();
     return new ScanState(
-        startPosition, minEndPosition, rowCount, estimatedRowCount, highestTable, remaining, null);
+        selectionHash,
+        startPosition,
+        minEndPosition,
+        rowCount,
+        estimatedRowCount,
+        highestTable,
+        remaining,
+        null);
   }
 
   /** Moves by {@code rowDelta} rows of the current chunk, to just after {@code lastKey}. */
-  ScanState moveByRows(int rowDelta, @Nullable Key lastKey) {
+  public ScanState moveByRows(int rowDelta, @Nullable Key lastKey) {
     return new ScanState(
+        selectionHash,
         startPosition,
         minEndPosition,
         rowCount + rowDelta,
@@ -101,13 +148,19 @@ record ScanState(
   }
 
   /** Returns the state after a statement that moved rows between {@code tables}. */
-  ScanState applyRowMove(Collection<TableName> tables) {
+  public ScanState applyRowMove(Collection<TableName> tables) {
     if (tables.stream().allMatch(this::isComplete) || tables.stream().allMatch(this::isUnstarted)) {
       return this;
     }
+    return addRescanTables(tables);
+  }
+
+  /** Returns the state in which {@code tables} are scanned from their start. */
+  public ScanState addRescanTables(Collection<TableName> tables) {
     SortedSet<TableName> merged = new TreeSet<>(rescanTables);
     merged.addAll(tables);
     return new ScanState(
+        selectionHash,
         startPosition,
         minEndPosition,
         rowCount,
@@ -117,7 +170,7 @@ record ScanState(
         tables.stream().anyMatch(this::isCurrent) ? null : current);
   }
 
-  SnapshotProgress toProgress(Token logToken) {
+  public SnapshotProgress toProgress(Token logToken) {
     RowWriter writer = new RowWriter();
     writer.writeLong(FORMAT_VERSION);
     writer.writeLong(startPosition);
@@ -130,13 +183,14 @@ record ScanState(
     if (current != null) {
       writer.writeLong(rescanTables.indexOf(current.table()));
       current.writeTo(writer);
+      writer.writeLong(selectionHash); // Optional: readers ignore what follows the table cursor.
     }
     return new SnapshotProgress(
         new SnapshotCursor(logToken, writer.toByteArray()), rowCount, estimatedRowCount);
   }
 
   /** Returns the state from which a scan continues after {@code cursor}. */
-  static ScanState resumeFrom(SnapshotCursor cursor) {
+  public static ScanState resumeFrom(SnapshotCursor cursor) {
     ScanState state = fromCursor(cursor);
     TableCursor current = state.current;
     if (current == null) {
@@ -150,7 +204,7 @@ record ScanState(
   }
 
   /** Decodes the state of {@code cursor}, or throws {@link ErrorCode#INVALID_TOKEN}. */
-  static ScanState fromCursor(SnapshotCursor cursor) {
+  public static ScanState fromCursor(SnapshotCursor cursor) {
     if (cursor.getScanState().length == 0) {
       return createInitial(cursor.getLogToken().position());
     }
@@ -171,7 +225,9 @@ record ScanState(
         int index = reader.readInt();
         current = TableCursor.readFrom(reader, index < 0 ? highestTable : rescanTables.get(index));
       }
+      long selectionHash = reader.hasNext() ? TableCursor.readLong(reader) : UNKNOWN_SELECTION;
       return new ScanState(
+          selectionHash,
           startPosition,
           minEndPosition,
           rowCount,

@@ -1,4 +1,4 @@
-package io.tidemark.server.snapshot;
+package io.tidemark.protocol.snapshot;
 
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.RowWriter;
@@ -16,35 +16,36 @@ import org.jspecify.annotations.Nullable;
  * @param deliveredCount the delivered rows of the range; negative while the moved rows that precede
  *     it in a chunk are delivered
  * @param lastKey the key of the last delivered row
- * @param movesPosition the rows of all {@link KeyMoves} through this position have been delivered
+ * @param movesPosition the rows of all cascades into the key through this position have been
+ *     delivered
  */
-record TableCursor(
+public record TableCursor(
     TableName table,
     long orderFingerprint,
     @Nullable Key rangeStart,
     long deliveredCount,
     @Nullable Key lastKey,
     long movesPosition) {
-  static final long NO_PRIMARY_KEY = 0;
+  public static final long NO_PRIMARY_KEY = 0;
 
-  static TableCursor createAtStart(TableName table, long orderFingerprint) {
+  public static TableCursor createAtStart(TableName table, long orderFingerprint) {
     return new TableCursor(table, orderFingerprint, null, 0, null, 0);
   }
 
-  boolean isAtStart() {
+  public boolean isAtStart() {
     return rangeStart == null && deliveredCount == 0;
   }
 
-  TableCursor moveToRange(@Nullable Key newRangeStart) {
+  public TableCursor moveToRange(@Nullable Key newRangeStart) {
     return new TableCursor(table, orderFingerprint, newRangeStart, 0, null, movesPosition);
   }
 
-  TableCursor moveByRows(long rowDelta, @Nullable Key newLastKey) {
+  public TableCursor moveByRows(long rowDelta, @Nullable Key newLastKey) {
     return new TableCursor(
         table, orderFingerprint, rangeStart, deliveredCount + rowDelta, newLastKey, movesPosition);
   }
 
-  TableCursor withMovesPosition(long position) {
+  public TableCursor withMovesPosition(long position) {
     return new TableCursor(table, orderFingerprint, rangeStart, deliveredCount, lastKey, position);
   }
 

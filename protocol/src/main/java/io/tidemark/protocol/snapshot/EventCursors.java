@@ -1,10 +1,13 @@
-package io.tidemark.server.snapshot;
+package io.tidemark.protocol.snapshot;
 
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.Token;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -16,10 +19,30 @@ public final class EventCursors {
   private final Token endToken;
   private final ScanState endState;
 
+  /** Creates the cursors of {@code events}, which {@code endCursor} follows. */
   public EventCursors(List<ChangeEvent> events, SnapshotCursor endCursor) {
     this.events = events;
     this.endToken = endCursor.getLogToken();
     this.endState = ScanState.fromCursor(endCursor);
+  }
+
+  /** Returns {@code batch} with a cursor in each token, if it is part of a snapshot. */
+  public static EventBatch attachCursors(EventBatch batch) {
+    SnapshotProgress snapshot = batch.snapshot();
+    if (snapshot == null) {
+      return batch;
+    }
+    var cursors = new EventCursors(batch.events(), snapshot.cursor());
+    List<ChangeEvent> events = new ArrayList<>(batch.events().size());
+    for (ChangeEvent event : batch.events()) {
+      events.add(
+          event.withToken(
+              event.token().withCursor(cursors.getProgressAfter(events.size()).cursor())));
+    }
+    return new EventBatch(
+        Collections.unmodifiableList(events),
+        batch.resumeToken().withCursor(snapshot.cursor()),
+        snapshot);
   }
 
   /** Returns the progress just after the event at {@code index}. */
