@@ -136,8 +136,7 @@ public final class InMemoryClient extends TidemarkClient {
       }
       return CompletableFuture.completedFuture(request.get());
     } catch (IllegalArgumentException e) {
-      return CompletableFuture.failedFuture(
-          TidemarkException.of(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e));
+      return CompletableFuture.failedFuture(TidemarkException.ofInvalidArgument(e));
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }

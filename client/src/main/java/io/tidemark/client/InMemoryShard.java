@@ -5,10 +5,12 @@ import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -82,7 +84,8 @@ final class InMemoryShard {
                         Key.fromValues(columns, names.stream().map(row::getObject).toList())))
             .toList();
     if (matches.size() > 1) {
-      throw schema.createKeyMismatchError(names, "several rows match " + key);
+      throw TidemarkException.ofInvalidArgument(
+          new KeyMismatchException(schema, names, "several rows match " + key));
     }
     return matches.isEmpty() ? null : matches.get(0);
   }

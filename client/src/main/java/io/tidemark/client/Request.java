@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
@@ -67,11 +69,11 @@ interface Request<T> {
               frame, connection, connection.selectHistory(token), connection.getNodeId());
       if (!result.schema().matchesPrimaryKey(request.keyColumns())
           && !connection.getServerCapabilities().hasCapability(Capability.KEY_COLUMNS)) {
-        throw result
-            .schema()
-            .createKeyMismatchError(
+        throw TidemarkException.ofInvalidArgument(
+            new KeyMismatchException(
+                result.schema(),
                 request.keyColumns(),
-                "the version of " + result.nodeId() + " ignores column names");
+                "the version of " + result.nodeId() + " ignores column names"));
       }
       List<Key> keys = request.keys();
       if (result.rows().size() != keys.size() || result.token().position() < token.position()) {

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.protocol.row.KeyMismatchException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,14 @@ public class TidemarkException extends RuntimeException {
     return code.isRetryable()
         ? new RetryableException(code, message, cause)
         : new TidemarkException(code, message, cause);
+  }
+
+  /** Returns the failure of a request with an invalid key or other argument. */
+  public static TidemarkException ofInvalidArgument(IllegalArgumentException cause) {
+    return of(
+        cause instanceof KeyMismatchException ? ErrorCode.KEY_MISMATCH : ErrorCode.INVALID_REQUEST,
+        String.valueOf(cause.getMessage()),
+        cause);
   }
 
   /** Returns the failure of a future without the {@link CompletionException} that may wrap it. */

@@ -6,12 +6,14 @@ import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.json.ReadResultJson;
 import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.io.IOException;
@@ -75,11 +77,15 @@ public final class ReadCommand extends BaseCommand {
   private static Key parseKey(String text, TableSchema schema) {
     List<Column> keyColumns = schema.getPrimaryKeyColumns();
     boolean isBareValue = keyColumns.size() == 1 && !text.stripLeading().startsWith("{");
-    return RowJson.parseKey(
-        isBareValue
-            ? Json.MAPPER.createObjectNode().put(keyColumns.get(0).name(), text).toString()
-            : text,
-        schema);
+    try {
+      return RowJson.parseKey(
+          isBareValue
+              ? Json.MAPPER.createObjectNode().put(keyColumns.get(0).name(), text).toString()
+              : text,
+          schema);
+    } catch (KeyMismatchException e) {
+      throw TidemarkException.ofInvalidArgument(e);
+    }
   }
 
   private String formatResult(ReadResult result) throws IOException {

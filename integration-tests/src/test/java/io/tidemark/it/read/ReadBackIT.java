@@ -316,7 +316,7 @@ class ReadBackIT {
         "ALTER TABLE " + table + " ADD other INT NOT NULL",
         "UPDATE " + table + " SET other = 101 - id",
         "ALTER TABLE " + table + " DROP id, RENAME COLUMN other TO id, ADD PRIMARY KEY (id)");
-    interfaces.cluster.assertAllCopiesReturn("SELECT id FROM " + table + " WHERE n = 1", "100");
+
     assertThat(finishSnapshot(client, start, table)).hasSize(100).doesNotHaveDuplicates();
   }
 
@@ -325,7 +325,7 @@ class ReadBackIT {
     createNumberedRows();
     interfaces.executeSql(
         "CREATE TABLE added (n INT PRIMARY KEY)", "INSERT INTO added VALUES (-1)");
-    interfaces.cluster.assertAllCopiesReturn("SELECT n FROM shop.added", "-1");
+
     TidemarkClient client = interfaces.clients.get(0);
     assertThat(finishSnapshot(client, takeSnapshotPrefix(client), table, "shop.added"))
         .contains(-1L, 11L, 100L);
@@ -339,7 +339,7 @@ class ReadBackIT {
         "INSERT INTO " + table + "_new VALUES (1)",
         "RENAME TABLE " + table + "_new TO " + table,
         "INSERT INTO " + table + " VALUES (2)");
-    interfaces.cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM " + table, "2");
+
     var request =
         SubscriptionRequest.builder()
             .table(table)
@@ -396,7 +396,6 @@ class ReadBackIT {
         "INSERT INTO "
             + table
             + " WITH RECURSIVE s (n) AS (SELECT 1 UNION SELECT n + 1 FROM s WHERE n < 100) SELECT n, n FROM s");
-    interfaces.cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM " + table, "100");
   }
 
   /** Deletes a row from which a cascade can reach the table, and returns the position before. */

@@ -43,11 +43,22 @@ final class ReadInterfaces implements AutoCloseable {
     cluster.executeSql(0, "CREATE DATABASE shop");
   }
 
-  /** Runs {@code statements} in the database {@code shop}, and returns a token that covers them. */
+  /**
+   * Runs {@code statements} in the database {@code shop}, and returns their token once all copies
+   * show it.
+   */
   Token executeSql(String... statements) throws Exception {
     cluster.executeSql(
         0, Stream.concat(Stream.of("USE shop"), Stream.of(statements)).toArray(String[]::new));
-    return cluster.getCommitToken(clients.get(0), 0);
+    Token token = cluster.getCommitToken(clients.get(0), 0);
+    for (String node : List.of("s0-a", "s0-b", "s0-c")) {
+      cluster.waitUntil(
+          node + " shows the write",
+          () ->
+              cluster.postJson(node, "/v1/wait", "{\"token\": \"" + token + "\"}").statusCode()
+                  == 200);
+    }
+    return token;
   }
 
   /** Returns the first {@code count} events of {@code table} that have {@code operation}. */

@@ -8,6 +8,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableSchema;
@@ -116,8 +117,11 @@ final class KeyLookup {
           "JOIN " + schema.getTable().toSql() + " AS t");
     } catch (SQLException e) {
       if (e.getErrorCode() == MysqlErrorNumbers.ER_QUERY_TIMEOUT) {
-        throw schema.createKeyMismatchError(
-            keyNames, "the search exceeded " + FORMER_KEY_TIMEOUT_MS + " ms; index these columns");
+        throw TidemarkException.ofInvalidArgument(
+            new KeyMismatchException(
+                schema,
+                keyNames,
+                "the search exceeded " + FORMER_KEY_TIMEOUT_MS + " ms; index these columns"));
       }
       throw e;
     }
@@ -138,7 +142,8 @@ final class KeyLookup {
         Row row = readRow(result);
         Key key = keys.get(result.getInt(selectList.getColumnCount() + 1));
         if (hasExactValues(row, key) && rowsByKey.put(key, row) != null) {
-          throw schema.createKeyMismatchError(keyNames, "several rows match " + key);
+          throw TidemarkException.ofInvalidArgument(
+              new KeyMismatchException(schema, keyNames, "several rows match " + key));
         }
       }
     }

@@ -1,7 +1,5 @@
 package io.tidemark.protocol.row;
 
-import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.TidemarkException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -126,7 +124,7 @@ public final class TableSchema {
    * Returns the columns of a key with these {@link Key#getColumnNames}. They can be those of an
    * earlier primary key that has since been reordered, extended or shortened.
    *
-   * @throws TidemarkException with {@link ErrorCode#KEY_MISMATCH} for any other columns
+   * @throws KeyMismatchException for any other columns
    */
   public List<Column> resolveKeyColumns(List<String> columnNames) {
     if (matchesPrimaryKey(columnNames)) {
@@ -138,17 +136,9 @@ public final class TableSchema {
         || indexes.contains(-1)
         || indexes.size() < columnNames.size()
         || !(indexes.containsAll(primaryKeyIndexes) || primaryKeyIndexes.containsAll(indexes))) {
-      throw createKeyMismatchError(columnNames, "they identify no row");
+      throw new KeyMismatchException(this, columnNames, "they identify no row");
     }
     return indexes.stream().map(columns::get).toList();
-  }
-
-  /** Returns the error for a key of {@code columnNames} that does not fit this schema. */
-  public TidemarkException createKeyMismatchError(List<String> columnNames, String reason) {
-    return TidemarkException.of(
-        ErrorCode.KEY_MISMATCH,
-        "cannot read %s, whose primary key is %s, by the columns %s: %s"
-            .formatted(table, primaryKeyNames, columnNames, reason));
   }
 
   /** Returns the first 64 bits of the SHA-256 hash of {@link #toByteArray}. */
@@ -163,7 +153,7 @@ public final class TableSchema {
    *
    * @throws IllegalArgumentException if the table has no primary key, or {@code key} is malformed,
    *     contains NULL or does not match the key columns in number or type
-   * @throws TidemarkException with {@link ErrorCode#KEY_MISMATCH} instead, if {@code key} has names
+   * @throws KeyMismatchException instead, if {@code key} has names
    */
   public Key normalizeKey(Key key) {
     List<String> names = key.getColumnNames();
@@ -174,7 +164,7 @@ public final class TableSchema {
       Key ordered = Objects.requireNonNullElse(key.reorderColumns(primaryKeyNames), key);
       return normalizeValues(ordered);
     } catch (IllegalArgumentException e) {
-      throw createKeyMismatchError(names, String.valueOf(e.getMessage()));
+      throw new KeyMismatchException(this, names, String.valueOf(e.getMessage()));
     }
   }
 

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -88,7 +88,7 @@ class RowJsonTest {
     assertRejected("{}", "expected the fields [id, hash]");
     assertRejected("{\"id\": 7, \"id\": 8}", "field 'id' is repeated");
     assertThatThrownBy(() -> RowJson.parseKey("{\"note\": \"\"}", SCHEMA))
-        .isInstanceOf(TidemarkException.class)
+        .isInstanceOf(KeyMismatchException.class)
         .hasMessageContaining("primary key is [id, hash]");
     assertRejected("{\"id\": [7]}", "must be a number or a string");
     assertRejected("{\"id\": 7, \"hash\": \"*\"}", "not valid base64");

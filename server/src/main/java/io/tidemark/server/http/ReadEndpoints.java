@@ -5,12 +5,14 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.client.VisiblePosition;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.json.ReadResultJson;
 import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.ReadRequest;
@@ -173,6 +175,8 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
         keys.add(RowJson.readKey(parser, schema));
       }
       return ReadRequest.of(schema.getTable(), keys).keys();
+    } catch (KeyMismatchException e) {
+      throw TidemarkException.ofInvalidArgument(e);
     } catch (IOException | IllegalArgumentException e) {
       throw ApiRequest.createInvalidError("keys[" + keys.size() + "]: " + e.getMessage());
     }

@@ -1,6 +1,5 @@
 package io.tidemark.server.read;
 
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableSchema;
@@ -22,7 +21,7 @@ final class KeyLists {
       }
       return normalized.equals(keys) ? keys : normalized;
     } catch (IllegalArgumentException e) {
-      throw TidemarkException.of(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e);
+      throw TidemarkException.ofInvalidArgument(e);
     }
   }
 }
