@@ -5,6 +5,7 @@ import io.tidemark.cli.support.CommandException;
 import io.tidemark.mysql.adoption.Adoption;
 import io.tidemark.mysql.adoption.AdoptionOptions;
 import io.tidemark.mysql.adoption.Findings;
+import io.tidemark.mysql.compare.UnsafePrograms;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlInstallation;
@@ -99,6 +100,10 @@ public final class AdoptCommand extends BaseCommand {
         checkDataDirectory(seed, existingDirectory, findings);
       }
       findings.getChanges().forEach(change -> printResult("Change: " + change));
+      try (Connection connection = source.openConnection()) {
+        UnsafePrograms.listWarnings(connection)
+            .forEach(warning -> printResult("Warning: " + warning));
+      }
       List<String> obstacles = findings.getObstacles();
       obstacles.forEach(this::printResult);
       if (!obstacles.isEmpty()) {

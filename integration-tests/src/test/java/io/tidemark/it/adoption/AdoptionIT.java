@@ -74,6 +74,7 @@ class AdoptionIT {
         "SET GLOBAL character_set_server = utf8mb4, GLOBAL time_zone = '+02:00'",
         "CREATE DATABASE shop",
         "CREATE TABLE shop.orders (id INT AUTO_INCREMENT PRIMARY KEY) ENGINE = MyISAM",
+        "CREATE FUNCTION shop.undo() RETURNS INT NO SQL BEGIN ROLLBACK TO s; RETURN 1; END",
         "CREATE TABLE shop.visits (created TIMESTAMP, day DATE AS (DATE(created)) STORED)",
         "CREATE USER replicator, clerk IDENTIFIED BY 'clerk-password'",
         "GRANT REPLICATION SLAVE ON *.* TO replicator",
@@ -112,7 +113,7 @@ class AdoptionIT {
             "ALTER TABLE `shop`.`orders` ENGINE = InnoDB",
             "REVOKE REPLICATION SLAVE ON *.* FROM `replicator`@`%`",
             "REVOKE OPTIMIZE_LOCAL_TABLE ON *.* FROM `maintenance`@`%`",
-            "column `day` of shop.visits converts a TIMESTAMP",
+            "Warning: function shop.undo runs ROLLBACK TO",
             "INSTALL PLUGIN clone",
             "default_time_zone: '+02:00'",
             "pattern `sh%`",
@@ -145,7 +146,6 @@ class AdoptionIT {
   void failedAdoptionLeavesTheSourceWritable() throws Exception {
     source.execute(
         "ALTER TABLE shop.orders ENGINE = InnoDB",
-        "ALTER TABLE shop.visits MODIFY created DATETIME",
         "INSTALL PLUGIN clone SONAME 'mysql_clone.so'",
         "SET GLOBAL time_zone = '+00:00'",
         "REVOKE ALL ON `sh%`.* FROM clerk",
