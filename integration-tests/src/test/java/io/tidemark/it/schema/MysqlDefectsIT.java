@@ -98,6 +98,8 @@ class MysqlDefectsIT {
         .isLessThanOrEqualTo(primary.term() + (sqlCase.findValue("Crash").isPresent() ? 1 : 0));
     repairUndecidedTables(sqlCase);
     shard.waitUntilEqual();
+    assertThat(shard.runCommand("check").stdout().contains("warning: trigger " + sqlCase))
+        .isEqualTo(sqlCase.getDatabase().startsWith("trigger_"));
     for (NodeStatus node : cluster.getStatuses()) {
       for (Map.Entry<String, List<String>> query : sqlCase.getExpectedRowsByQuery().entrySet()) {
         assertThat(cluster.queryRows(node, sqlCase.getDatabase(), query.getKey()))

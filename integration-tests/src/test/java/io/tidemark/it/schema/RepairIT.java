@@ -1,6 +1,7 @@
 package io.tidemark.it.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.TestCluster;
@@ -280,6 +281,36 @@ class RepairIT {
     shard.repairTable("shop.orders", cluster.getReplicas(0).get(0).id());
 
     cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.orders", "20000");
+  }
+
+  @Test
+  void keepsUnloggedRowsOfAPrimaryThatFailedBeforeTheirRepair() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.orders (id INT PRIMARY KEY)",
+        "CREATE TABLE shop.items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id))");
+    String primaryId = shard.getPrimaryId();
+    try (Connection connection = shard.openNodeConnection(primaryId);
+        Statement statement = connection.createStatement()) {
+      // The table lock delays the repair until the node is killed.
+      statement.execute(
+          "SET autocommit = 0; LOCK TABLES shop.orders WRITE; INSERT INTO shop.orders VALUES (1)");
+      assertThatThrownBy(() -> statement.execute("INSERT INTO shop.orders VALUES (1)"))
+          .hasMessageContaining("Duplicate");
+      statement.execute("INSERT INTO shop.orders VALUES (2); COMMIT; SET autocommit = 1");
+      shard.damagePrimary(); // Only flushes the redo log.
+      cluster.killNode(primaryId);
+      connection.abort(Runnable::run);
+    }
+    cluster.waitForPrimary(0);
+    cluster.start();
+
+    shard.waitUntilUndecided("shop.orders");
+    shard.repairTable("shop.orders", primaryId);
+
+    shard.waitUntilEqual();
+    cluster.assertAllCopiesReturn("SELECT id FROM shop.orders", "1", "2");
+    shard.assertEventsMatchCopies(start);
   }
 
   @Test

@@ -81,7 +81,10 @@ final class CopySession implements AutoCloseable {
   private long moveSnapshot(CopyRequest.Type type, long position)
       throws SQLException, IOException, InterruptedException {
     switch (type) {
-      case CATCH_UP -> awaitVisible(position, CATCH_UP_TIMEOUT);
+      case CATCH_UP -> {
+        releaseHold(); // The previous attempt may have failed on another node.
+        awaitVisible(position, CATCH_UP_TIMEOUT);
+      }
       case HOLD -> {
         FeedGate.Hold openedHold = watermarks.getFeedGate().openHold(HOLD_TIMEOUT);
         hold = openedHold;

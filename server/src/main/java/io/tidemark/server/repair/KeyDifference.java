@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -78,21 +77,11 @@ record KeyDifference(
         .toList();
   }
 
-  /**
-   * Returns whether the primary's rows may replace the replicas'. Unless the primary is known to be
-   * right, that needs a second copy with the same rows, or that the replica loses nothing.
-   *
-   * @param overwritableNodeIds the replicas against which the primary is known to be right
-   */
-  boolean isRepairable(Set<String> overwritableNodeIds) {
-    List<String> nodeIds = listDifferingNodeIds();
-    return nodeIds.size() < rowsByReplica.size()
-        || nodeIds.stream()
-            .allMatch(
-                nodeId ->
-                    overwritableNodeIds.contains(nodeId)
-                        || subtractRows(getRows(nodeId), primaryRows, RowVersion::baseDigest)
-                            .isEmpty());
+  /** Returns whether the primary's rows may replace the replicas'. */
+  boolean isRepairable(CopyTrust trust) {
+    return trust.mayOverwrite(
+        listDifferingNodeIds(),
+        nodeId -> subtractRows(getRows(nodeId), primaryRows, RowVersion::baseDigest).isEmpty());
   }
 
   /**

@@ -80,7 +80,7 @@ final class KeyRepairer implements AutoCloseable {
    * Repairs those of {@code keys} that still differ and are {@link KeyDifference#isRepairable}. A
    * repair that {@code progress} shows to have had no effect is not repeated, nor are its events.
    */
-  Result repairKeys(List<RowKey> keys, Set<String> overwritableNodeIds, RepairProgress progress)
+  Result repairKeys(List<RowKey> keys, CopyTrust trust, RepairProgress progress)
       throws SQLException, IOException, InterruptedException {
     scratch.clearRows();
     try {
@@ -89,7 +89,7 @@ final class KeyRepairer implements AutoCloseable {
       }
       Map<Boolean, List<KeyDifference>> differences =
           lockAndCompare(keys).stream()
-              .collect(Collectors.partitioningBy(key -> key.isRepairable(overwritableNodeIds)));
+              .collect(Collectors.partitioningBy(key -> key.isRepairable(trust)));
       List<KeyDifference> repaired = new ArrayList<>(differences.getOrDefault(true, List.of()));
       boolean hasRepairableKeys = !repaired.isEmpty();
       repaired.removeIf(progress::wasRepaired);

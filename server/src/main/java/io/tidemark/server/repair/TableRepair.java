@@ -4,7 +4,6 @@ import io.tidemark.mysql.compare.RowKey;
 import io.tidemark.mysql.compare.TableLayout;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.watermark.QuarantineReason;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
@@ -40,7 +39,7 @@ final class TableRepair implements AutoCloseable {
   private final TableName table;
   private final Map<String, MarkRequest.Mark> marksByNode;
   private final RepairProgress progress;
-  private final Set<String> overwritableNodeIds = new HashSet<>();
+  private final CopyTrust trust;
   private final Set<String> markedNodeIds = new HashSet<>();
   private final Set<String> unsettledNodeIds = new HashSet<>();
   private final Set<String> undecidedNodeIds = new TreeSet<>();
@@ -68,13 +67,7 @@ final class TableRepair implements AutoCloseable {
     this.table = table;
     this.marksByNode = marksByNode;
     this.progress = progress;
-    for (String replicaId : copies.getReplicaIds()) {
-      MarkRequest.Mark mark = marksByNode.get(replicaId);
-      boolean hasKnownCause = mark != null && !mark.reasons().contains(QuarantineReason.COMPARISON);
-      if (isForced || (hasKnownCause && !marksByNode.containsKey(copies.getPrimaryId()))) {
-        overwritableNodeIds.add(replicaId);
-      }
-    }
+    trust = CopyTrust.fromMarks(copies, marksByNode, isForced);
   }
 
   void run(long minPosition) throws SQLException, IOException, InterruptedException {
@@ -120,7 +113,7 @@ final class TableRepair implements AutoCloseable {
 
   /** Returns the replicas against which the primary is known to be right. */
   Set<String> getOverwritableNodeIds() {
-    return overwritableNodeIds;
+    return trust.overwritableIds();
   }
 
   Map<String, String> getCloneReasonsByNode() {
@@ -150,16 +143,13 @@ final class TableRepair implements AutoCloseable {
       unsettledNodeIds.addAll(copies.getReplicaIds());
       cloneReasonsByNode.putIfAbsent(
           nodeId, "the " + difference.aspect() + " of " + table + " differ");
-      boolean mayBePrimaryWrong =
-          difference.canLoseData() || marksByNode.containsKey(copies.getPrimaryId());
-      boolean hasEqualReplica =
-          differences.stream().map(DefinitionComparator.Difference::nodeId).distinct().count()
-              < copies.getReplicaIds().size();
-      if (mayBePrimaryWrong && !hasEqualReplica && !overwritableNodeIds.contains(nodeId)) {
-        undecidedNodeIds.add(nodeId);
-      }
     }
-    cloneReasonsByNode.keySet().removeAll(undecidedNodeIds);
+    boolean losesNothing =
+        differences.stream().noneMatch(DefinitionComparator.Difference::canLoseData);
+    if (!trust.mayOverwrite(cloneReasonsByNode.keySet(), nodeId -> losesNothing)) {
+      undecidedNodeIds.addAll(cloneReasonsByNode.keySet());
+      cloneReasonsByNode.clear();
+    }
     return differences.isEmpty();
   }
 
@@ -190,7 +180,7 @@ final class TableRepair implements AutoCloseable {
     for (int start = 0; start < keys.size(); start += batchSize) {
       List<RowKey> batch = keys.subList(start, Math.min(keys.size(), start + batchSize));
       batch.forEach(key -> keyFingerprint += new SplittableRandom(key.hashCode()).nextLong());
-      KeyRepairer.Result result = repairer.repairKeys(batch, overwritableNodeIds, progress);
+      KeyRepairer.Result result = repairer.repairKeys(batch, trust, progress);
       shard.metrics().countRepairedKeys(result.repairedKeyCount());
       addUndecidedKeys(result, layout);
       // A writer may have moved a differing row to another key since it was listed.

@@ -34,15 +34,20 @@ class KeyDifferenceTest {
   void repairsOnlyWithASecondCopyOrWithoutLoss(
       String primary, String replicas, boolean isRepairable) {
     KeyDifference difference = createDifference(primary, replicas);
+    int replicaCount = difference.rowsByReplica().size();
 
-    assertThat(difference.isRepairable(Set.of())).isEqualTo(isRepairable);
-    assertThat(difference.isRepairable(Set.of("0", "1"))).isTrue();
+    assertThat(difference.isRepairable(createTrust(replicaCount, Set.of(), Set.of())))
+        .isEqualTo(isRepairable);
+    assertThat(difference.isRepairable(createTrust(replicaCount, Set.of("0", "1"), Set.of())))
+        .isTrue();
   }
 
   @Test
   void aKnownCauseOnOneReplicaDoesNotDecideForTheOther() {
-    assertThat(createDifference("a", "b|b").isRepairable(Set.of("0"))).isFalse();
-    assertThat(createDifference("a", "b|").isRepairable(Set.of("0"))).isTrue();
+    assertThat(createDifference("a", "b|b").isRepairable(createTrust(2, Set.of("0"), Set.of())))
+        .isFalse();
+    assertThat(createDifference("a", "b|").isRepairable(createTrust(2, Set.of("0"), Set.of())))
+        .isTrue();
   }
 
   @Test
@@ -50,6 +55,20 @@ class KeyDifferenceTest {
     assertThat(createDifference("a", "a|aa").findEventSourceId(true)).isNull();
     assertThat(createDifference("a", "aa|aa").findEventSourceId(true)).isEqualTo("0");
     assertThat(createDifference("a", "a|b").findEventSourceId(false)).isEqualTo("1");
+  }
+
+  @Test
+  void twoQuarantinedCopiesDoNotOverwriteAnExactOne() {
+    CopyTrust trust = createTrust(2, Set.of(), Set.of("0"));
+
+    assertThat(createDifference("", "a|").isRepairable(trust)).isFalse();
+    assertThat(createDifference("a", "|a").isRepairable(trust)).isFalse();
+    assertThat(createDifference("a", "a|b").isRepairable(trust)).isTrue();
+  }
+
+  private static CopyTrust createTrust(
+      int replicaCount, Set<String> overwritableIds, Set<String> protectedIds) {
+    return new CopyTrust(List.of("0", "1").subList(0, replicaCount), overwritableIds, protectedIds);
   }
 
   private static KeyDifference createDifference(String primary, String replicas) {

@@ -1,0 +1,59 @@
+package io.tidemark.server.repair;
+
+import io.tidemark.server.watermark.QuarantineReason;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the marks of one table say about which copy is right. Immutable.
+ *
+ * @param overwritableIds the replicas against which the primary is known to be right
+ * @param protectedIds the replicas that are more likely right than the primary, which was a
+ *     quarantined replica itself
+ */
+record CopyTrust(List<String> replicaIds, Set<String> overwritableIds, Set<String> protectedIds) {
+  /** Derives the trust. {@code isForced} means that the operator has chosen the primary. */
+  static CopyTrust fromMarks(
+      CopyGroup copies, Map<String, MarkRequest.Mark> marksByNode, boolean isForced) {
+    MarkRequest.Mark primaryMark = marksByNode.get(copies.getPrimaryId());
+    Set<String> overwritableIds = new HashSet<>();
+    Set<String> protectedIds = new HashSet<>();
+    for (String replicaId : copies.getReplicaIds()) {
+      MarkRequest.Mark mark = marksByNode.get(replicaId);
+      boolean hasOnlyKnownCauses =
+          mark != null && !mark.reasons().contains(QuarantineReason.COMPARISON);
+      if (isForced || (hasOnlyKnownCauses && primaryMark == null)) {
+        overwritableIds.add(replicaId);
+      } else if (!getKnownCauses(mark).containsAll(getKnownCauses(primaryMark))) {
+        protectedIds.add(replicaId);
+      }
+    }
+    return new CopyTrust(copies.getReplicaIds(), overwritableIds, protectedIds);
+  }
+
+  /**
+   * Returns whether the primary's state may replace that of {@code differingIds}. Unless the
+   * primary is known to be right, that needs a second copy with its state, or that no replica loses
+   * anything.
+   */
+  boolean mayOverwrite(Collection<String> differingIds, Predicate<String> losesNothing) {
+    // Two copies that missed the same change agree, so their agreement proves nothing.
+    if (!Collections.disjoint(differingIds, protectedIds)) {
+      return false;
+    }
+    return !differingIds.containsAll(replicaIds)
+        || differingIds.stream().allMatch(losesNothing.or(overwritableIds::contains));
+  }
+
+  private static List<QuarantineReason> getKnownCauses(MarkRequest.@Nullable Mark mark) {
+    return mark == null
+        ? List.of()
+        : mark.reasons().stream().filter(reason -> reason != QuarantineReason.COMPARISON).toList();
+  }
+}
