@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class Counters {
   static final String STATEMENTS = "statements";
   static final String LOST_CONNECTIONS = "lost connections";
+  static final String OPERATOR_REPAIRS = "tables repaired by an operator";
 
   private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
 

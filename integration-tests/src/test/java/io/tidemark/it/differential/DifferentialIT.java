@@ -28,6 +28,7 @@ class DifferentialIT {
         run.runRound(seed);
         LOGGER.info("Seed {} ended after {} statements", seed, counters.get(Counters.STATEMENTS));
       }
+      run.countFallbacks();
       LOGGER.info("{} violations in\n{}", run.getViolations().size(), counters);
 
       assertThat(run.getViolations()).isEmpty();

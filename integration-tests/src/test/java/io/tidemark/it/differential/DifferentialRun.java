@@ -5,6 +5,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -20,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.slf4j.Logger;
@@ -34,6 +36,11 @@ final class DifferentialRun implements AutoCloseable {
   private static final int SCHEMAS_PER_ROUND = 6;
   private static final int PHASES_PER_ROUND = 5;
   private static final int STATEMENTS_PER_SESSION = 60;
+
+  private static final Pattern FALLBACK_MESSAGE =
+      Pattern.compile(
+          "Quarantined .*?: [^:\\n]*|Repaired \\d+ keys|Restarting replication|needs a clone"
+              + "|Promoting a copy that may lack acknowledged changes");
 
   private interface Check {
     void run(SchemaChecker checker) throws Exception;
@@ -82,18 +89,23 @@ final class DifferentialRun implements AutoCloseable {
 
   private void runPhaseWithoutFault() throws Exception {
     NodeStatus primary = cluster.waitForPrimary(0);
-    long lostCount = counters.get(Counters.LOST_CONNECTIONS);
+    long disruptionCount = countDisruptions();
     awaitAll(startSessions());
     compareViews();
     NodeStatus laterPrimary = cluster.waitForPrimary(0);
     if (!laterPrimary.term().equals(primary.term())
         || !laterPrimary.mysqlPid().equals(primary.mysqlPid())
-        || counters.get(Counters.LOST_CONNECTIONS) > lostCount) {
+        || countDisruptions() > disruptionCount) {
       runCheck(
           checker -> {
-            throw new AssertionError("a failover or lost connection without a fault: " + primary);
+            throw new AssertionError(
+                "a failover, lost connection or undecided key without a fault");
           });
     }
+  }
+
+  private long countDisruptions() {
+    return counters.get(Counters.LOST_CONNECTIONS) + counters.get(Counters.OPERATOR_REPAIRS);
   }
 
   private void runPhaseWithKill(Choices choices) throws Exception {
@@ -117,6 +129,10 @@ final class DifferentialRun implements AutoCloseable {
     }
     counters.increment("primaries killed");
     awaitAll(sessions);
+    // A session that ended before the kill still has its connection.
+    for (SchemaChecker checker : checkers) {
+      checker.getLoad().close();
+    }
     for (String row : cluster.queryRows(cluster.waitForPrimary(0), "XA RECOVER")) {
       cluster.executeSql(0, "XA COMMIT '" + row.substring(row.lastIndexOf(' ') + 1) + "'");
       counters.increment("XA transactions committed after a failover");
@@ -170,6 +186,7 @@ final class DifferentialRun implements AutoCloseable {
         "all copies have applied the log and have no quarantined table",
         () -> {
           List<NodeStatus> nodes = cluster.getStatuses();
+          decideRepairs(nodes);
           return StatusReport.isHealthy(nodes)
               && nodes.stream().allMatch(node -> node.quarantinedTables().isEmpty())
               && nodes.stream()
@@ -178,6 +195,36 @@ final class DifferentialRun implements AutoCloseable {
                       .count()
                   == 1;
         });
+  }
+
+  /** Chooses the primary's rows where a killed primary had rows that MySQL did not log. */
+  private void decideRepairs(List<NodeStatus> nodes) throws IOException, InterruptedException {
+    for (NodeStatus node : nodes) {
+      for (String table :
+          node.comparison() == null ? List.<String>of() : node.comparison().undecidedTables()) {
+        LOGGER.info("Repairing {} from {}", table, node.id());
+        cluster
+            .runCommand("repair", "--shard=0", "--table", table, "--from", node.id())
+            .assertSuccess();
+        counters.increment(Counters.OPERATOR_REPAIRS);
+      }
+    }
+  }
+
+  /** Counts how often each fallback ran, from the nodes' logs. */
+  void countFallbacks() throws IOException, InterruptedException {
+    for (NodeStatus node : cluster.getStatuses()) {
+      FALLBACK_MESSAGE
+          .matcher(Files.readString(cluster.getLogFile(node.id())))
+          .results()
+          .map(
+              match ->
+                  match
+                      .group()
+                      .replaceAll(" \\[.*] at position \\d+", "")
+                      .replaceAll("(?<!error )\\b\\d+\\b", "N"))
+          .forEach(message -> counters.increment("logged: " + message));
+    }
   }
 
   private void runCheck(Check check) throws Exception {
