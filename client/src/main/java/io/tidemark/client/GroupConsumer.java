@@ -2,8 +2,8 @@ package io.tidemark.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.task.GuardedScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -157,7 +157,8 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   private static ScheduledThreadPoolExecutor createExecutor(String name, int threadCount) {
-    return new ScheduledThreadPoolExecutor(
-        threadCount, new DefaultThreadFactory(name, true), new ThreadPoolExecutor.DiscardPolicy());
+    var executor = new GuardedScheduler(name, threadCount);
+    executor.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+    return executor;
   }
 }

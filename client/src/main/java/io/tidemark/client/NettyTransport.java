@@ -2,6 +2,8 @@ package io.tidemark.client;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -13,6 +15,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
 
 /**
  * Selects epoll where it is available, and NIO otherwise. Shared with the server; not part of the
@@ -26,7 +29,13 @@ public final class NettyTransport {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
+        return new GuardedEventLoop(this, executor, handlerFactory);
+      }
+    };
   }
 
   /** Returns the type of outbound channels. */

@@ -15,6 +15,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.ReadRequest;
@@ -202,7 +203,7 @@ final class NetworkClient extends TidemarkClient {
     if (!closed.get()) {
       scheduleTick();
       clock.advanceTime(System.nanoTime());
-      routers.forEach(Router::onTick);
+      TaskGuard.forEachGuarded(routers, Router::onTick);
     }
   }
 

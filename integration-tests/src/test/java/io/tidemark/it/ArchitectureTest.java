@@ -6,6 +6,8 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaCall;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -59,6 +61,30 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("com.alipay..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void threadsAndTimersRunUnderTaskGuard() {
+    String unguardedCalls =
+        String.join(
+            "|",
+            "java.lang.Thread.<init>.*",
+            "java.util.(Timer|concurrent.ScheduledThreadPoolExecutor).<init>.*",
+            "java.util.concurrent.Executors.new\\w*Scheduled.*",
+            "io.netty.*(EventLoop|EventExecutor)(Group)?.<init>.*",
+            ".*scheduleAtFixedRate.*");
+
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.tidemark.server..", "io.tidemark.client..", "io.tidemark.mysql..")
+        .and()
+        .haveNameNotMatching(".*\\.(NettyTransport.*|GuardedEventLoop)")
+        .should()
+        .callCodeUnitWhere(
+            DescribedPredicate.<JavaCall<?>>describe(
+                unguardedCalls, call -> call.getTarget().getFullName().matches(unguardedCalls)))
+        .because("TaskGuard.createThread, GuardedScheduler and NettyTransport handle failures")
         .check(CLASSES);
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.mysql.control;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidemark.protocol.task.TaskGuard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -40,9 +41,15 @@ final class BinlogWriteback {
 
   /** Starts a thread that follows both logs of a server while {@code isServerAlive} holds. */
   static void startThread(Path dataDirectory, BooleanSupplier isServerAlive) {
-    Thread thread = new Thread(() -> followLogs(dataDirectory, isServerAlive), "binlog-writeback");
-    thread.setDaemon(true);
-    thread.start();
+    Runnable followTask = () -> followLogs(dataDirectory, isServerAlive);
+    Runnable restartLoop =
+        () -> {
+          while (isServerAlive.getAsBoolean()) {
+            TaskGuard.runGuarded(followTask);
+            LockSupport.parkNanos(MAX_POLL_INTERVAL_NS);
+          }
+        };
+    TaskGuard.createThread("binlog-writeback", restartLoop).start();
   }
 
   private static void followLogs(Path dataDirectory, BooleanSupplier isServerAlive) {

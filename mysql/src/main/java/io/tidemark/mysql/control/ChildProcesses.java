@@ -1,5 +1,6 @@
 package io.tidemark.mysql.control;
 
+import io.tidemark.protocol.task.TaskGuard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +13,7 @@ import java.util.concurrent.Future;
 public final class ChildProcesses {
   /** The parent-death signal fires when the forking thread ends, so this thread never does. */
   private static final ExecutorService LAUNCHER =
-      Executors.newSingleThreadExecutor(
-          task -> {
-            Thread thread = new Thread(task, "process-launcher");
-            thread.setDaemon(true);
-            return thread;
-          });
+      Executors.newSingleThreadExecutor(task -> TaskGuard.createThread("process-launcher", task));
 
   /** A shell command after which only SIGKILL, of the usual stop signals, ends the shell. */
   static final String IGNORE_STOP_SIGNALS = "trap '' HUP INT QUIT TERM";

@@ -1,6 +1,7 @@
 package io.tidemark.mysql.protocol;
 
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.protocol.task.TaskGuard;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -79,7 +80,8 @@ public final class FeedServer implements AutoCloseable {
         oldest.close();
       }
       handshakingSockets.add(socket);
-      startThread("feed-handshake", () -> runHandshake(socket, sessionHandler));
+      startThread(
+          "feed-handshake", TaskGuard.guardTask(() -> runHandshake(socket, sessionHandler)));
     }
   }
 
@@ -94,8 +96,6 @@ public final class FeedServer implements AutoCloseable {
   }
 
   private static void startThread(String name, Runnable task) {
-    Thread thread = new Thread(task, name);
-    thread.setDaemon(true);
-    thread.start();
+    TaskGuard.createThread(name, task).start();
   }
 }

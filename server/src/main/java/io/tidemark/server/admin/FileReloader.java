@@ -2,12 +2,11 @@ package io.tidemark.server.admin;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -29,8 +28,7 @@ public final class FileReloader implements AutoCloseable {
   }
 
   private final NodeTls tls;
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("config-reloader", true));
+  private final ScheduledExecutorService executor = new GuardedScheduler("config-reloader", 1);
   private volatile String lastProblems = "";
 
   /** Registers the metrics. Starts no thread. */

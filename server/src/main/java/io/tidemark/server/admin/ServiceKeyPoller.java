@@ -1,7 +1,7 @@
 package io.tidemark.server.admin;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
 import java.io.IOException;
@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -39,10 +38,7 @@ public final class ServiceKeyPoller implements AutoCloseable {
     this.client = new AdminClient(configs.get());
     this.apiKeys = apiKeys;
     // One thread per shard, so that an unresponsive shard delays no other.
-    this.executor =
-        Executors.newScheduledThreadPool(
-            client.getConfig().shards().size(),
-            new DefaultThreadFactory("service-key-poller", true));
+    this.executor = new GuardedScheduler("service-key-poller", client.getConfig().shards().size());
   }
 
   /** Keeps {@code apiKeys} up to date from now on. {@code configs} must have the admin key. */

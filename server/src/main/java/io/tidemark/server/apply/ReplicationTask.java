@@ -2,6 +2,7 @@ package io.tidemark.server.apply;
 
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.PositionExpiredException;
@@ -38,8 +39,7 @@ public abstract class ReplicationTask implements AutoCloseable {
 
   protected ReplicationTask(String threadName, Runnable failureListener) {
     this.failureListener = failureListener;
-    thread = new Thread(this::runUntilFailure, threadName);
-    thread.setDaemon(true);
+    thread = TaskGuard.createThread(threadName, this::runUntilFailure);
   }
 
   /**

@@ -114,8 +114,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof IOException || cause instanceof DecoderException) {
       LOGGER.debug("Connection from {} failed: {}", channel.remoteAddress(), cause.toString());
-      isClosed = true;
-      channel.close();
+      abortConnection();
     } else {
       closeWithError(cause);
     }
@@ -143,6 +142,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     }
     flushOutput();
     return true;
+  }
+
+  @Override
+  public void abortConnection() {
+    isClosed = true;
+    channel.close();
   }
 
   /** Writes one EVENTS frame and returns its length. */
@@ -341,7 +346,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   private void closeWithError(Throwable cause) {
     sendFailure(Frames.CONNECTION_ID, cause);
     flushOutput();
-    isClosed = true;
-    channel.close();
+    abortConnection();
   }
 }

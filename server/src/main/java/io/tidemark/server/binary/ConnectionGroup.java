@@ -5,6 +5,7 @@ import io.netty.util.collection.IntObjectMap;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.read.ReadDispatcher;
 import io.tidemark.server.read.ShardReader;
@@ -14,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The connections of one I/O thread, with the thread's read dispatchers. It sends live events to
@@ -154,19 +156,26 @@ final class ConnectionGroup {
   private void flushConnections() {
     isFlushScheduled = false;
     for (int count = unflushedConnections.size(); count > 0; count--) {
-      unflushedConnections.remove().flushOutput();
+      TaskGuard.applyGuarded(
+          unflushedConnections.remove(),
+          ClientConnection::flushOutput,
+          ClientConnection::abortConnection);
     }
   }
 
   /** Runs on the thread that changed the role. */
   private void announceRole() {
-    executeTask(() -> connections.forEach(ClientConnection::announceRole));
+    executeTask(() -> forEachConnection(ClientConnection::announceRole));
     requestRound();
+  }
+
+  private void forEachConnection(Consumer<ClientConnection> action) {
+    TaskGuard.forEachGuarded(connections, action, ClientConnection::abortConnection);
   }
 
   private void maintainConnections() {
     long nowNs = System.nanoTime();
-    connections.forEach(connection -> connection.runMaintenance(nowNs));
+    forEachConnection(connection -> connection.runMaintenance(nowNs));
     requestRound(); // Polls the idle subscriptions for heartbeats.
     if (hasAbandonedReads) {
       hasAbandonedReads = false;

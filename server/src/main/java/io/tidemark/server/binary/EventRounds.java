@@ -1,5 +1,6 @@
 package io.tidemark.server.binary;
 
+import io.tidemark.protocol.task.TaskGuard;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.concurrent.Executor;
@@ -16,6 +17,9 @@ final class EventRounds {
   interface Receiver {
     /** Sends the events that are ready, and returns whether there were any. */
     boolean sendEvents();
+
+    /** Closes the connection after an unexpected failure, which may have left a partial frame. */
+    void abortConnection();
   }
 
   /**
@@ -32,7 +36,7 @@ final class EventRounds {
   private final LongSupplier eventAgeUs;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
   private final Runnable startTask = this::startRound;
-  private final Runnable sliceTask = this::sendSlice;
+  private final Runnable sliceTask = this::runSlice;
   private volatile boolean hasNewEvents;
   private Iterator<? extends Receiver> remainingReceivers = Collections.emptyIterator();
   private long roundStartTimeNs;
@@ -83,25 +87,43 @@ final class EventRounds {
     roundStartTimeNs = clockNs.getAsLong();
     roundFlushCount = 0;
     roundSliceCount = 0;
-    sendSlice();
+    runSlice();
   }
 
-  private void sendSlice() {
+  private void runSlice() {
+    long delayNs = 0;
+    try {
+      delayNs = sendSlice();
+    } finally {
+      scheduler.accept(remainingReceivers.hasNext() ? sliceTask : startTask, delayNs);
+    }
+  }
+
+  /** Returns the delay in nanoseconds until the next slice or round. */
+  private long sendSlice() {
     long startTimeNs = clockNs.getAsLong();
     meanEventAgeUs += (eventAgeUs.getAsLong() - meanEventAgeUs) / ++roundSliceCount;
     int flushCount = 0;
     while (flushCount < FLUSHES_PER_SLICE && remainingReceivers.hasNext()) {
-      flushCount += remainingReceivers.next().sendEvents() ? 1 : 0;
+      flushCount += sendEvents(remainingReceivers.next()) ? 1 : 0;
     }
     long endTimeNs = clockNs.getAsLong();
     pacer.recordFlushes(flushCount, endTimeNs - startTimeNs);
     roundFlushCount += flushCount;
     if (remainingReceivers.hasNext()) {
-      scheduler.accept(sliceTask, 0);
-    } else {
-      long intervalNs = pacer.finishRound(roundFlushCount, (long) meanEventAgeUs);
-      long elapsedNs = endTimeNs - roundStartTimeNs;
-      scheduler.accept(startTask, Math.max(0, intervalNs - elapsedNs));
+      return 0;
+    }
+    long intervalNs = pacer.finishRound(roundFlushCount, (long) meanEventAgeUs);
+    return Math.max(0, intervalNs - (endTimeNs - roundStartTimeNs));
+  }
+
+  private static boolean sendEvents(Receiver receiver) {
+    try {
+      return receiver.sendEvents();
+    } catch (RuntimeException | Error e) {
+      TaskGuard.reportFailure(e);
+      receiver.abortConnection();
+      return false;
     }
   }
 }

@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.EventLoops;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.admin.FileReloader;
+import io.tidemark.server.admin.ProcessMetrics;
 import io.tidemark.server.admin.ServiceKeyPoller;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
@@ -34,7 +35,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -58,13 +58,12 @@ public final class Gateway implements AutoCloseable {
   private final @Nullable NodeTls tls;
   private final ServingState servingState = new ServingState();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
-  private final ScheduledExecutorService scheduler =
-      Executors.newSingleThreadScheduledExecutor(
-          new DefaultThreadFactory("tidemark-gateway", true));
+  private final ScheduledExecutorService scheduler = new GuardedScheduler("tidemark-gateway", 1);
 
   private Gateway(ApiKeys apiKeys, @Nullable NodeTls tls) {
     this.apiKeys = apiKeys;
     this.tls = tls;
+    ProcessMetrics.register(registry);
   }
 
   /**

@@ -95,14 +95,14 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
             while ((batch = subscription.pollBatch()) != null) {
               applyBatch(batch);
             }
-          } catch (RuntimeException e) {
+          } catch (RuntimeException | Error e) {
             subscription.close();
             restartUpstream(client, e);
           }
         });
   }
 
-  private void restartUpstream(TidemarkClient client, RuntimeException failure) {
+  private void restartUpstream(TidemarkClient client, Throwable failure) {
     if (scheduler.isShutdown()) {
       return;
     }

@@ -2,6 +2,7 @@ package io.tidemark.server.http;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.stream.EventSource;
 import io.tidemark.server.stream.Subscription;
 import java.util.List;
@@ -70,7 +71,7 @@ final class StreamScheduler {
       return;
     }
     isRoundScheduled.set(false);
-    senders.forEach(StreamSender::sendIfIdle);
+    TaskGuard.forEachGuarded(senders, StreamSender::sendIfIdle, StreamSender::abortConnection);
     long endNs = System.nanoTime();
     nextRoundTimeNs = endNs + Math.min(MAX_PAUSE_NS, PAUSE_FACTOR * (endNs - startNs));
   }

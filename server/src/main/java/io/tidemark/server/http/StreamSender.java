@@ -89,10 +89,9 @@ final class StreamSender {
       pollStream(stream);
     } catch (RuntimeException e) {
       handleFailure(e);
-    } catch (OutOfMemoryError e) {
-      // Direct memory ran out, possibly in the middle of a line.
-      close();
-      channel.close();
+    } catch (Error e) {
+      // Direct memory may have run out in the middle of a line.
+      abortConnection();
       throw e;
     }
     if (output.sendPending() && state == State.FAILED) {
@@ -103,6 +102,11 @@ final class StreamSender {
     } else if (state == State.FAILED && findAccessError() != null) {
       channel.close();
     }
+  }
+
+  void abortConnection() {
+    channel.close();
+    close();
   }
 
   void close() {

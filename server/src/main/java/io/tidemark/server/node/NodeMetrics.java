@@ -4,11 +4,9 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
-import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
-import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
-import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.admin.ProcessMetrics;
 import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
@@ -61,9 +59,7 @@ final class NodeMetrics {
             "tidemark.mysql.cpu", node, source -> readCpuSeconds(source.mysql().getPid()))
         .baseUnit("seconds")
         .register(registry);
-    new JvmMemoryMetrics().bindTo(registry);
-    new UptimeMetrics().bindTo(registry);
-    new FileDescriptorMetrics().bindTo(registry);
+    ProcessMetrics.register(registry);
     new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
     JvmGcMetrics gcMetrics = new JvmGcMetrics();
     gcMetrics.bindTo(registry);

@@ -1,7 +1,6 @@
 package io.tidemark.server.read;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -12,6 +11,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.FairLimit;
@@ -24,7 +24,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -58,8 +57,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
   private final LocalCopy copy;
   private final SqlRowLoader loader;
   private final ShardReader reader;
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tidemark-read", true));
+  private final ScheduledExecutorService executor = new GuardedScheduler("tidemark-read", 1);
   private final ReadDispatcher dispatcher;
 
   /** Creates the read path. MySQL need not be running. */

@@ -7,6 +7,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.CacheFill;
 import io.tidemark.server.cache.RowCache;
@@ -123,7 +124,12 @@ public final class QueryScheduler {
   /** Starts the queries that may run now. Call it periodically while a request waits. */
   void startBatches() {
     for (List<Query> batch = takeBatch(); batch != null; batch = takeBatch()) {
-      startBatch(batch);
+      try {
+        startBatch(batch);
+      } catch (RuntimeException | Error e) {
+        abortBatch(batch, e);
+        releaseSlot();
+      }
     }
   }
 
@@ -150,24 +156,52 @@ public final class QueryScheduler {
     loadRows(fill)
         .whenComplete(
             (rows, failure) -> {
-              boolean isSameServer =
-                  failure == null ? cache.completeFill(fill, rows) : cache.abandonFill(fill);
-              if (!isSameServer || !isCoveredBy(batch, fill)) {
-                failBatch(batch, createRestartError());
-              } else if (failure != null) {
-                failBatch(batch, convertFailure(failure));
-              } else {
-                removeQueries(batch);
-                for (Query query : batch) {
-                  RowSet selected = selectRows(rows, query.request.keys(), indexesByKey);
-                  query.callbacks.forEach(callback -> callback.onLoaded(selected, null));
-                }
+              try {
+                completeBatch(batch, fill, indexesByKey, rows, failure);
+              } catch (RuntimeException | Error e) {
+                abortBatch(batch, e);
               }
-              synchronized (this) {
-                runningCount--;
-              }
+              releaseSlot();
               startBatches();
             });
+  }
+
+  private void completeBatch(
+      List<Query> batch,
+      CacheFill fill,
+      Map<Key, Integer> indexesByKey,
+      RowSet rows,
+      @Nullable Throwable failure) {
+    boolean isSameServer =
+        failure == null ? cache.completeFill(fill, rows) : cache.abandonFill(fill);
+    if (!isSameServer || !isCoveredBy(batch, fill)) {
+      failBatch(batch, createRestartError());
+    } else if (failure != null) {
+      failBatch(batch, convertFailure(failure));
+    } else {
+      List<RowSet> results =
+          batch.stream()
+              .map(query -> selectRows(rows, query.request.keys(), indexesByKey))
+              .toList();
+      removeQueries(batch);
+      for (int index = 0; index < batch.size(); index++) {
+        runCallbacks(batch.get(index), results.get(index), null);
+      }
+    }
+  }
+
+  private void abortBatch(List<Query> batch, Throwable failure) {
+    TaskGuard.reportFailure(failure);
+    failBatch(batch, convertFailure(failure));
+  }
+
+  private synchronized void releaseSlot() {
+    runningCount--;
+  }
+
+  private static void runCallbacks(
+      Query query, @Nullable RowSet rows, @Nullable TidemarkException error) {
+    TaskGuard.forEachGuarded(query.callbacks, callback -> callback.onLoaded(rows, error));
   }
 
   private CompletableFuture<RowSet> loadRows(CacheFill fill) {
@@ -197,7 +231,7 @@ public final class QueryScheduler {
     }
     removeQueries(batch);
     for (Query query : batch) {
-      query.callbacks.forEach(callback -> callback.onLoaded(null, error));
+      runCallbacks(query, null, error);
     }
   }
 

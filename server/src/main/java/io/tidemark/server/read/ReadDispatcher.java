@@ -301,6 +301,16 @@ public final class ReadDispatcher implements AutoCloseable {
 
   private void checkDeadlines() {
     isDeadlineCheckScheduled = false;
+    try {
+      expireRequests();
+    } finally {
+      if (!cacheGate.isEmpty() || !visibleGate.isEmpty() || !pendingMisses.isEmpty()) {
+        scheduleDeadlineCheck();
+      }
+    }
+  }
+
+  private void expireRequests() {
     drainReadyRequests();
     reader.scheduler.startBatches();
     try {
@@ -318,9 +328,6 @@ public final class ReadDispatcher implements AutoCloseable {
         read -> read.deadlineNs - nowNs <= 0,
         TidemarkException.of(
             ErrorCode.UNAVAILABLE, "the query for uncached rows exceeded query_timeout"));
-    if (!cacheGate.isEmpty() || !visibleGate.isEmpty() || !pendingMisses.isEmpty()) {
-      scheduleDeadlineCheck();
-    }
   }
 
   private void failAll(TidemarkException error) {

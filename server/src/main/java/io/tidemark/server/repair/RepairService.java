@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.protocol.ComparisonStatus;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.watermark.QuarantineSet;
@@ -113,8 +114,8 @@ public final class RepairService implements AutoCloseable {
     } catch (SQLException | IOException e) {
       LOGGER.debug("A comparison failed, and is retried", e);
       return RETRY_INTERVAL;
-    } catch (RuntimeException e) {
-      LOGGER.error("A comparison failed unexpectedly, and is retried", e);
+    } catch (RuntimeException | Error e) {
+      TaskGuard.reportFailure(e);
       return Duration.ofSeconds(10);
     }
   }

@@ -1,6 +1,7 @@
 package io.tidemark.server.role;
 
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermark;
 import java.time.Duration;
@@ -21,7 +22,7 @@ public final class RoleThread implements AutoCloseable {
   private final ServingState servingState;
   private final RoleMachine machine;
   private final Semaphore wakeups = new Semaphore(0);
-  private final Thread thread = new Thread(this::runMachine, "role");
+  private final Thread thread = TaskGuard.createThread("role", this::runMachine);
   private volatile boolean isClosed;
 
   public RoleThread(RoleContext context, ServingState servingState) {

@@ -4,7 +4,6 @@ import com.zaxxer.hikari.HikariDataSource;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
@@ -15,6 +14,7 @@ import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.query.QueryPools;
@@ -43,7 +43,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -103,9 +102,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     this.settings = settings;
     this.connections =
         QueryPools.create("tidemark-snapshot", mysql, settings.scanThreads(), QUERY_TIMEOUT);
-    this.executor =
-        Executors.newScheduledThreadPool(
-            settings.scanThreads(), new DefaultThreadFactory("tidemark-snapshot", true));
+    this.executor = new GuardedScheduler("tidemark-snapshot", settings.scanThreads());
     this.pacer = new BatchPacer(settings.rowsPerSecond(), PACED_ROW_BYTES, System::nanoTime);
     this.scannedRows =
         Counter.builder("tidemark.snapshot.rows")
@@ -246,7 +243,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     } catch (PositionExpiredException e) {
       result.completeExceptionally(
           TidemarkException.of(ErrorCode.POSITION_EXPIRED, String.valueOf(e.getMessage())));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       result.completeExceptionally(e);
     } finally {
       RowSizeGuard.finishQuery();

@@ -45,14 +45,14 @@ final class DecodeFailures {
   }
 
   /** Returns the error that a subscriber gets at {@code position}. */
-  TidemarkException handleFailure(RuntimeException error, long position) {
+  TidemarkException handleFailure(Throwable error, long position) {
     if (error instanceof TidemarkException refusal) {
       return refusal;
     }
     if (error instanceof PositionExpiredException) {
       return TidemarkException.of(ErrorCode.POSITION_EXPIRED, String.valueOf(error.getMessage()));
     }
-    if (error instanceof UncheckedIOException) {
+    if (error instanceof UncheckedIOException || error instanceof OutOfMemoryError) {
       return TidemarkException.of(
           ErrorCode.UNAVAILABLE, "cannot read log position " + position + ": " + error, error);
     }

@@ -1,11 +1,11 @@
 package io.tidemark.server.stream;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.log.CommittedLog;
@@ -13,7 +13,6 @@ import io.tidemark.server.log.Lineage;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -172,9 +171,7 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
 
   private static ReplayExecutor createReplayExecutor(int threadCount) {
     // ReplayCache bounds the queue.
-    var executor =
-        new ScheduledThreadPoolExecutor(
-            threadCount, new DefaultThreadFactory("tidemark-replay", true));
+    var executor = new GuardedScheduler("tidemark-replay", threadCount);
     executor.setKeepAliveTime(30, TimeUnit.SECONDS);
     executor.allowCoreThreadTimeOut(true);
     return (task, delayNs) -> executor.schedule(task, delayNs, TimeUnit.NANOSECONDS);

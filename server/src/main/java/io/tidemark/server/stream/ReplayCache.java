@@ -209,7 +209,7 @@ final class ReplayCache {
       readers.suspendDecoder(new BatchKey(batch.getEndToken(), load.key.format()), decoder);
       storeBatch(load, batch);
       load.result.complete(batch);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       synchronized (this) {
         loads.remove(load.key);
       }

@@ -20,6 +20,7 @@ import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.apply.SourceVersions;
 import io.tidemark.server.apply.VisibilityTracker;
@@ -266,7 +267,7 @@ public final class SupervisedMysql implements Database {
           changeListener.run();
         };
     operation = result;
-    new Thread(task, "mysql-operation").start();
+    TaskGuard.createThread("mysql-operation", task).start();
     return result;
   }
 

@@ -17,9 +17,18 @@ class EventRoundsTest {
   private static final class Simulation {
     private final class Connection implements EventRounds.Receiver {
       long sentPosition = position;
+      boolean isFailing;
+
+      @Override
+      public void abortConnection() {
+        connections.remove(this);
+      }
 
       @Override
       public boolean sendEvents() {
+        if (isFailing) {
+          throw new OutOfMemoryError("injected");
+        }
         if (sentPosition == position) {
           return false;
         }
@@ -75,6 +84,22 @@ class EventRoundsTest {
     }
     assertThat(simulation.nowNs / ListenerSettings.DEFAULTS.targetFlushInterval().toNanos())
         .isEqualTo(100);
+  }
+
+  @Example
+  void failedConnectionIsClosedAndTheOthersKeepReceiving() {
+    var simulation = new Simulation(20);
+    simulation.connections.get(3).isFailing = true;
+
+    for (int round = 0; round < 2; round++) {
+      simulation.publishEvent();
+      while (!simulation.tasks.isEmpty()) {
+        simulation.runTask();
+      }
+      assertThat(simulation.connections)
+          .hasSize(19)
+          .allMatch(connection -> connection.sentPosition == simulation.position);
+    }
   }
 
   @Property(tries = 200, seed = "1")

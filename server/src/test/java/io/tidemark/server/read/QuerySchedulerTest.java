@@ -106,6 +106,37 @@ class QuerySchedulerTest {
   }
 
   @Test
+  void failingCallbackAffectsNoOtherRequest() {
+    shard.reader.scheduler.submitQuery(
+        PRINCIPAL,
+        TABLE,
+        createKeys(1),
+        0,
+        (rows, error) -> {
+          throw new IllegalStateException("injected");
+        });
+    submitQuery(PRINCIPAL, 0, 1);
+    submitQuery(PRINCIPAL, 0, 2);
+
+    completeNextLoad();
+    completeNextLoad();
+
+    assertThat(results).hasSize(2);
+  }
+
+  @Test
+  void malformedResultFailsItsRequestAndReleasesTheConnection() {
+    submitQuery(PRINCIPAL, 0, 1);
+    submitQuery(PRINCIPAL, 0, 2);
+
+    shard.loads.remove().result().complete(new RowSet(SCHEMA, CachePolicy.NONE, new Row[0], 0));
+    completeNextLoad();
+
+    assertThat(errors).containsExactly(ErrorCode.UNAVAILABLE);
+    assertThat(results).hasSize(1);
+  }
+
+  @Test
   void cancelledQueryNeverRuns() {
     submitQuery(PRINCIPAL, 0, 1);
     submitQuery(PRINCIPAL, 0, 2).cancel();

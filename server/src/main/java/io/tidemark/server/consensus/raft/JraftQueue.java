@@ -6,6 +6,7 @@ import com.lmax.disruptor.RingBuffer;
 import com.lmax.disruptor.Sequence;
 import com.lmax.disruptor.SequenceBarrier;
 import com.lmax.disruptor.WaitStrategy;
+import io.tidemark.protocol.task.TaskGuard;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -63,8 +64,7 @@ final class JraftQueue<E> implements WaitStrategy {
     this.submitter = submitter;
     this.isAllowedOnEventLoop = isAllowedOnEventLoop;
     this.threadDelay = threadDelay;
-    thread = new Thread(this::runOnThread, threadName);
-    thread.setDaemon(true);
+    thread = TaskGuard.createThread(threadName, this::runOnThread);
   }
 
   /** Starts to consume, beginning with the events that are already in the ring. */

@@ -1,6 +1,6 @@
 package io.tidemark.server.consensus.raft;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.recovery.VoteStore;
@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Queue;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +44,7 @@ final class RaftSupervisor {
   private final RaftContext context;
   private final PersistentLog log;
   private final StateTracker tracker;
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("raft-supervisor", true));
+  private final ScheduledExecutorService executor = new GuardedScheduler("raft-supervisor", 1);
 
   /** The {@code visible} watermark at each of the last deletion times, oldest first. */
   private final Queue<Long> visibleSamples =
