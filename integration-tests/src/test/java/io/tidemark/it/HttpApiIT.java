@@ -94,7 +94,8 @@ class HttpApiIT {
     String body =
         "{'keys': [{'amount': 12345678901234567890.0123456789}], 'token': %s, 'table': 'shop.prices'}"
             .formatted(insertOrder(0).get("token"));
-    assertThat(sendPost(node, "/v1/read", body).body()).contains("\"n\":18446744073709551615");
+    assertThat(sendPost(node, "/v1/read?int64=number", body).body())
+        .contains("\"n\":18446744073709551615");
     assertThat(sendPost(node, "/v1/read?int64=string", body).body())
         .contains("\"n\":\"18446744073709551615\"");
     try (var stream =
@@ -171,7 +172,7 @@ class HttpApiIT {
     assertError(sendRead(node, event, "shop.absent", "{'id': 1}"), 404, "UNKNOWN_TABLE");
     assertError(
         sendRead(node, event, "mysql.user", "{'Host': '%', 'User': 'x'}"), 404, "UNKNOWN_TABLE");
-    assertError(sendRead(node, event, "shop.orders", "{'status': 1}"), 400, "INVALID_REQUEST");
+    assertError(sendRead(node, event, "shop.orders", "{'status': 1}"), 400, "KEY_MISMATCH");
     assertError(sendRead(node, event, "shop.orders", "{'id': '1 OR 1'}"), 400, "INVALID_REQUEST");
     assertError(sendRead(node, event, "shop.orders", "7"), 400, "INVALID_REQUEST");
     assertError(

@@ -100,13 +100,11 @@ class PrimaryKeyIT extends RecordingTest {
   }
 
   @Test
-  void refusesToReportAbsenceOfKeyWithSeveralEncodings() throws Exception {
+  void readsKeyWithSeveralEncodings() throws Exception {
     session.recordChanges("CREATE TABLE t (k VARCHAR(4) COLLATE cp932_bin PRIMARY KEY)");
     Change change = session.recordChanges("INSERT INTO t VALUES (x'8790')").get(0);
     assertThat(change.cachePolicy()).isEqualTo(CachePolicy.NONE);
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> readRows(change.key()))
-        .withMessageContaining("several encodings");
+    assertThat(readRows(change.key())).containsExactly(change.after());
   }
 
   @ParameterizedTest
