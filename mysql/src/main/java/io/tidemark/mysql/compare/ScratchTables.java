@@ -92,12 +92,12 @@ public final class ScratchTables implements AutoCloseable {
                 TARGET,
                 DefinitionQueries.formatText(layout.table().database()),
                 DefinitionQueries.formatText(layout.table().table())));
-    logged.execute("INSERT INTO " + KEYS + " TABLE " + STAGING);
+    logged.execute("INSERT" + formatTarget(KEYS) + formatSource(STAGING));
     if (layout.isKeyless()) {
       // An upsert cannot replace a keyless row, so the replicas first delete each copy of it.
-      logged.execute("INSERT INTO " + KEYS + " " + primaryRows);
+      logged.execute("INSERT" + formatTarget(KEYS) + primaryRows);
     }
-    logged.execute("INSERT INTO " + ROWS + " " + primaryRows);
+    logged.execute("INSERT" + formatTarget(ROWS) + primaryRows);
     if (layout.isKeyless()) {
       writeKeylessEvents(logged, missingCountsByDigest);
     } else {
@@ -156,7 +156,7 @@ public final class ScratchTables implements AutoCloseable {
             .collect(Collectors.joining(", "));
     logged.execute(
         "DELETE FROM %s WHERE (%s) NOT IN (SELECT %s FROM %s)".formatted(EVENTS, key, key, ROWS));
-    logged.execute("REPLACE INTO " + EVENTS + " TABLE " + ROWS);
+    logged.execute("REPLACE" + formatTarget(EVENTS) + formatSource(ROWS));
   }
 
   private void writeKeylessEvents(
@@ -187,7 +187,8 @@ public final class ScratchTables implements AutoCloseable {
     for (long index = 0; index < count; index++) {
       StringJoiner insert =
           pendingInsertsByTable.computeIfAbsent(
-              table, name -> new StringJoiner(", ", "INSERT IGNORE INTO " + name + " VALUES ", ""));
+              table,
+              name -> new StringJoiner(", ", "INSERT IGNORE" + formatTarget(name) + "VALUES ", ""));
       if (insert.add(tuple).length() > MAX_INSERT_LENGTH) {
         flushInserts();
       }
@@ -199,6 +200,15 @@ public final class ScratchTables implements AutoCloseable {
       connection.execute(insert.toString());
     }
     pendingInsertsByTable.clear();
+  }
+
+  /** Names the columns, because one may be invisible. */
+  private String formatTarget(String table) {
+    return " INTO " + table + " (" + TableLayout.formatNames(layout.columns()) + ") ";
+  }
+
+  private String formatSource(String table) {
+    return "SELECT " + TableLayout.formatNames(layout.columns()) + " FROM " + table;
   }
 
   private static String qualifyName(String name) {
