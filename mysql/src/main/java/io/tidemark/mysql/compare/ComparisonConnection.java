@@ -10,6 +10,8 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,10 +31,8 @@ public final class ComparisonConnection implements AutoCloseable {
         sql_select_limit = 18446744073709551615, range_optimizer_max_mem_size = 0,
         max_execution_time =
       """;
-  private static final String LOCK_WAITERS_SQL =
-      "SELECT 1 FROM information_schema.PROCESSLIST WHERE USER <> ?"
-          + " AND STATE IN ('Waiting for table metadata lock', 'Waiting for table flush')"
-          + " LIMIT 1";
+  private static final Set<String> LOCK_WAIT_STATES =
+      Set.of("Waiting for table metadata lock", "Waiting for table flush");
 
   private final MysqlEndpoint endpoint;
   private final Connection connection;
@@ -113,7 +113,11 @@ public final class ComparisonConnection implements AutoCloseable {
   public void cancelIfBlocking() {
     try (AdminSession session = new AdminSession(endpoint)) {
       Duration timeout = NETWORK_TIMEOUT_MARGIN;
-      if (!session.execute(timeout, LOCK_WAITERS_SQL, endpoint.user()).isEmpty()) {
+      Predicate<AdminSession.ResultRow> isWaiting =
+          row ->
+              LOCK_WAIT_STATES.contains(row.get("State"))
+                  && !row.get("User").equals(endpoint.user());
+      if (!session.listSessions(timeout, isWaiting).isEmpty()) {
         session.execute(timeout, "KILL QUERY " + connectionId);
       }
     } catch (SQLException e) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,15 @@ public final class AdminSession implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  /**
+   * Returns the rows of {@code SHOW PROCESSLIST} that match {@code filter}. A query of {@code
+   * information_schema.PROCESSLIST} fails while any statement has a character outside utf8mb3.
+   */
+  public List<ResultRow> listSessions(Duration timeout, Predicate<ResultRow> filter)
+      throws SQLException {
+    return execute(timeout, "SHOW PROCESSLIST").stream().filter(filter).toList();
   }
 
   /** Kills another connection, unless it has already ended. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,9 +24,10 @@ public final class ApplierMonitor {
   /** A failed checksum, an event that cannot be queued, and an oversized packet. */
   private static final Set<Integer> EVENT_ERROR_CODES = Set.of(13115, 13122, 13125);
 
-  private static final String SESSIONS =
-      "SELECT p.id AS id, p.user AS user FROM information_schema.processlist p"
-          + " LEFT JOIN information_schema.innodb_trx t ON t.trx_mysql_thread_id = p.id WHERE ";
+  private static final int ER_CANNOT_CONVERT_STRING = 3854;
+  private static final String APPLIER_USER = "system user";
+  private static final Set<String> INTERNAL_USERS =
+      Set.of(APPLIER_USER, "event_scheduler", MysqlAccounts.NODE_USER, MysqlAccounts.CLONE_USER);
 
   private final AdminSession session;
   private final Duration timeout;
@@ -70,10 +72,8 @@ public final class ApplierMonitor {
    * applier deletes a relay log, so it runs only if a replication thread is new or missing.
    */
   public Optional<StopReason> findStopReason() throws SQLException {
-    String sql =
-        "SELECT p.id AS id FROM information_schema.processlist p WHERE p.user = 'system user' ORDER BY 1";
     List<String> threadIds =
-        session.execute(timeout, sql).stream().map(row -> row.get("id")).toList();
+        listApplierSessions().stream().map(row -> row.get("Id")).sorted().toList();
     int expectedThreadCount = readWorkerCount() + 2; // With the receiver and the applier.
     if (threadIds.size() == expectedThreadCount && threadIds.equals(verifiedThreadIds)) {
       return Optional.empty();
@@ -132,9 +132,16 @@ public final class ApplierMonitor {
   }
 
   public boolean isWaitingForLock() throws SQLException {
-    String isWaiting =
-        "p.user = 'system user' AND (p.state LIKE 'Waiting for % lock' OR t.trx_state = 'LOCK WAIT')";
-    return !session.execute(timeout, SESSIONS + isWaiting).isEmpty();
+    List<ResultRow> appliers = listApplierSessions();
+    if (appliers.stream().anyMatch(row -> row.get("State").matches("Waiting for .* lock"))) {
+      return true;
+    }
+    Optional<Set<String>> waitingIds = readTransactionSessionIds("trx_state = 'LOCK WAIT'");
+    if (waitingIds.isPresent()) {
+      return appliers.stream().map(row -> row.get("Id")).anyMatch(waitingIds.get()::contains);
+    }
+    String sql = "SHOW GLOBAL STATUS LIKE 'Innodb_row_lock_current_waits'";
+    return !session.execute(timeout, sql).get(0).get("Value").equals("0");
   }
 
   /**
@@ -143,24 +150,42 @@ public final class ApplierMonitor {
    * TABLES}. MySQL names the holder only with the performance schema enabled.
    */
   public void killBlockers(Duration stallDuration) throws SQLException {
-    String users = SESSIONS + "p.user NOT IN ('system user', 'event_scheduler', ?, ?)";
-    List<ResultRow> blockers =
-        session.execute(
-            timeout,
-            users
-                + " AND t.trx_started <= CONVERT_TZ(NOW(), @@time_zone, 'SYSTEM') - INTERVAL ? SECOND",
-            MysqlAccounts.NODE_USER,
-            MysqlAccounts.CLONE_USER,
-            stallDuration.toSeconds());
-    if (blockers.isEmpty()) {
-      blockers = session.execute(timeout, users, MysqlAccounts.NODE_USER, MysqlAccounts.CLONE_USER);
-    }
-    for (ResultRow blocker : blockers) {
+    List<ResultRow> users =
+        session.listSessions(timeout, row -> !INTERNAL_USERS.contains(row.get("User")));
+    Set<String> oldIds =
+        readTransactionSessionIds(
+                "trx_started <= CONVERT_TZ(NOW(), @@time_zone, 'SYSTEM') - INTERVAL ? SECOND",
+                stallDuration.toSeconds())
+            .orElse(Set.of());
+    List<ResultRow> oldUsers =
+        users.stream().filter(row -> oldIds.contains(row.get("Id"))).toList();
+    for (ResultRow blocker : oldUsers.isEmpty() ? users : oldUsers) {
       LOGGER.warn(
           "Killing connection {} of {}: the applier waits for a lock",
-          blocker.get("id"),
-          blocker.get("user"));
-      session.killConnection(timeout, Long.parseLong(blocker.get("id")));
+          blocker.get("Id"),
+          blocker.get("User"));
+      session.killConnection(timeout, Long.parseLong(blocker.get("Id")));
+    }
+  }
+
+  private List<ResultRow> listApplierSessions() throws SQLException {
+    return session.listSessions(timeout, row -> row.get("User").equals(APPLIER_USER));
+  }
+
+  /** The result is absent while a transaction's statement has a character outside utf8mb3. */
+  private Optional<Set<String>> readTransactionSessionIds(String condition, Object... parameters)
+      throws SQLException {
+    String sql = "SELECT trx_mysql_thread_id AS id FROM information_schema.innodb_trx WHERE ";
+    try {
+      return Optional.of(
+          session.execute(timeout, sql + condition, parameters).stream()
+              .map(row -> row.get("id"))
+              .collect(Collectors.toSet()));
+    } catch (SQLException e) {
+      if (e.getErrorCode() != ER_CANNOT_CONVERT_STRING) {
+        throw e;
+      }
+      return Optional.empty();
     }
   }
 }

@@ -66,12 +66,12 @@ public final class MysqlAdmin {
    * notices their disconnection only after seconds, and a shutdown waits up to 10 s for them.
    */
   public void killPrimarySessions() throws SQLException {
-    String sql =
-        "SELECT id AS id FROM information_schema.processlist"
-            + " WHERE user = ? AND (command = 'Binlog Dump GTID' OR info = ?)";
     for (ResultRow row :
-        session.execute(TIMEOUT, sql, MysqlAccounts.NODE_USER, ShutdownWatchdog.STATEMENT)) {
-      session.killConnection(TIMEOUT, Long.parseLong(row.get("id")));
+        session.listSessions(TIMEOUT, row -> row.get("User").equals(MysqlAccounts.NODE_USER))) {
+      if (row.get("Command").equals("Binlog Dump GTID")
+          || row.get("Info").equals(ShutdownWatchdog.STATEMENT)) {
+        session.killConnection(TIMEOUT, Long.parseLong(row.get("Id")));
+      }
     }
   }
 

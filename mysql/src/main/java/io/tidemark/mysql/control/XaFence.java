@@ -23,9 +23,8 @@ record XaFence(AdminSession session, Duration timeout) {
 
   /** Waits for the sessions that offline mode has killed, which may still finish a statement. */
   void awaitKilledSessions() throws SQLException {
-    String sql = "SELECT id FROM information_schema.processlist WHERE command = 'Killed'";
     long deadlineNs = System.nanoTime() + timeout.toNanos();
-    while (!session.execute(timeout, sql).isEmpty()) {
+    while (!session.listSessions(timeout, row -> row.get("Command").equals("Killed")).isEmpty()) {
       sleepBeforeRetry(deadlineNs, "killed sessions");
     }
   }

@@ -1,6 +1,7 @@
 package io.tidemark.mysql.compare;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.testing.RandomTable;
 import io.tidemark.mysql.testing.RandomValues;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -155,6 +157,37 @@ class TableQueriesIT {
           .containsExactly(
               "function compared.stage creates or drops a temporary table",
               "trigger compared.indirect runs ROLLBACK TO");
+    }
+  }
+
+  @Test
+  void cancelsAScanOnlyIfItBlocksDdl() throws Exception {
+    server.execute("CREATE TABLE compared.t (id INT) SELECT 1 id");
+    connection.openSnapshot();
+    var scan =
+        new FutureTask<>(
+            () -> connection.querySnapshot("SELECT 1 FROM compared.t WHERE SLEEP(50)"));
+    new Thread(scan).start();
+    while (server
+        .getSession()
+        .listSessions(Duration.ZERO, row -> row.get("State").equals("User sleep"))
+        .isEmpty()) {
+      Thread.sleep(5);
+    }
+    connection.cancelIfBlocking();
+    assertThat(scan).isNotDone();
+
+    try (Connection user = server.getApplicationEndpoint().openConnection()) {
+      var ddl =
+          new FutureTask<>(
+              () -> user.createStatement().execute("ALTER TABLE compared.t ADD a INT"));
+      new Thread(ddl).start();
+      while (!scan.isDone()) {
+        Thread.sleep(50);
+        connection.cancelIfBlocking();
+      }
+      assertThatThrownBy(scan::get).hasMessageContaining("interrupted");
+      assertThat(ddl.get()).isFalse();
     }
   }
 

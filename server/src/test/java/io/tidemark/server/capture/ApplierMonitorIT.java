@@ -1,9 +1,16 @@
 package io.tidemark.server.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +42,31 @@ class ApplierMonitorIT extends ReplicationFixture {
     replica.mysql.getAdmin().stopReplica();
     replica.mysql.getAdmin().startReplica(replica.feedEndpoint);
     assertThat(monitor.findStopReason()).isEmpty();
+  }
+
+  @Test
+  void examinesSessionsWhoseStatementHasASupplementaryCharacter() throws Exception {
+    AdminSession session = replica.mysql.getSession();
+    var monitor = new ApplierMonitor(session, ReplicatedServer.TIMEOUT);
+    replica.mysql.getAdmin().setOffline(false, ReplicatedServer.TIMEOUT);
+    try (Connection connection = replica.mysql.getApplicationEndpoint().openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT");
+      FutureTask<Boolean> query = new FutureTask<>(() -> statement.execute("DO '😀', SLEEP(60)"));
+      new Thread(query).start();
+      ReplicatedServer.waitUntil(
+          () ->
+              !session
+                  .listSessions(
+                      ReplicatedServer.TIMEOUT, row -> row.get("State").equals("User sleep"))
+                  .isEmpty());
+
+      assertThat(monitor.findStopReason()).isEmpty();
+      assertThat(monitor.isWaitingForLock()).isFalse();
+      monitor.killBlockers(Duration.ZERO);
+
+      assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
+    }
   }
 
   private String readStatusQueryCount() throws SQLException {
