@@ -33,3 +33,8 @@ A rebooted machine cannot be told from one with an old disk, so two simultaneous
 - A read can be admitted before the fork and reach its position after it, so tokens are checked again after a wait.
 - A follower that has not applied the fork must not call a new token invalid. Forks keep the low 22 bits of their genesis id, and such an unknown, later id is retryable.
 - I expected released ids to need a new token prefix to sort first. They are positive, so setting the highest bit is enough.
+
+## Cost
+
+A read result has no history id, so a notice precedes the result of a token from before a fork. A released client ignores it, and gives the
+result's position the old history. That token then fails. Capping its position at the fork would avoid the error, but would let a second read go back in time.

@@ -19,3 +19,8 @@ Only the chosen ones were built; the others were rejected by reasoning.
 | Does this node still lead? | A log entry per heartbeat batch, which adds fsyncs for idle groups. A clock-based lease, which a paused machine breaks | One status poll of the peers for all requests of 10 ms |
 
 The cost of the third: a new group at `latest` waits while shard 0 is down. It then starts at its creation time, so the wait loses nothing.
+
+## Do the tests detect the faults?
+
+With the interrupt check, the backlog before a second snapshot and the quorum check removed together, `GroupConsumerTest`, the sink comparison of
+`GroupFaultIT` and the deposed leader case of `ConsumerGroupIT` all failed in one run. The removals were not run separately.
