@@ -62,7 +62,7 @@ check_removal event-gate watermark/Watermarks.java \
 check_removal read-gate read/GatedRequest.java \
   's/this.position = position;/this.position = 0;/' \
   "$simulation" 'GateIT#onlyCachedReadsUseReplicaWhoseMysqlIsPaused'
-check_removal fill-look-back read/RowCache.java \
+check_removal fill-look-back cache/RowCache.java \
   's/ && tryRecordAppliedChanges(fill)//' \
   "$simulation" RowCacheTest
 # The leader counts each append as stored by the follower as soon as it is sent.
@@ -93,7 +93,7 @@ check_removal keys-only-deletes stream/BatchEncoder.java \
   's/^  private void copyEvent.*/& if (format == EventFormat.BINARY_KEYS_ONLY \&\& event.after() == null) return;/' \
   clients:gateway-stop
 # An evicted segment is overwritten while the index still refers to it.
-check_removal eviction read/RecordRing.java \
+check_removal eviction cache/RecordRing.java \
   's/segments.set(getSlot(number - maxSegmentCount), null);/Segment old = segments.get(getSlot(number - maxSegmentCount));\
      if (old != null) old.bytes()[200] ^= 1;/' eviction:client-partition-replica
 exit "$exit_status"
