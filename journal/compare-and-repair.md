@@ -47,6 +47,11 @@ The scratch tables' DDL is not logged either, so it clears no cache.
 Keys are matched by MySQL's own equality. By bytes, a primary whose rollback cut `/docs/index.html` to `/docs` would have a row that the replicas "lack", and its
 upsert would destroy the right one. An upsert also removes rows that share a secondary unique value, so those are looked up and saved first, except for functional indexes.
 
+A wrong guess: two copies that agree are not always right. Both replicas miss the same unlogged rows, so when one was promoted, they deleted acknowledged rows
+from the returning former primary. A primary with a mark of its own now overwrites no copy that lacks that mark.
+
+Repairs run at about 1,000 keys a second on a busy machine. No step dominates: of 30 stack samples, 7 listed keys and 11 wrote scratch tables.
+
 ## Pace
 
 The first version slept 49 times each chunk's duration and read each table's layout in every pass. With 1,000 small tables on a busy machine it compared 217 of them in
