@@ -9,7 +9,7 @@ CREATE DATABASE prefix_key_rollback_after_instant_column;
 USE prefix_key_rollback_after_instant_column;
 CREATE TABLE pages (path VARCHAR(100), PRIMARY KEY (path(5)));
 INSERT INTO pages VALUES ('/docs/index.html');
-ALTER TABLE pages ADD view_count INT;
+ALTER TABLE pages ADD view_count INT, ALGORITHM = INSTANT;
 BEGIN;
 UPDATE pages SET path = UPPER(path);
 ROLLBACK;

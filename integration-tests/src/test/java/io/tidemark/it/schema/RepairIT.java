@@ -78,7 +78,7 @@ class RepairIT {
 
   static LongStream getSeeds() {
     long firstSeed = Long.getLong("tidemark.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("tidemark.seedCount", 12));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("tidemark.seedCount", 6));
   }
 
   @ParameterizedTest

@@ -111,6 +111,7 @@ class SqlCasesIT {
         verifyCopy(sqlCase, node, mirror.getTableNames());
       }
     }
+    new RepairCluster(cluster).runCommand("check").assertSuccess();
     assertThat(cluster.describeNodes()).as("no failover, restart or clone").isEqualTo(nodes);
     String quarantine = sqlCase.findValue("Quarantine").orElse("none");
     if (!quarantine.equals("allowed")) {
