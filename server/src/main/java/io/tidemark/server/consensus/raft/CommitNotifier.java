@@ -2,6 +2,7 @@ package io.tidemark.server.consensus.raft;
 
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.watermark.Watermark;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,10 +15,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class CommitNotifier {
   private static final Duration REPEAT_INTERVAL = Duration.ofMillis(100);
 
+  private record VisibleNotice(long term, long position) {}
+
   private final RaftContext context;
   private final RaftSupervisor supervisor;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
   private final Runnable listener = this::scheduleNotice;
+  private final Runnable durableListener = this::advancePrimaryVisible;
+  private volatile VisibleNotice lastNotice = new VisibleNotice(0, 0);
 
   CommitNotifier(RaftContext context, RaftSupervisor supervisor) {
     this.context = context;
@@ -26,12 +31,14 @@ final class CommitNotifier {
 
   void start() {
     context.watermarks().primaryVisible().addListener(listener);
+    context.watermarks().durable().addListener(durableListener);
     context.tracker().addListener(listener);
     context.transport().scheduleTask(listener, REPEAT_INTERVAL);
   }
 
   void stop() {
     context.watermarks().primaryVisible().removeListener(listener);
+    context.watermarks().durable().removeListener(durableListener);
   }
 
   /** Both values are facts that no failover revokes, so even a deposed leader's notice is true. */
@@ -41,7 +48,20 @@ final class CommitNotifier {
     RaftNode node = supervisor.getNode();
     if (node != null) {
       node.handleCommitNotice(committedId);
-      context.watermarks().primaryVisible().advance(fields.getLong());
+      lastNotice = new VisibleNotice(committedId.term(), fields.getLong());
+      advancePrimaryVisible();
+    }
+  }
+
+  /**
+   * A fork reuses the positions that this node lacks, so a notice covers no entry of a later term.
+   */
+  private void advancePrimaryVisible() {
+    VisibleNotice notice = lastNotice;
+    Watermark primaryVisible = context.watermarks().primaryVisible();
+    long position = Math.min(notice.position(), context.watermarks().durable().get());
+    if (position > primaryVisible.get() && context.log().getAppliedId().term() <= notice.term()) {
+      primaryVisible.advance(position);
     }
   }
 

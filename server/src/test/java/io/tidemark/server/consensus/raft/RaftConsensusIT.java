@@ -104,6 +104,21 @@ class RaftConsensusIT {
   }
 
   @Test
+  void doesNotApplyVisibilityOfLostPositionsToALaterTerm() throws Exception {
+    List<Member> survivors = group.getOthers(leader);
+    leader.watermarks.primaryVisible().advance(55);
+    group.waitUntil(
+        () -> survivors.stream().allMatch(member -> member.watermarks.emittable().get() == 50));
+    long term = leader.getState().term();
+    leader.stop();
+    waitForTermAfter(term);
+    appendTransactions(10, 500);
+    verifyCopies(survivors);
+
+    assertThat(survivors).map(member -> member.watermarks.emittable().get()).containsOnly(50L);
+  }
+
+  @Test
   void changesTermOnTransferFailedTransferAndStepDown() throws Exception {
     LogWriter oldWriter = leader.getWriter();
     assertThat(leader.getConsensus().transferLeadership(follower.config.nodeId())).isTrue();
