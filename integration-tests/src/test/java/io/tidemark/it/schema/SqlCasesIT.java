@@ -41,6 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(300)
 class SqlCasesIT {
   private static final TableName END_MARKERS = new TableName("finished", "markers");
+  private static final int KEYS_PER_READ = 500;
 
   /** The cluster with default options, unless the previous case has failed. */
   private static TestCluster sharedCluster;
@@ -181,7 +182,11 @@ class SqlCasesIT {
       TableMirror table = mirror.getTable(name);
       List<Key> keys = table.getKeys();
       List<Map<String, Object>> mirroredRows = table.getRows();
-      List<Row> rows = keys.isEmpty() ? List.of() : client.read(token, name, keys).rows();
+      List<Row> rows = new ArrayList<>();
+      for (int start = 0; start < keys.size(); start += KEYS_PER_READ) {
+        int end = Math.min(keys.size(), start + KEYS_PER_READ);
+        rows.addAll(client.read(token, name, keys.subList(start, end)).rows());
+      }
       for (int index = 0; index < keys.size(); index++) {
         assertThat(rows.get(index)).as("row %s of %s", keys.get(index), name).isNotNull();
         Map<String, Object> addedValues = TableMirror.toValueMap(rows.get(index));
