@@ -5,11 +5,11 @@ import static java.util.stream.Collectors.toUnmodifiableList;
 
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,7 @@ public final class Catalog {
   private final boolean hasLowerCaseNames;
   private final Map<TableName, List<ForeignKey>> foreignKeysByParent;
   private final Map<TableName, List<ForeignKey>> foreignKeysByChild;
-  private final Set<TableName> uncacheableTables;
+  private final Set<TableName> inexactParents;
   private final @Nullable Map<TableName, TableDefinition> definitions;
   private final List<TableReference> references;
   private final Map<TableName, Set<TableName>> neighborsByTable = new HashMap<>();
@@ -66,7 +66,8 @@ public final class Catalog {
         null,
         foreignKeys.stream()
             .map(key -> new TableReference(key.getChildTable(), key.parentTable()))
-            .toList());
+            .toList(),
+        Set.of());
   }
 
   private Catalog(
@@ -74,7 +75,8 @@ public final class Catalog {
       Collection<TableName> virtualColumnTables,
       boolean hasLowerCaseNames,
       @Nullable Map<TableName, TableDefinition> definitions,
-      List<TableReference> references) {
+      List<TableReference> references,
+      Set<TableName> inexactParents) {
     this.definitions = definitions;
     this.references = references;
     for (TableReference reference : references) {
@@ -88,10 +90,7 @@ public final class Catalog {
         foreignKeys.stream().collect(groupingBy(ForeignKey::getChildTable, toUnmodifiableList()));
     this.foreignKeysByParent =
         foreignKeys.stream().collect(groupingBy(ForeignKey::parentTable, toUnmodifiableList()));
-    this.uncacheableTables = new HashSet<>(virtualColumnTables);
-    for (ForeignKey foreignKey : foreignKeys) {
-      uncacheableTables.add(foreignKey.getChildTable());
-    }
+    this.inexactParents = Collections.unmodifiableSet(new TreeSet<>(inexactParents));
   }
 
   /**
@@ -107,7 +106,24 @@ public final class Catalog {
         virtualColumnTables,
         hasLowerCaseNames,
         new TreeMap<>(newDefinitions),
-        List.copyOf(newReferences));
+        List.copyOf(newReferences),
+        inexactParents);
+  }
+
+  /** Returns this catalog with {@code tables} as its {@link #getInexactParents}. */
+  public Catalog withInexactParents(Set<TableName> tables) {
+    return tables.equals(inexactParents)
+        ? this
+        : new Catalog(
+            foreignKeys, virtualColumnTables, hasLowerCaseNames, definitions, references, tables);
+  }
+
+  /**
+   * Returns the tables that one statement may have both rebuilt and renamed. Each server ignores
+   * the foreign keys that reference them until it restarts. Format version 1 has none.
+   */
+  public Set<TableName> getInexactParents() {
+    return inexactParents;
   }
 
   /** Returns this catalog in format version 1, which every release reads. */
@@ -155,12 +171,19 @@ public final class Catalog {
     return foreignKeysByParent.getOrDefault(parentTable, List.of());
   }
 
-  /**
-   * Returns whether row events alone determine what SELECT returns for {@code table}: it has no
-   * virtual column, and no foreign key cascade can change it.
-   */
-  public boolean isCacheable(TableName table) {
-    return !uncacheableTables.contains(table);
+  /** Returns whether a foreign key cascade can change the rows of {@code table}. */
+  public boolean isCascadeTarget(TableName table) {
+    return foreignKeysByChild.containsKey(table);
+  }
+
+  /** Returns the policy of logged rows of {@code schema}, whose table map gives {@code policy}. */
+  public CachePolicy restrictPolicy(TableSchema schema, CachePolicy policy) {
+    if (!virtualColumnTables.contains(schema.getTable())) {
+      return policy;
+    }
+    return hasTableDefinitions()
+        ? policy.withVirtualColumns(schema, getTableDefinition(schema.getTable()))
+        : CachePolicy.NONE;
   }
 
   /**
@@ -252,6 +275,7 @@ public final class Catalog {
         && hasLowerCaseNames == catalog.hasLowerCaseNames
         && Objects.equals(definitions, catalog.definitions)
         && references.equals(catalog.references)
+        && inexactParents.equals(catalog.inexactParents)
         && foreignKeys.equals(catalog.foreignKeys)
         && virtualColumnTables.equals(catalog.virtualColumnTables);
   }

@@ -6,8 +6,10 @@ import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.row.ValueReader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The binary form of a {@link Catalog}. Version 2 is the form of version 1 as one value, and then
@@ -18,6 +20,7 @@ final class CatalogCodec {
   private static final int SECTIONS_VERSION = 2;
   private static final int DEFINITIONS_TAG = 1;
   private static final int REFERENCES_TAG = 2;
+  private static final int INEXACT_PARENTS_TAG = 3;
 
   private CatalogCodec() {}
 
@@ -43,6 +46,11 @@ final class CatalogCodec {
     writer.writeBytes(encodeBase(catalog));
     writeSection(writer, DEFINITIONS_TAG, definitions);
     writeSection(writer, REFERENCES_TAG, references);
+    if (!catalog.getInexactParents().isEmpty()) {
+      RowWriter parents = new RowWriter();
+      catalog.getInexactParents().forEach(table -> writeTableName(parents, table));
+      writeSection(writer, INEXACT_PARENTS_TAG, parents);
+    }
     return writer.toByteArray();
   }
 
@@ -55,6 +63,7 @@ final class CatalogCodec {
     Catalog base = decodeBase(reader.readBytes());
     Map<TableName, TableDefinition> definitions = new HashMap<>();
     List<TableReference> references = new ArrayList<>();
+    Set<TableName> inexactParents = new HashSet<>();
     while (reader.hasNext()) {
       int tag = reader.readInt();
       ValueReader section = new ValueReader(reader.readBytes());
@@ -64,8 +73,11 @@ final class CatalogCodec {
       while (tag == REFERENCES_TAG && section.hasNext()) {
         references.add(new TableReference(readTableName(section), readTableName(section)));
       }
+      while (tag == INEXACT_PARENTS_TAG && section.hasNext()) {
+        inexactParents.add(readTableName(section));
+      }
     }
-    return base.withTableDefinitions(definitions, references);
+    return base.withTableDefinitions(definitions, references).withInexactParents(inexactParents);
   }
 
   private static void writeSection(RowWriter writer, int tag, RowWriter section) {

@@ -5,7 +5,6 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -24,9 +23,7 @@ import java.util.Set;
  * thread-safe.
  */
 public final class CatalogReader {
-  private static final String CASCADING_CONSTRAINTS =
-      " FROM information_schema.REFERENTIAL_CONSTRAINTS"
-          + " WHERE (DELETE_RULE IN ('CASCADE', 'SET NULL') OR UPDATE_RULE IN ('CASCADE', 'SET NULL'))";
+
   private static final String CONSTRAINTS_SQL =
       "SELECT CONSTRAINT_SCHEMA, TABLE_NAME, CONSTRAINT_NAME,"
           + " UNIQUE_CONSTRAINT_SCHEMA, REFERENCED_TABLE_NAME, DELETE_RULE, UPDATE_RULE"
@@ -95,18 +92,12 @@ public final class CatalogReader {
     needsFullRead = false;
   }
 
-  /** Returns whether a foreign key cascade can change the rows of {@code table}. */
-  public static boolean hasCascadingForeignKey(Connection connection, TableName table)
+  /** Reads the current definition of {@code table}, which is the default if it does not exist. */
+  public static TableDefinition readDefinition(Connection connection, TableName table)
       throws SQLException {
-    String sql =
-        "SELECT 1" + CASCADING_CONSTRAINTS + " AND CONSTRAINT_SCHEMA = ? AND TABLE_NAME = ?";
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.setString(1, table.database());
-      statement.setString(2, table.table());
-      try (ResultSet result = statement.executeQuery()) {
-        return result.next();
-      }
-    }
+    Map<TableName, TableDefinition> definitions = new HashMap<>();
+    new TableDefinitionReader(connection).readTables(table, definitions, new HashSet<>());
+    return definitions.getOrDefault(table, TableDefinition.DEFAULT);
   }
 
   /** Returns the cascading foreign keys, and adds the tables of all keys to {@code references}. */

@@ -18,6 +18,7 @@ public final class DdlStatement {
 
   private final QueryEvent query;
   private final boolean isAccountStatement;
+  private final boolean mayRebuildAndRename;
   private final List<TableName> tables;
   private final List<TableName> referencedTables = new ArrayList<>();
 
@@ -35,12 +36,16 @@ public final class DdlStatement {
         tables.add(catalog.normalizeName(tokens.readQualifiedName(query.getDatabase())));
       } while (tokens.acceptKeyword(","));
     }
+    boolean hasComma = false;
     while (!tables.isEmpty() && !tokens.isAtEnd()) {
-      if (tokens.readKeyword().equals("REFERENCES")) {
+      String keyword = tokens.readKeyword();
+      hasComma |= keyword.equals(",");
+      if (keyword.equals("REFERENCES")) {
         referencedTables.add(
             catalog.normalizeName(tokens.readQualifiedName(tables.get(0).database())));
       }
     }
+    mayRebuildAndRename = verb.equals("ALTER") && tables.size() > 1 && hasComma;
   }
 
   /**
@@ -77,6 +82,11 @@ public final class DdlStatement {
   /** Returns the tables that it changes or rebuilds, under their old and then their new names. */
   public List<TableName> getTables() {
     return Collections.unmodifiableList(tables);
+  }
+
+  /** Returns whether it is an ALTER TABLE that renames its table and has further clauses. */
+  public boolean mayRebuildAndRename() {
+    return mayRebuildAndRename;
   }
 
   /** Returns the parent tables of the foreign keys that it defines. */

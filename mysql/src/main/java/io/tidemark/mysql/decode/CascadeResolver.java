@@ -55,20 +55,22 @@ final class CascadeResolver {
         Effect child = propagateEffect(parent, foreignKey);
         if (child != null && visitedEffects.add(child)) {
           pendingEffects.add(child);
-          boolean isExact =
+          boolean isComparable =
               parent.isLoggedRow
                   && child.before != null
-                  && isExact(catalog, foreignKey, parent.columns);
+                  && hasParentTypes(foreignKey, parent.columns);
+          boolean isExact = isComparable && isExact(catalog, foreignKey);
           changes.putIfAbsent(
-              createChange(child, null),
-              createChange(child, isExact ? foreignKey.parentTable() : null));
+              createChange(child, null, false),
+              createChange(child, isExact ? foreignKey.parentTable() : null, isComparable));
         }
       }
     }
     return changes.values();
   }
 
-  private static Change createChange(Effect effect, @Nullable TableName exactParent) {
+  private static Change createChange(
+      Effect effect, @Nullable TableName exactParent, boolean hasParentTypes) {
     return new Change(
         Operation.CASCADE,
         effect.columns,
@@ -77,29 +79,35 @@ final class CascadeResolver {
         effect.after,
         null,
         CachePolicy.NONE,
-        exactParent);
+        exactParent,
+        hasParentTypes);
   }
 
   /**
-   * Returns whether the columns compare by bytes, and no other cascade can change them first. Only
-   * the first level can be exact, because a later one skips orphans.
+   * Returns whether the columns compare by bytes, no other cascade can change them first, and every
+   * server runs the action. Only the first level can be exact, because a later one skips orphans.
    */
-  private static boolean isExact(Catalog catalog, ForeignKey foreignKey, TableSchema parentSchema) {
+  private static boolean isExact(Catalog catalog, ForeignKey foreignKey) {
+    return foreignKey.childColumns().getColumns().stream()
+            .noneMatch(column -> column.type().isCollated() || column.type().isFloatingPoint())
+        && !catalog.hasSharedColumn(foreignKey)
+        && !catalog.getInexactParents().contains(foreignKey.parentTable());
+  }
+
+  private static boolean hasParentTypes(ForeignKey foreignKey, TableSchema parentSchema) {
     for (int index = 0; index < foreignKey.parentColumnNames().size(); index++) {
       Column child = foreignKey.childColumns().getColumn(index);
       Column parent =
           parentSchema.getColumn(
               parentSchema.getColumnIndex(foreignKey.parentColumnNames().get(index)));
-      if (child.type().isCollated()
-          || child.type().isFloatingPoint()
-          || child.type() != parent.type()
+      if (child.type() != parent.type()
           || child.unsigned() != parent.unsigned()
           || child.precision() != parent.precision()
           || child.scale() != parent.scale()) {
         return false;
       }
     }
-    return !catalog.hasSharedColumn(foreignKey);
+    return true;
   }
 
   private static @Nullable Effect propagateEffect(Effect parent, ForeignKey foreignKey) {

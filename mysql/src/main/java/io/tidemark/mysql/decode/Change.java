@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param exactParent for a cascade that changed exactly the rows with the bytes of {@code before},
  *     the table from which its values come. Otherwise null, and the values only bound the changed
  *     rows
+ * @param hasParentTypes whether a cascade is of the first level and its columns have the types of
+ *     the parent's, so that {@code before} can be compared with child rows
  */
 public record Change(
     Operation operation,
@@ -31,7 +33,8 @@ public record Change(
     @Nullable Row after,
     @Nullable String ddl,
     CachePolicy cachePolicy,
-    @Nullable TableName exactParent) {
+    @Nullable TableName exactParent,
+    boolean hasParentTypes) {
   /** Creates a change other than an exact cascade. */
   public Change(
       Operation operation,
@@ -41,7 +44,7 @@ public record Change(
       @Nullable Row after,
       @Nullable String ddl,
       CachePolicy cachePolicy) {
-    this(operation, schema, key, before, after, ddl, cachePolicy, null);
+    this(operation, schema, key, before, after, ddl, cachePolicy, null, false);
   }
 
   /** Returns the changed table. For DDL that names no table, the table part is empty. */

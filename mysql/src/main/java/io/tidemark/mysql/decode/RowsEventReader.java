@@ -40,7 +40,7 @@ final class RowsEventReader {
     beforeImage = rows.getBeforeImage();
     afterImage = rows.getAfterImage();
     mayCascade = suspects.mayCascade(rows);
-    cachePolicy = catalog.isCacheable(getTable()) ? tableMap.keyCachePolicy() : CachePolicy.NONE;
+    cachePolicy = catalog.restrictPolicy(tableMap.schema(), tableMap.cachePolicy());
   }
 
   /** Returns the change which tells that unknown rows of a table can have changed. */

@@ -5,6 +5,7 @@ import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.mysql.charset.Collation;
 import io.tidemark.mysql.query.TableDescription.FieldSignature;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -79,13 +80,12 @@ final class TableDescriber {
             table,
             columns.stream().map(ColumnDefinition::column).toList(),
             primaryIndex.columns().stream().map(columns::indexOf).toList());
-    boolean isCacheable =
-        columns.stream().noneMatch(ColumnDefinition::isVirtual)
-            && !CatalogReader.hasCascadingForeignKey(connection, table);
     CachePolicy cachePolicy =
-        isCacheable
-            ? CachePolicy.fromPrimaryKey(schema, index -> columns.get(index).characterSet())
-            : CachePolicy.NONE;
+        CachePolicy.of(schema, index -> Collation.fromSqlName(columns.get(index).collation()));
+    if (columns.stream().anyMatch(ColumnDefinition::isVirtual)) {
+      cachePolicy =
+          cachePolicy.withVirtualColumns(schema, CatalogReader.readDefinition(connection, table));
+    }
     return new TableDescription(schema, cachePolicy, columns, primaryIndex, signatures);
   }
 }

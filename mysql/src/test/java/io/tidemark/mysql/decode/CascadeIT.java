@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.charset.Collation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,14 +107,18 @@ class CascadeIT extends RecordingTest {
   }
 
   @Test
-  void forbidsCachingOfTablesThatChangeWithoutRowEvents() throws Exception {
+  void trustsLoggedRowsUnlessAVirtualColumnDependsOnTheSession() throws Exception {
     createTable("restricted (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id))");
     createTable(
         "cascading (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)");
     createTable("computed (id INT PRIMARY KEY, v INT AS (id + 1) VIRTUAL INVISIBLE)");
-    assertCachePolicy("restricted", CachePolicy.ROWS_AND_ABSENCE);
-    assertCachePolicy("cascading", CachePolicy.NONE);
-    assertCachePolicy("computed", CachePolicy.NONE);
+    createTable("zoned (id INT PRIMARY KEY, t TIMESTAMP, v INT AS (HOUR(t)) VIRTUAL)");
+    assertCachePolicy("restricted", new CachePolicy(List.of(Collation.BYTES), true));
+    assertCachePolicy("cascading", new CachePolicy(List.of(Collation.BYTES), true));
+    assertCachePolicy("computed", new CachePolicy(List.of(Collation.BYTES, Collation.BYTES), true));
+    assertCachePolicy(
+        "zoned",
+        new CachePolicy(List.of(Collation.BYTES, Collation.BYTES, Collation.UNKNOWN), false));
   }
 
   @Test

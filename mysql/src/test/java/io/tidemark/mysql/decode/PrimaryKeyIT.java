@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
-import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.query.SchemaChangedException;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
@@ -103,7 +102,7 @@ class PrimaryKeyIT extends RecordingTest {
   void readsKeyWithSeveralEncodings() throws Exception {
     session.recordChanges("CREATE TABLE t (k VARCHAR(4) COLLATE cp932_bin PRIMARY KEY)");
     Change change = session.recordChanges("INSERT INTO t VALUES (x'8790')").get(0);
-    assertThat(change.cachePolicy()).isEqualTo(CachePolicy.NONE);
+    assertThat(change.cachePolicy().toCollationKey(change.schema(), change.key())).isNull();
     assertThat(readRows(change.key())).containsExactly(change.after());
   }
 

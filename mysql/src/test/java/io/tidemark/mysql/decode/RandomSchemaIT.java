@@ -2,7 +2,6 @@ package io.tidemark.mysql.decode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
 import io.tidemark.mysql.testing.RandomTable;
@@ -102,7 +101,7 @@ class RandomSchemaIT extends RecordingTest {
       Row row = batch.get(index);
       if (row != null
           && rowsByKey.get(key) == null
-          && description.getCachePolicy() == CachePolicy.ROWS) {
+          && !description.getCachePolicy().comparesByBytes(description.getSchema(), List.of())) {
         // To MySQL, a deleted key can equal the key of an existing row, such as 'a' and 'A'.
         assertThat(row).isIn(rows);
       } else {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -62,14 +63,27 @@ public final class Row extends EncodedValues {
     }
     RowWriter writer = new RowWriter();
     for (int keyIndex : schema.getPrimaryKeyIndexes()) {
-      // A scan, because the offsets of seekColumn would stay in memory with every cached row.
-      ValueReader reader = openReader();
-      for (int index = 0; index <= keyIndex; index++) {
-        reader.next();
-      }
-      reader.copyValue(writer);
+      copyColumn(keyIndex, writer);
     }
     return Key.wrap(writer.toByteArray(), schema.getPrimaryKeyNames());
+  }
+
+  /** Returns a copy of the values of the columns {@code names}, which can contain NULL. */
+  public Key selectColumns(List<String> names) {
+    RowWriter writer = new RowWriter();
+    for (String name : names) {
+      copyColumn(schema.getColumnIndex(name), writer);
+    }
+    return Key.wrap(writer.toByteArray(), names);
+  }
+
+  /** Scans, because the offsets of {@link #seekColumn} would stay in memory with every row. */
+  private void copyColumn(int columnIndex, RowWriter writer) {
+    ValueReader reader = openReader();
+    for (int index = 0; index <= columnIndex; index++) {
+      reader.next();
+    }
+    reader.copyValue(writer);
   }
 
   /** Returns whether column {@code index} is SQL NULL. */

@@ -4,7 +4,9 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
-import io.tidemark.server.change.RowImage;
+import io.tidemark.server.change.CacheEffect;
+import io.tidemark.server.change.CacheEffect.PutRow;
+import io.tidemark.server.change.DecodedTransaction;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,10 +36,15 @@ public final class CacheFill {
     this.unchangedKeys = new HashSet<>(keys);
   }
 
-  void recordChange(RowImage image) {
-    if (image.schema().getTable().equals(table)) {
-      unchangedKeys.remove(image.key());
+  /** Returns false if {@code transaction} changes unknown rows of the table. */
+  boolean tryRecordChanges(DecodedTransaction transaction) {
+    for (CacheEffect effect : transaction.getEffects(table)) {
+      if (!(effect instanceof PutRow put)) {
+        return false;
+      }
+      unchangedKeys.remove(put.key());
     }
+    return true;
   }
 
   void setResult(RowSet result) {
@@ -57,14 +64,14 @@ public final class CacheFill {
     // No change would invalidate an entry under another spelling of the table name or of the key.
     if (schema.getTable().equals(table)
         && store.defineTable(schema, loaded.cachePolicy())
-        && loaded.isCacheable()) {
+        && loaded.cachePolicy().isCacheable()) {
       for (int index = 0; index < keys.size(); index++) {
         Key key = keys.get(index);
         Row row = loaded.rows()[index];
         if (unchangedKeys.contains(key)
             && schema.matchesPrimaryKey(key.getColumnNames())
             && key.equals(row == null ? schema.normalizeKey(key) : row.getKey())) {
-          store.putImage(new RowImage(schema, key, row, loaded.cachePolicy()));
+          store.putImage(new PutRow(schema, loaded.cachePolicy(), key, row, row), true);
         }
       }
     }

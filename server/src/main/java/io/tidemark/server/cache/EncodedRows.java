@@ -30,9 +30,9 @@ public interface EncodedRows {
   /** Returns a row's encoded size, or 0 if it is absent. */
   int getLength(int rowIndex);
 
-  /** Returns whether the table's events describe every change to its rows. */
+  /** Returns whether the rows in the table's events equal those that reads return. */
   default boolean isCacheable() {
-    return cachePolicy() != CachePolicy.NONE;
+    return cachePolicy().hasExactImages();
   }
 
   /** Returns the total encoded size of the rows. */

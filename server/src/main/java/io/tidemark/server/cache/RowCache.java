@@ -2,6 +2,9 @@ package io.tidemark.server.cache;
 
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.change.CacheEffect;
+import io.tidemark.server.change.CacheEffect.PutRow;
+import io.tidemark.server.change.CacheEffect.TableEffect;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.watermark.QuarantineSet;
@@ -221,14 +224,13 @@ public final class RowCache implements VisibilityObserver {
     long inspectedCount = position - fill.startPosition;
     for (long applied = position; applied > fill.startPosition; applied--) {
       DecodedTransaction transaction = transactions.getDecoded(applied);
-      if (transaction == null || transaction.invalidatedTables().contains(fill.table)) {
+      if (transaction == null || !fill.tryRecordChanges(transaction)) {
         return false;
       }
-      inspectedCount += transaction.images().size();
+      inspectedCount += transaction.getEffects(fill.table).size();
       if (inspectedCount > MAX_LOOK_BACK_COUNT) {
         return false;
       }
-      transaction.images().forEach(fill::recordChange);
     }
     return true;
   }
@@ -263,6 +265,8 @@ public final class RowCache implements VisibilityObserver {
       DecodedTransaction transaction = transactions.getDecoded(position + 1);
       if (transaction == null) {
         clearAt(Math.max(position + 1, targetPosition - MAX_LOOK_BACK_COUNT));
+      } else if (transaction.hasDdl()) {
+        clearAt(position + 1);
       } else {
         applyTransaction(transaction);
       }
@@ -276,18 +280,19 @@ public final class RowCache implements VisibilityObserver {
     }
     long stamp = positionLock.writeLock();
     try {
-      transaction.images().forEach(store::putImage);
-      transaction.invalidatedTables().forEach(store::invalidateTable);
+      for (CacheEffect effect : transaction.effects()) {
+        if (effect instanceof PutRow put) {
+          store.putImage(put, put.isExact());
+        } else if (effect instanceof TableEffect tableEffect) {
+          store.invalidateTable(tableEffect.table());
+        }
+      }
       position = transaction.position();
     } finally {
       positionLock.unlockWrite(stamp);
     }
-    for (CacheFill fill : fills) {
-      transaction.images().forEach(fill::recordChange);
-    }
-    fills.removeIf(
-        fill ->
-            transaction.invalidatedTables().contains(fill.table) || fill.tryAdmit(store, position));
+
+    fills.removeIf(fill -> !fill.tryRecordChanges(transaction) || fill.tryAdmit(store, position));
   }
 
   private void clearAt(long newPosition) {

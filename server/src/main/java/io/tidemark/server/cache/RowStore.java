@@ -9,11 +9,12 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.cache.CacheLookup.Probe;
-import io.tidemark.server.change.RowImage;
+import io.tidemark.server.change.CacheEffect.PutRow;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -53,7 +54,7 @@ final class RowStore {
   /** A table's definition. Its id is never reused, so removing it makes its rows unreachable. */
   private record CachedTable(long id, TableSchema schema, CachePolicy policy) {
     boolean hasDefinition(TableSchema otherSchema, CachePolicy otherPolicy) {
-      return schema.getFingerprint() == otherSchema.getFingerprint() && policy == otherPolicy;
+      return schema.getFingerprint() == otherSchema.getFingerprint() && policy.equals(otherPolicy);
     }
   }
 
@@ -101,32 +102,26 @@ final class RowStore {
 
   /** Removes all rows of {@code name}. An uncacheable table has none, and keeps its definition. */
   void invalidateTable(TableName name) {
-    tables.computeIfPresent(
-        name, (unused, table) -> table.policy() == CachePolicy.NONE ? table : null);
+    tables.computeIfPresent(name, (unused, table) -> table.policy().isCacheable() ? null : table);
   }
 
   /** Makes {@code image} the state of its key, or removes the key if it cannot be cached. */
-  void putImage(RowImage image) {
+  void putImage(PutRow image, boolean isExact) {
     TableSchema schema = image.schema();
     CachedTable table = tables.get(schema.getTable());
-    if (image.cachePolicy() == CachePolicy.NONE) {
-      if (table == null) {
-        return;
-      }
-    } else if (table == null || !table.hasDefinition(schema, image.cachePolicy())) {
-      table = new CachedTable(nextTableId++, schema, image.cachePolicy());
+    if (table == null || !table.hasDefinition(schema, image.policy())) {
+      table = new CachedTable(nextTableId++, schema, image.policy());
       tables.put(schema.getTable(), table);
     }
     Key key = image.key();
-    Row row = image.row();
+    Row row = image.after();
     Probe probe = new Probe();
     probe.setKey(key.getArray(), key.getOffset(), key.getLength());
     computeHash(table, probe);
     int slot = selectSlot(table, probe);
     long recordBytes = (long) HEADER_BYTES + key.getLength() + (row == null ? 0 : row.getLength());
     boolean isAllowed =
-        image.cachePolicy() == CachePolicy.ROWS_AND_ABSENCE
-            || (image.cachePolicy() == CachePolicy.ROWS && row != null);
+        isExact && (row != null || image.policy().comparesByBytes(schema, List.of()));
     if (isAllowed && recordBytes <= records.getMaxRecordBytes()) {
       long address = records.allocateRecord((int) recordBytes);
       writeRecord(address, table, key, row);

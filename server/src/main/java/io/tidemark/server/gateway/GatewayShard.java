@@ -3,6 +3,7 @@ package io.tidemark.server.gateway;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.charset.Collation;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.NodeRole;
@@ -13,7 +14,6 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.protocol.row.ValueKind;
 import io.tidemark.server.binary.ServedShard;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.read.ReadSettings;
@@ -169,15 +169,11 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     return result;
   }
 
-  /** A schema names no collations, so absence is cached only for keys that are all integers. */
+  /** A schema names no collations. */
   private static CachePolicy inferCachePolicy(ReadResult result) {
-    if (!result.cacheable()) {
-      return CachePolicy.NONE;
-    }
-    return result.schema().getPrimaryKeyColumns().stream()
-            .allMatch(column -> column.type().getValueKind() == ValueKind.INTEGER)
-        ? CachePolicy.ROWS_AND_ABSENCE
-        : CachePolicy.ROWS;
+    return result.cacheable()
+        ? CachePolicy.of(result.schema(), index -> Collation.UNKNOWN)
+        : CachePolicy.NONE;
   }
 
   @Override

@@ -7,17 +7,17 @@ import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.change.CacheEffect;
+import io.tidemark.server.change.CacheEffect.InvalidateTable;
+import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
-import io.tidemark.server.change.RowImage;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -71,17 +71,17 @@ final class TransactionAssembler implements DecodedTransactionSource {
       return null;
     }
     // Policies are looked up only now, after any preceding DDL has cleared them.
-    List<RowImage> images = new ArrayList<>();
-    Set<TableName> invalidatedTables = new HashSet<>();
+    List<CacheEffect> effects = new ArrayList<>();
     for (ChangeEvent event : eventsByPosition.getOrDefault(position, List.of())) {
-      if (event.operation() == Operation.CASCADE) {
-        invalidatedTables.add(event.table());
-      } else if (event.schema() != null && event.key() != null) {
-        CachePolicy policy = policies.apply(event.table());
-        images.add(new RowImage(event.schema(), event.key(), event.after(), policy));
-      }
+      CachePolicy policy = policies.apply(event.table());
+      effects.add(
+          event.schema() != null && event.key() != null && policy.isCacheable()
+              ? new PutRow(event.schema(), policy, event.key(), event.before(), event.after())
+              : new InvalidateTable(event.table(), InvalidateTable.Cause.UNLOGGED_CHANGE));
     }
-    return new DecodedTransaction(position, images, invalidatedTables);
+    // Under log format 1, no cascade event follows a row whose image an earlier cascade made wrong.
+    effects.addAll(effects.stream().filter(InvalidateTable.class::isInstance).distinct().toList());
+    return new DecodedTransaction(position, effects);
   }
 
   private void addEvent(ChangeEvent event) {

@@ -1,6 +1,5 @@
 package io.tidemark.server.read;
 
-import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
@@ -59,7 +58,7 @@ final class QuarantineGate {
       boolean isAmbiguous =
           row == null
               && !hasOnlyIntegerKeys(rows)
-              && rows.cachePolicy() != CachePolicy.ROWS_AND_ABSENCE;
+              && !rows.cachePolicy().comparesByBytes(rows.schema(), List.of());
       if (isAmbiguous
           || quarantinedKeys.contains(
               row == null ? rows.schema().normalizeKey(keys.get(index)) : row.getKey())) {

@@ -124,7 +124,8 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
   private boolean mayContainDdl(long afterPosition, long lastPosition) {
     return lastPosition - afterPosition > MAX_INSPECTED_TRANSACTIONS
         || LongStream.rangeClosed(afterPosition + 1, lastPosition)
-            .anyMatch(position -> transactions.getDecoded(position) == null);
+            .mapToObj(transactions::getDecoded)
+            .anyMatch(transaction -> transaction == null || transaction.hasDdl());
   }
 
   private static TableDescription describeTable(Connection connection, TableName table)

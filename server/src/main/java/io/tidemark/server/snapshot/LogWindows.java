@@ -132,8 +132,7 @@ final class LogWindows {
     var moves = new KeyMoves(schema);
     for (LogCursor cursor = log.openCursor(afterPosition); cursor.getPosition() < lastPosition; ) {
       LoggedTransaction transaction = Objects.requireNonNull(cursor.poll());
-      // No cascade reaches a cacheable table.
-      if (!transaction.getCatalog().isCacheable(schema.getTable())) {
+      if (transaction.getCatalog().isCascadeTarget(schema.getTable())) {
         hasChange(
             transaction,
             change -> {

@@ -1,24 +1,19 @@
 package io.tidemark.server.stream;
 
-import io.tidemark.mysql.binlog.TransactionKind;
-import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.ChangeEvent;
-import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.change.CacheEffect.InvalidateAll;
+import io.tidemark.server.change.CacheEffects;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
-import io.tidemark.server.change.RowImage;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +129,7 @@ final class EventTail implements DecodedTransactionSource {
       decodeTransaction(readTransaction(position), entry);
     } catch (RuntimeException e) {
       // The row cache is cleared. Subscribers replay the position and get that attempt's error.
+      entry.decoded = new DecodedTransaction(position, List.of(new InvalidateAll()));
       failures.handleFailure(e, position);
     }
     entries.set(getSlot(position), entry);
@@ -158,6 +154,7 @@ final class EventTail implements DecodedTransactionSource {
     entry.commitTimeUs = transaction.getCommitTimeMicros();
     List<Change> changes = TransactionEventReader.bufferChanges(transaction, decoder);
     if (changes == null) {
+      entry.decoded = new DecodedTransaction(entry.position, CacheEffects.fromTables(transaction));
       return;
     }
     long historyId = log.getLineage().getHistoryId(entry.position - 1);
@@ -169,39 +166,13 @@ final class EventTail implements DecodedTransactionSource {
     }
     EncodedBatch batch = BatchEncoder.encode(events, reader.getEndToken(), EventFormat.BINARY);
     entry.batchesByFormat.set(Entry.getIndex(EventFormat.BINARY), batch);
-    if (transaction.getKind() != TransactionKind.DDL
-        && changes.stream().noneMatch(change -> change.operation() == Operation.DDL)) {
-      entry.decoded =
-          new DecodedTransaction(
-              entry.position, collectRowImages(changes), collectCascadeTables(changes));
-    }
+    entry.decoded =
+        new DecodedTransaction(
+            entry.position, changes.stream().map(CacheEffects::fromChange).toList());
     long imageBytes =
         batch.getRetainedBytes()
             + (long) TransactionEventReader.CHANGE_OVERHEAD_BYTES * changes.size();
     addRetainedBytes(entry, batch.getRetainedBytes() + imageBytes);
-  }
-
-  private static Set<TableName> collectCascadeTables(List<Change> changes) {
-    Set<TableName> tables = new HashSet<>();
-    for (Change change : changes) {
-      if (change.operation() == Operation.CASCADE) {
-        tables.add(change.table());
-      }
-    }
-    return tables;
-  }
-
-  private static List<RowImage> collectRowImages(List<Change> changes) {
-    List<RowImage> images = new ArrayList<>(changes.size());
-    for (Change change : changes) {
-      if (change.key() != null
-          && change.operation() != Operation.CASCADE
-          && change.cachePolicy() != CachePolicy.NONE) {
-        images.add(
-            new RowImage(change.schema(), change.key(), change.after(), change.cachePolicy()));
-      }
-    }
-    return images;
   }
 
   private @Nullable EncodedBatch addFormat(Entry entry, EventFormat format) {

@@ -7,7 +7,6 @@ import static io.tidemark.server.read.TestShard.TABLE;
 import static io.tidemark.server.read.TestShard.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
@@ -56,7 +55,7 @@ class BinaryServerTest {
   private static final int EVENT_COUNT = 2_000;
 
   private final TestShard shard =
-      new TestShard(TestShard.createSettings(8 << 20, 100_000, 100), CachePolicy.ROWS_AND_ABSENCE);
+      new TestShard(TestShard.createSettings(8 << 20, 100_000, 100), TestShard.POLICY);
   private final List<RawClient> clients = new ArrayList<>();
   private BinaryServer server;
 

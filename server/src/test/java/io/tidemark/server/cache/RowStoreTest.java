@@ -2,12 +2,11 @@ package io.tidemark.server.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
-import io.tidemark.server.change.RowImage;
+import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.read.TestShard;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +38,7 @@ class RowStoreTest {
       }
       String value = step + "x".repeat(random.nextInt(10) == 0 ? random.nextInt(1_000) : 0);
       Row row = random.nextInt(5) == 0 ? null : Row.of(schema, id, value);
-      store.putImage(new RowImage(schema, Key.of(id), row, CachePolicy.ROWS_AND_ABSENCE));
+      store.putImage(new PutRow(schema, TestShard.POLICY, Key.of(id), null, row), true);
       expectedRows.put(rowId, row);
       if (random.nextInt(1_000) == 0) {
         store.clear();

@@ -147,7 +147,12 @@ class BinlogCaptureIT extends ReplicationFixture {
 
     write("INSERT INTO shop.computed (id) VALUES (1)");
     LoggedTransaction insert = readLogAfter(getLastPosition() - 1).get(0);
-    assertThat(insert.getCatalog().isCacheable(new TableName("shop", "computed"))).isFalse();
+    assertThat(
+            insert
+                .getCatalog()
+                .getTableDefinition(new TableName("shop", "computed"))
+                .hasExpressions())
+        .isTrue();
     assertCopiesEqual();
   }
 

@@ -7,6 +7,7 @@ import static io.tidemark.server.read.TestShard.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.charset.Collation;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.server.cache.CacheLookup;
@@ -23,16 +24,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
 
 class RowCacheTest {
   private static final int KEY_COUNT = 5;
+  private static final CachePolicy COLLATED_POLICY =
+      new CachePolicy(List.of(Collation.UNKNOWN, Collation.UNKNOWN), true);
+
+  @Provide
+  Arbitrary<CachePolicy> providePolicies() {
+    return Arbitraries.of(
+        CachePolicy.NONE,
+        COLLATED_POLICY,
+        TestShard.POLICY,
+        new CachePolicy(TestShard.POLICY.collations(), false));
+  }
 
   @Property(tries = 2000, seed = "20270108")
   void everyAnswerIsOneStateBetweenTheRequestTokenAndTheResultToken(
-      @ForAll long seed, @ForAll CachePolicy policy, @ForAll boolean isCacheSmall) {
+      @ForAll long seed,
+      @ForAll("providePolicies") CachePolicy policy,
+      @ForAll boolean isCacheSmall) {
     Random random = new Random(seed);
     TestShard shard =
         new TestShard(TestShard.createSettings(isCacheSmall ? 200 : 1 << 20, 1 << 20, 999), policy);
@@ -261,7 +278,7 @@ class RowCacheTest {
 
   @Test
   void doesNotCacheAbsenceOfACollatedKey() {
-    TestShard shard = new TestShard(ReadSettings.DEFAULTS, CachePolicy.ROWS);
+    TestShard shard = new TestShard(ReadSettings.DEFAULTS, COLLATED_POLICY);
     shard.commitChange("a", 1);
     assertThat(shard.reader.tryRead(1, TABLE, createKeys(1))).isNotNull();
     shard.commitChange(null, 1);
@@ -280,8 +297,7 @@ class RowCacheTest {
 
   @Test
   void rowTooLargeToCacheRemovesItsOlderVersion() {
-    TestShard shard =
-        new TestShard(TestShard.createSettings(64_000, 1, 1), CachePolicy.ROWS_AND_ABSENCE);
+    TestShard shard = new TestShard(TestShard.createSettings(64_000, 1, 1), TestShard.POLICY);
     shard.commitChange("small", 1);
     shard.commitChange("x".repeat(5_000), 1);
     assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
@@ -289,8 +305,7 @@ class RowCacheTest {
 
   @Test
   void staysWithinItsCapacityAndKeepsTheNewestRows() {
-    TestShard shard =
-        new TestShard(TestShard.createSettings(64_000, 1, 1), CachePolicy.ROWS_AND_ABSENCE);
+    TestShard shard = new TestShard(TestShard.createSettings(64_000, 1, 1), TestShard.POLICY);
     for (long id = 0; id < 2_500; id++) {
       shard.commitChange("value", id);
       if (id >= 100) {

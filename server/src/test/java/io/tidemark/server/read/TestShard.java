@@ -3,6 +3,7 @@ package io.tidemark.server.read;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.charset.Collation;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
@@ -11,9 +12,11 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.change.CacheEffect;
+import io.tidemark.server.change.CacheEffect.InvalidateTable;
+import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
-import io.tidemark.server.change.RowImage;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
@@ -23,7 +26,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +48,8 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
               new Column("value", ColumnType.VARCHAR, false, false, 0, 0)),
           List.of(0));
 
+  public static final CachePolicy POLICY = CachePolicy.of(SCHEMA, index -> Collation.UNKNOWN);
+
   /** A query that has not returned. */
   public record Load(List<Key> keys, long schemaEpoch, CompletableFuture<RowSet> result) {}
 
@@ -59,7 +63,7 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   private final Map<Long, DecodedTransaction> transactions = new ConcurrentHashMap<>();
 
   public TestShard() {
-    this(ReadSettings.DEFAULTS, CachePolicy.ROWS_AND_ABSENCE);
+    this(ReadSettings.DEFAULTS, POLICY);
   }
 
   public TestShard(ReadSettings settings, CachePolicy policy) {
@@ -98,17 +102,16 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   /** Logs a transaction that sets the rows to {@code value}, or deletes them if it is null. */
   public synchronized long logChange(String value, long... ids) {
     Map<Key, Row> state = new HashMap<>(states.get(states.size() - 1));
-    List<RowImage> images = new ArrayList<>();
+    List<CacheEffect> images = new ArrayList<>();
     for (long id : ids) {
       Row row = value == null ? null : Row.of(SCHEMA, id, value);
-      state.put(Key.of(id), row);
-      images.add(new RowImage(SCHEMA, Key.of(id), row, policy));
+      Row before = state.put(Key.of(id), row);
+      images.add(new PutRow(SCHEMA, policy, Key.of(id), before, row));
     }
     long position = states.size();
     states.add(state);
     transactions.put(
-        position,
-        new DecodedTransaction(position, policy == CachePolicy.NONE ? List.of() : images));
+        position, new DecodedTransaction(position, policy.isCacheable() ? images : List.of()));
     watermarks.durable().advance(position);
     return position;
   }
@@ -130,7 +133,10 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   /** Logs a transaction that removes every row, and has only a cascade event for that. */
   public synchronized long logCascade() {
     long position = states.size();
-    transactions.put(position, new DecodedTransaction(position, List.of(), Set.of(TABLE)));
+    transactions.put(
+        position,
+        new DecodedTransaction(
+            position, List.of(new InvalidateTable(TABLE, InvalidateTable.Cause.UNLOGGED_CHANGE))));
     return logTruncate();
   }
 

@@ -8,8 +8,9 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.change.CacheEffect;
+import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
-import io.tidemark.server.change.RowImage;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.read.GatedRequest;
 import io.tidemark.server.read.ReadDispatcher;
@@ -149,14 +150,15 @@ final class SimulatedReadPath implements ShardCopy {
     if (transaction == null || transaction.isDdl()) {
       return null;
     }
-    List<RowImage> images = new ArrayList<>();
+    List<CacheEffect> images = new ArrayList<>();
     for (int keyIndex : transaction.keys()) {
       images.add(
-          new RowImage(
+          new PutRow(
               TableState.SCHEMA,
+              TableState.CACHE_POLICY,
               TableState.KEYS.get(keyIndex),
-              TableState.createRow(keyIndex, transaction.getVersion()),
-              TableState.CACHE_POLICY));
+              null,
+              TableState.createRow(keyIndex, transaction.getVersion())));
     }
     return new DecodedTransaction(position, images);
   }

@@ -1,6 +1,7 @@
 package io.tidemark.server.simulation;
 
 import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.charset.Collation;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The only table after a sequence of transactions, of which {@code lastId} is the last. */
 record TableState(long lastId, GtidSet gtidSet, long[] versions) {
   static final long ABSENT = 0;
-  static final CachePolicy CACHE_POLICY = CachePolicy.ROWS_AND_ABSENCE;
+
   static final List<Key> KEYS = LongStream.range(0, 8).mapToObj(id -> Key.of(id)).toList();
   static final TableState EMPTY = new TableState(0, GtidSet.EMPTY, new long[KEYS.size()]);
   static final TableSchema SCHEMA =
@@ -25,6 +26,7 @@ record TableState(long lastId, GtidSet gtidSet, long[] versions) {
           new TableName("shop", "orders"),
           List.of(Column.of("id", ColumnType.BIGINT), Column.of("version", ColumnType.BIGINT)),
           List.of(0));
+  static final CachePolicy CACHE_POLICY = CachePolicy.of(SCHEMA, index -> Collation.UNKNOWN);
 
   static @Nullable Row createRow(int keyIndex, long version) {
     if (version == ABSENT) {

@@ -13,6 +13,7 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.change.CacheEffect.InvalidateAll;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.LogSettings;
 import io.tidemark.server.log.TestLog;
@@ -75,7 +76,7 @@ class EventPipelineTest {
   void withholdsEventsUntilThePrimaryShowsThem() {
     Subscriber subscriber = subscribe(StartPosition.latest());
     commitInserts(ORDERS, 2, 10);
-    assertThat(pipeline.getDecoded(1).images()).hasSize(2);
+    assertThat(pipeline.getDecoded(1).effects()).hasSize(2);
     assertThat(subscriber.drainEvents()).isZero();
 
     openGate();
@@ -110,8 +111,8 @@ class EventPipelineTest {
     openGate();
 
     assertThat(subscriber.drainEvents()).isEqualTo(1);
-    assertThat(pipeline.getDecoded(1).images()).isEmpty();
-    assertThat(pipeline.getDecoded(4).images()).hasSize(1);
+    assertThat(pipeline.getDecoded(1).effects()).isEmpty();
+    assertThat(pipeline.getDecoded(4).effects()).hasSize(1);
   }
 
   @Test
@@ -121,7 +122,7 @@ class EventPipelineTest {
     commitInserts(ORDERS, 500, 8000);
     openGate();
 
-    assertThat(pipeline.getDecoded(1)).isNull();
+    assertThat(pipeline.getDecoded(1).effects()).containsExactly(new InvalidateAll());
     assertThat(subscribers).allMatch(subscriber -> subscriber.drainEvents() == 500);
     assertThat(registry.get("tidemark.stream.replayed.events").functionCounter().count())
         .isEqualTo(500);
@@ -212,8 +213,8 @@ class EventPipelineTest {
       }
     }
     assertThat(operations).containsExactly("CREATE", "CREATE", "CREATE", "DDL", "CREATE");
-    assertThat(pipeline.getDecoded(2)).isNull();
-    assertThat(pipeline.getDecoded(3).images()).hasSize(1);
+    assertThat(pipeline.getDecoded(2).effects()).endsWith(new InvalidateAll());
+    assertThat(pipeline.getDecoded(3).effects()).hasSize(1);
   }
 
   @Test

@@ -7,14 +7,14 @@ import io.tidemark.protocol.row.TableSchema;
  * A parsed table map event. Immutable.
  *
  * @param id the number by which the statement's rows events refer to the table
- * @param keyCachePolicy the policy that the primary key permits; the catalog can restrict it
+ * @param cachePolicy the policy without regard to virtual columns, which only the catalog knows
  * @param isSystemTable whether the table is in one of MySQL's own databases
  */
 public record TableMap(
     long id,
     TableSchema schema,
     ColumnFormat[] columns,
-    CachePolicy keyCachePolicy,
+    CachePolicy cachePolicy,
     boolean isSystemTable) {
   public static final int ID_BYTES = 6;
 }

@@ -19,6 +19,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.mysql.charset.Collation;
 import io.tidemark.mysql.charset.KeyText;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
@@ -148,23 +149,19 @@ public final class TableMapParser {
 
   /** Reads a default collation and (index, collation) pairs for the columns that differ from it. */
   private static void readDefaultCharset(ByteCursor field, List<ColumnBuilder> targets) {
-    CharacterSet defaultSet = readCharacterSet(field);
-    targets.forEach(column -> column.characterSet = defaultSet);
+    int defaultId = field.readPackedInteger();
+    targets.forEach(column -> column.setCollation(defaultId));
     while (field.hasRemaining()) {
       int index = field.readPackedInteger();
       if (index >= targets.size()) {
         throw new IllegalArgumentException("collation for unknown string column " + index);
       }
-      targets.get(index).characterSet = readCharacterSet(field);
+      targets.get(index).setCollation(field.readPackedInteger());
     }
   }
 
   private static void readColumnCharsets(ByteCursor field, List<ColumnBuilder> targets) {
-    targets.forEach(column -> column.characterSet = readCharacterSet(field));
-  }
-
-  private static CharacterSet readCharacterSet(ByteCursor field) {
-    return CharacterSet.fromCollationId(field.readPackedInteger());
+    targets.forEach(column -> column.setCollation(field.readPackedInteger()));
   }
 
   private void readLabels(ByteCursor field, ColumnType type) {
@@ -194,7 +191,7 @@ public final class TableMapParser {
         id,
         schema,
         formats.toArray(ColumnFormat[]::new),
-        CachePolicy.fromPrimaryKey(schema, index -> formats.get(index).characterSet()),
+        CachePolicy.of(schema, index -> columns.get(index).collation),
         SystemDatabases.contains(table.database()));
   }
 
@@ -207,11 +204,17 @@ public final class TableMapParser {
     @Nullable String name;
     @Nullable Boolean isUnsigned;
     @Nullable CharacterSet characterSet;
+    Collation collation = Collation.UNKNOWN;
 
     ColumnBuilder(ColumnLayout layout, boolean isNullable) {
       this.layout = layout;
       this.isNullable = isNullable;
       precision = layout.precision();
+    }
+
+    void setCollation(int collationId) {
+      characterSet = CharacterSet.fromCollationId(collationId);
+      collation = Collation.fromId(collationId);
     }
 
     ColumnFormat buildFormat() {
