@@ -10,6 +10,8 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.limit.RateLimiter;
+import io.tidemark.server.node.NodeSettings;
 import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.supervisor.MysqlConfigs;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
@@ -19,6 +21,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -76,15 +81,28 @@ public final class BackupCommand extends BaseCommand {
               .formatted(nodeId, reason));
     }
     boolean mayBeStale = !isCurrent || !status.quarantinedTables().isEmpty();
+    long bytesPerSecond = node.bindSettings(NodeSettings.class).storage().cloneBytesPerSecond();
     Backup.create(
         MysqlConfigs.createNodeEndpoint(node),
         describeSource(node, status, mayBeStale),
         outputDirectory,
+        bytesPerSecond,
+        createReadPacer(bytesPerSecond),
         () -> checkUnchanged(client, status));
     printResult(outputDirectory + " holds at least position " + status.visiblePosition() + ".");
     if (mayBeStale) {
       printProgress("Warning: the backup may lack acknowledged writes.");
     }
+  }
+
+  private static IntConsumer createReadPacer(long bytesPerSecond) {
+    RateLimiter limiter =
+        new RateLimiter((int) Math.min(Integer.MAX_VALUE, bytesPerSecond), System::nanoTime);
+    return byteCount -> {
+      while (!limiter.tryAcquire(byteCount)) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      }
+    };
   }
 
   private NodeStatus fetchServingStatus(AdminClient client) {

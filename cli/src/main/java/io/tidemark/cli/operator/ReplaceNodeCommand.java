@@ -5,6 +5,7 @@ import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
+import io.tidemark.cli.support.Polling;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Option;
     })
 public final class ReplaceNodeCommand extends BaseCommand {
   private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
 
   @Mixin private ClientConfigOption clientConfig;
 
@@ -50,7 +52,7 @@ public final class ReplaceNodeCommand extends BaseCommand {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     NodeSpec previous = directory.loadConfig().getNode(nodeId);
     NodeSpec replacement = parseArgument(() -> createReplacement(previous));
-    checkPeers(new AdminClient(clientConfig.load()).fetchStatuses(previous.shard()));
+    checkPeers(new AdminClient(clientConfig.load()), previous.shard());
     if (directory.hasBundles()) {
       directory.replaceNode(replacement);
       printInstructions(directory, replacement);
@@ -73,7 +75,8 @@ public final class ReplaceNodeCommand extends BaseCommand {
   }
 
   /** Refuses to discard a running copy that may be the only one with an acknowledged write. */
-  private void checkPeers(List<NodeStatus> statuses) {
+  private void checkPeers(AdminClient client, int shard) throws IOException, InterruptedException {
+    List<NodeStatus> statuses = client.fetchStatuses(shard);
     boolean isDown =
         statuses.stream()
             .anyMatch(status -> status.id().equals(nodeId) && status.role() == NodeRole.DOWN);
@@ -88,6 +91,13 @@ public final class ReplaceNodeCommand extends BaseCommand {
               + nodeId
               + " is running, and can be replaced only while both peers serve:\n"
               + StatusReport.formatTable(statuses));
+    }
+    if (!isDown
+        && !Polling.waitUntil(
+            CATCH_UP_TIMEOUT, () -> ReplicaLagCheck.arePeersCurrent(client, nodeId))) {
+      throw new CommandException(
+          "node %s is running, and can be replaced only while no peer lags:\n%s"
+              .formatted(nodeId, StatusReport.formatTable(client.fetchStatuses(shard))));
     }
     if (peerRoles.stream().allMatch(role -> role == NodeRole.DOWN)) {
       throw new CommandException("node " + nodeId + " has no running peer to rebuild from");

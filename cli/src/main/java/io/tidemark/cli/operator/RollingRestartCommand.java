@@ -38,8 +38,9 @@ public final class RollingRestartCommand extends BaseCommand {
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
-      defaultValue = "10m",
-      description = "How long one node may take to serve again. Default: ${DEFAULT-VALUE}.")
+      defaultValue = "30m",
+      description =
+          "How long one node may take to serve again, or to catch up. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
   @Parameters(
@@ -66,6 +67,7 @@ public final class RollingRestartCommand extends BaseCommand {
           waitForRepairs(client, node);
         }
         checkHealthy(client, shard, "before the restart of " + node.id());
+        waitForCurrentPeers(client, node);
         printProgress("Restarting " + node.id() + " ...");
         restartNode(node, directory);
         waitForNewProcess(client, node);
@@ -108,6 +110,22 @@ public final class RollingRestartCommand extends BaseCommand {
     if (!Polling.waitUntil(
         timeout, () -> StatusReport.isHealthy(client.fetchStatuses(previous.shard())))) {
       checkHealthy(client, previous.shard(), "after the restart of " + previous.id());
+    }
+  }
+
+  private void waitForCurrentPeers(AdminClient client, NodeStatus node)
+      throws IOException, InterruptedException {
+    Polling.Condition arePeersCurrent = () -> ReplicaLagCheck.arePeersCurrent(client, node.id());
+    if (arePeersCurrent.isMet()) {
+      return;
+    }
+    printProgress("Waiting until the peers of " + node.id() + " have caught up ...");
+    if (!Polling.waitUntil(timeout, arePeersCurrent)) {
+      throw new CommandException(
+          "stopped before the restart of "
+              + node.id()
+              + ", because a replica lags:\n"
+              + StatusReport.formatTable(client.fetchStatuses(node.shard())));
     }
   }
 

@@ -15,7 +15,7 @@ import java.util.Map;
 import org.awaitility.Awaitility;
 
 /** A MySQL server with GTIDs and otherwise default options, outside any cluster. */
-final class StockMysql implements AutoCloseable {
+public final class StockMysql implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   private final MysqlEndpoint endpoint;
@@ -35,6 +35,12 @@ final class StockMysql implements AutoCloseable {
 
   /** Initializes and starts a server that has an account {@code admin} with all privileges. */
   static StockMysql create(Path directory, String password) throws Exception {
+    return create(directory, password, Map.of());
+  }
+
+  /** Like {@link #create(Path, String)}, with further options for the running server. */
+  public static StockMysql create(Path directory, String password, Map<String, String> extraOptions)
+      throws Exception {
     Path initFile =
         Files.writeString(
             directory.resolve("init.sql"),
@@ -45,14 +51,14 @@ final class StockMysql implements AutoCloseable {
         startProcess(
             dataDirectory, Map.of("initialize_insecure", "1", "init_file", initFile.toString()));
     Awaitility.await().atMost(TIMEOUT).until(() -> !initializer.isAlive());
-    return new StockMysql(dataDirectory, "admin", password, Map.of());
+    return new StockMysql(dataDirectory, "admin", password, extraOptions);
   }
 
-  MysqlEndpoint getEndpoint() {
+  public MysqlEndpoint getEndpoint() {
     return endpoint;
   }
 
-  void execute(String... statements) throws SQLException {
+  public void execute(String... statements) throws SQLException {
     try (AdminSession session = new AdminSession(endpoint)) {
       for (String sql : statements) {
         session.execute(TIMEOUT, sql);
@@ -60,7 +66,7 @@ final class StockMysql implements AutoCloseable {
     }
   }
 
-  String queryValue(String expression) throws SQLException {
+  public String queryValue(String expression) throws SQLException {
     try (AdminSession session = new AdminSession(endpoint)) {
       return session.execute(TIMEOUT, "SELECT (" + expression + ") AS result").get(0).get("result");
     }

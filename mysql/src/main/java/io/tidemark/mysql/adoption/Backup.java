@@ -2,6 +2,7 @@ package io.tidemark.mysql.adoption;
 
 import io.tidemark.mysql.adoption.BackupManifest.FileEntry;
 import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.CloneStatements;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlVersion;
@@ -10,10 +11,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,17 @@ public record Backup(Path directory, @Nullable BackupManifest manifest) {
   /**
    * Lets a running server on this machine write a consistent copy to {@code outputDirectory}. The
    * copy gets no manifest if {@code sourceCheck} throws.
+   *
+   * @param bytesPerSecond the rate of the copy
+   * @param readPacer receives the size of each read for the manifest's hashes, and may block
    */
   public static void create(
-      MysqlEndpoint endpoint, BackupSource source, Path outputDirectory, SourceCheck sourceCheck)
+      MysqlEndpoint endpoint,
+      BackupSource source,
+      Path outputDirectory,
+      long bytesPerSecond,
+      IntConsumer readPacer,
+      SourceCheck sourceCheck)
       throws IOException, InterruptedException, SQLException {
     Path directory = outputDirectory.toAbsolutePath().normalize();
     if (Files.exists(directory)) {
@@ -44,7 +53,9 @@ public record Backup(Path directory, @Nullable BackupManifest manifest) {
     try (AdminSession session = new AdminSession(endpoint)) {
       String version = new SqlRunner(session).readVariable("version");
       GtidSet executed = GtidSet.parse(new SqlRunner(session).readVariable("gtid_executed"));
-      session.execute(Duration.ZERO, "CLONE LOCAL DATA DIRECTORY = ?", directory.toString());
+      CloneStatements statements = new CloneStatements(session);
+      statements.limitRate(bytesPerSecond);
+      statements.cloneLocalData(directory);
       sourceCheck.run();
       new BackupManifest(
               BackupManifest.FORMAT_VERSION,
@@ -55,7 +66,7 @@ public record Backup(Path directory, @Nullable BackupManifest manifest) {
               BackupFiles.listPaths(directory, Files::isDirectory),
               BackupFiles.readInParallel(
                   BackupFiles.listPaths(directory, Files::isRegularFile),
-                  path -> BackupFiles.hashFile(directory, path)))
+                  path -> BackupFiles.hashFile(directory, path, readPacer)))
           .write(directory);
     }
   }

@@ -14,6 +14,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,7 +65,12 @@ final class BackupFiles {
   }
 
   static FileEntry hashFile(Path root, String path) throws IOException {
-    return transferFile(root, path, OutputStream.nullOutputStream());
+    return hashFile(root, path, byteCount -> {});
+  }
+
+  /** Like {@link #hashFile(Path, String)}, and passes the size of each read to {@code pacer}. */
+  static FileEntry hashFile(Path root, String path, IntConsumer pacer) throws IOException {
+    return transferFile(root, path, OutputStream.nullOutputStream(), pacer);
   }
 
   /** Copies and fsyncs one file, and returns the size and hash of the copied bytes. */
@@ -74,7 +80,7 @@ final class BackupFiles {
             resolveInside(targetRoot, path),
             StandardOpenOption.CREATE_NEW,
             StandardOpenOption.WRITE)) {
-      FileEntry entry = transferFile(root, path, Channels.newOutputStream(target));
+      FileEntry entry = transferFile(root, path, Channels.newOutputStream(target), byteCount -> {});
       target.force(true);
       return entry;
     }
@@ -88,8 +94,8 @@ final class BackupFiles {
     return resolved;
   }
 
-  private static FileEntry transferFile(Path root, String path, OutputStream output)
-      throws IOException {
+  private static FileEntry transferFile(
+      Path root, String path, OutputStream output, IntConsumer pacer) throws IOException {
     try (InputStream input = Files.newInputStream(resolveInside(root, path))) {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       byte[] buffer = new byte[BUFFER_BYTES];
@@ -98,6 +104,7 @@ final class BackupFiles {
         digest.update(buffer, 0, count);
         output.write(buffer, 0, count);
         sizeBytes += count;
+        pacer.accept(count);
       }
       return new FileEntry(path, sizeBytes, HexFormat.of().formatHex(digest.digest()));
     } catch (NoSuchAlgorithmException e) {

@@ -2,16 +2,19 @@ package io.tidemark.mysql.control;
 
 import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.gtid.GtidSet;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The statements that change a server's role. Not thread-safe. */
 public final class MysqlAdmin {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final long MIN_SHUTDOWN_SECONDS = 20;
+  private static final long MAX_SHUTDOWN_SECONDS = 600;
+
+  /** About 1,000 page writes a second. */
+  private static final long MIN_FLUSH_BYTES_PER_SECOND = 16 << 20;
 
   private final AdminSession session;
 
@@ -125,26 +128,12 @@ public final class MysqlAdmin {
         .collect(Collectors.toSet());
   }
 
-  /** Copies the donor's data over TLS into {@code targetDirectory}, which must not exist. */
-  public void cloneInstance(
-      String donorHost,
-      int donorPort,
-      String password,
-      @Nullable Path caCertificate,
-      Path targetDirectory)
-      throws SQLException {
-    session.execute(TIMEOUT, "SET GLOBAL clone_valid_donor_list = ?", donorHost + ":" + donorPort);
-    if (caCertificate != null) {
-      session.execute(
-          TIMEOUT, "SET GLOBAL clone_ssl_ca = ?", caCertificate.toAbsolutePath().toString());
-    }
-    session.execute(
-        Duration.ZERO,
-        "CLONE INSTANCE FROM ?@?:? IDENTIFIED BY ? DATA DIRECTORY = ? REQUIRE SSL",
-        MysqlAccounts.CLONE_USER,
-        donorHost,
-        donorPort,
-        password,
-        targetDirectory.toAbsolutePath().toString());
+  /** Returns how long a clean shutdown may take, which must write all dirty pages. */
+  public Duration computeShutdownTimeout() throws SQLException {
+    String sql = "SHOW GLOBAL STATUS LIKE 'Innodb_buffer_pool_bytes_dirty'";
+    long dirtyBytes = Long.parseLong(session.execute(TIMEOUT, sql).get(0).get("Value"));
+    return Duration.ofSeconds(
+        Math.min(
+            MAX_SHUTDOWN_SECONDS, MIN_SHUTDOWN_SECONDS + dirtyBytes / MIN_FLUSH_BYTES_PER_SECOND));
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -32,6 +33,12 @@ public final class MysqlProcess {
 
   private static final String PAGE_CORRUPTION_ERROR_CODE = "[MY-011906]";
   private static final String MISSING_TABLESPACE_WARNING_CODE = "[MY-012351]";
+
+  private static final int EXIT_LINE_COUNT = 100;
+  private static final Pattern RESOURCE_ERROR =
+      Pattern.compile(
+          "(?i)cannot allocate|out of memory|bad_alloc|no space left|disk quota exceeded"
+              + "|too many open files|resource temporarily unavailable|address already in use");
 
   private final Process process;
   private final Path dataDirectory;
@@ -174,6 +181,19 @@ public final class MysqlProcess {
   /** Returns whether the process has ended by a failed assertion or a fatal signal of its own. */
   public boolean hasCrashed() {
     return !process.isAlive() && !NON_CRASH_EXIT_STATUSES.contains(process.exitValue());
+  }
+
+  /** Returns whether the process has crashed or has refused to start. */
+  public boolean hasFailed() {
+    return hasCrashed() || (!process.isAlive() && process.exitValue() == 1);
+  }
+
+  /** Returns whether the process has lacked memory, disk space, files, threads or its port. */
+  public boolean hasLoggedResourceError() throws IOException {
+    List<String> lines = readLogLines("");
+    // An earlier error, such as that of one query, does not explain the end of the process.
+    return lines.subList(Math.max(0, lines.size() - EXIT_LINE_COUNT), lines.size()).stream()
+        .anyMatch(RESOURCE_ERROR.asPredicate());
   }
 
   /** Returns whether InnoDB has read a page with a wrong checksum in this process. */

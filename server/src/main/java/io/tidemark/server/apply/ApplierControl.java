@@ -10,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Synchronizes one feed session with the applier, and owns {@code replica_exec_mode}. That setting
@@ -19,10 +20,21 @@ import java.time.Duration;
 final class ApplierControl {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 
+  /** The applier has at most two windows of unapplied transactions in its relay log. */
+  private static final long WINDOW_BYTES = 16 << 20;
+
+  /** Counted for each transaction besides its logged size, for the events that the feed adds. */
+  private static final int TRANSACTION_OVERHEAD_BYTES = 128;
+
+  /** MySQL would wake a waiting query at every commit, so polling costs the applier less. */
+  private static final Duration WINDOW_POLL_INTERVAL = Duration.ofMillis(25);
+
   private final SourceSession session;
   private final Connection connection;
   private final ExecutedGtidReader gtidReader;
   private GtidSet receivedGtids;
+  private GtidSet previousWindowGtids;
+  private long windowBytes;
   private boolean isIdempotent;
 
   ApplierControl(SourceSession session, Connection connection) throws SQLException {
@@ -30,6 +42,7 @@ final class ApplierControl {
     this.connection = connection;
     gtidReader = new ExecutedGtidReader(connection);
     receivedGtids = session.getReplicaGtidSet();
+    previousWindowGtids = receivedGtids;
     // The relay log can hold transactions that an earlier session sent for this mode.
     isIdempotent = readGlobalVariable("replica_exec_mode").equals("IDEMPOTENT");
   }
@@ -42,8 +55,22 @@ final class ApplierControl {
     }
   }
 
-  void recordSent(Gtid gtid) {
+  void recordSent(Gtid gtid, long sizeBytes) {
     receivedGtids = receivedGtids.with(gtid);
+    windowBytes += sizeBytes + TRANSACTION_OVERHEAD_BYTES;
+  }
+
+  /** Returns when the relay log may take another transaction. */
+  void awaitWindow() throws IOException, SQLException {
+    if (windowBytes < WINDOW_BYTES) {
+      return;
+    }
+    while (!gtidReader.readExecuted().containsAll(previousWindowGtids)) {
+      session.sendHeartbeat(); // Flushes, and throws once the session is closed.
+      LockSupport.parkNanos(WINDOW_POLL_INTERVAL.toNanos());
+    }
+    previousWindowGtids = receivedGtids;
+    windowBytes = 0;
   }
 
   /** Returns when the replica has applied all that it has received. */

@@ -65,6 +65,7 @@ final class TransactionSender {
     if (session.getReplicaGtidSet().contains(transaction.getGtid())) {
       return null;
     }
+    applier.awaitWindow();
     if (policy.isIsolated(transaction)) {
       applier.awaitApplied();
     }
@@ -87,7 +88,8 @@ final class TransactionSender {
     } else {
       sendContent(plan, plan.content);
     }
-    applier.recordSent(transaction.getGtid());
+    applier.recordSent(
+        transaction.getGtid(), plan.content == null ? 0 : plan.content.getSizeBytes());
   }
 
   private void sendContent(Plan plan, LoggedTransaction content) throws IOException, SQLException {

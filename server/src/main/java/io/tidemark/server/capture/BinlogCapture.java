@@ -21,6 +21,7 @@ import io.tidemark.mysql.protocol.DumpClient;
 import io.tidemark.mysql.protocol.SourceSession;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.apply.ReplicationTask;
+import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.watermark.Watermarks;
@@ -29,6 +30,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +51,11 @@ public final class BinlogCapture extends ReplicationTask {
   private static final int ENTRY_OVERHEAD_BYTES = 16 << 10;
 
   private static final Duration BACKPRESSURE_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(20);
   private static final int PENDING_DDL_CHECK_INTERVAL_MS = 1;
 
   private final LogWriter writer;
+  private final CommitThrottle throttle;
   private final DumpClient dump;
   private final Acknowledger acknowledger;
   private final CatalogTracker catalogTracker;
@@ -75,11 +79,13 @@ public final class BinlogCapture extends ReplicationTask {
       LogWriter writer,
       CommittedLog log,
       Watermarks watermarks,
+      CommitThrottle throttle,
       MeterRegistry registry,
       Runnable failureListener)
       throws SQLException, IOException {
     super("binlog-capture", failureListener);
     this.writer = writer;
+    this.throttle = throttle;
     acknowledgmentTimer =
         Timer.builder("tidemark.capture.acknowledgment")
             .description("Time from proposing a group commit to acknowledging it")
@@ -118,11 +124,12 @@ public final class BinlogCapture extends ReplicationTask {
       LogWriter writer,
       CommittedLog log,
       Watermarks watermarks,
+      CommitThrottle throttle,
       MeterRegistry registry,
       Runnable failureListener)
       throws SQLException, IOException {
     BinlogCapture capture =
-        new BinlogCapture(endpoint, writer, log, watermarks, registry, failureListener);
+        new BinlogCapture(endpoint, writer, log, watermarks, throttle, registry, failureListener);
     try {
       // The previous leader may have failed between a DDL statement and its catalog.
       capture.proposeCatalog();
@@ -162,6 +169,7 @@ public final class BinlogCapture extends ReplicationTask {
     if (isChunked) {
       TransactionInfo annotated =
           annotator.annotateBatch(List.of(captured), loggedCatalog).get(0).info();
+      awaitThrottle(1);
       proposeAndAcknowledge(
           bytes.length, dump.getOffset(), () -> writer.appendLastChunk(annotated, bytes));
       return;
@@ -195,6 +203,7 @@ public final class BinlogCapture extends ReplicationTask {
     refreshCatalog(
         catalogTracker.hasPendingDdl() && batch.stream().anyMatch(this::needsNewCatalog));
     List<BinlogTransaction> transactions = annotator.annotateBatch(batch, loggedCatalog);
+    awaitThrottle(transactions.size());
     proposeAndAcknowledge(batchBytes, batchEnd, () -> writer.appendTransactions(transactions));
     batch.clear();
     batchBytes = 0;
@@ -248,6 +257,19 @@ public final class BinlogCapture extends ReplicationTask {
     writer
         .appendCorrection(gtid, statement)
         .whenComplete((unused, error) -> completeEntry(0, error));
+  }
+
+  /** Waits before the append, so that a delayed commit adds nothing to the replicas' backlog. */
+  private void awaitThrottle(int transactionCount) {
+    Duration totalDelay = Duration.ZERO;
+    for (Duration delay = throttle.getDelay();
+        isRunning() && !delay.isZero();
+        delay = throttle.getDelay()) {
+      Duration step = Collections.min(List.of(delay, THROTTLE_CHECK_INTERVAL));
+      parkThread(step);
+      totalDelay = totalDelay.plus(step);
+    }
+    throttle.recordGroup(transactionCount, totalDelay);
   }
 
   private void proposeAndAcknowledge(

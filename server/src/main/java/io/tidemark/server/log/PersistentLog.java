@@ -108,6 +108,33 @@ public final class PersistentLog implements Closeable {
     return currentStore == null ? 0 : currentStore.getSizeBytesFrom(0);
   }
 
+  /** Returns a lower bound of how far back the log has every transaction. */
+  public double getRetainedSeconds() {
+    return checkpoints.stream()
+        .filter(checkpoint -> checkpoint.state().getPosition() > 0)
+        .mapToDouble(oldest -> (clock.millis() - oldest.getCommitTimeBoundMillis()) / 1e3)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns how many transactions the log would hold with half of its size and age limits. */
+  public long countTransactionsInHalfRetention() {
+    List<Checkpoint> current = checkpoints;
+    SegmentStore currentStore = store;
+    var halved =
+        new LogSettings(
+            settings.segmentBytes(),
+            settings.retentionBytes() / 2,
+            settings.retentionAge().dividedBy(2),
+            settings.tailBytes());
+    int expiredCount =
+        currentStore == null
+            ? 0
+            : RetentionPolicy.countExpiredCheckpoints(
+                current, halved, currentStore::getSizeBytesFrom, Long.MAX_VALUE, clock.millis());
+    return appliedLog.getLastPosition() - current.get(expiredCount).state().getPosition();
+  }
+
   /** Encodes a command, and throws if no state is registered as {@code stateName}. */
   public byte[] encodeCommand(String stateName, byte[] command) {
     applier.getReplicatedState(stateName);

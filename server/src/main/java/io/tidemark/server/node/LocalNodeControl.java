@@ -3,6 +3,7 @@ package io.tidemark.server.node;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.flow.FlowController;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.role.RoleThread;
@@ -21,6 +22,7 @@ record LocalNodeControl(
     SupervisedMysql mysql,
     RoleThread roles,
     RepairService repairs,
+    FlowController flow,
     Watermarks watermarks,
     ServingState servingState)
     implements NodeControl {
@@ -43,7 +45,7 @@ record LocalNodeControl(
         primaryVisiblePosition,
         visiblePosition == Watermark.VOID ? null : visiblePosition,
         consensus.getState().term(),
-        roles.describe() + quarantine.describe(),
+        roles.describe() + flow.describe() + quarantine.describe(),
         quarantine.listTableNames(),
         repairs.getStatus());
   }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.admin.AdminServices;
 import io.tidemark.server.admin.ServiceKeyStore;
 import io.tidemark.server.binary.BinaryServer;
@@ -16,6 +17,7 @@ import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.raft.RaftConsensus;
+import io.tidemark.server.flow.FlowController;
 import io.tidemark.server.group.GroupService;
 import io.tidemark.server.group.GroupStore;
 import io.tidemark.server.http.GroupEndpoints;
@@ -43,16 +45,19 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Assembles the components of one node, and stops them in reverse order. Thread-safe. */
 public final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final Duration BINLOG_PURGE_INTERVAL = Duration.ofSeconds(2);
 
   private final NodeConfig config;
   private final NodeSettings settings;
@@ -101,7 +106,8 @@ public final class Node implements AutoCloseable {
                     admin.getKeyStore()),
                 registry));
     SupervisedMysql mysql =
-        new SupervisedMysql(config, settings.role(), consensus, watermarks, registry);
+        new SupervisedMysql(
+            config, settings.role(), settings.storage(), consensus, watermarks, registry);
     components.push(mysql::shutDown);
     RoleContext roleContext =
         new RoleContext(
@@ -119,9 +125,18 @@ public final class Node implements AutoCloseable {
         new RepairContext(
             config, settings.repair(), consensus, mysql.getEndpoint(), watermarks, servingState);
     RepairService repairs = addComponent(new RepairService(repairContext, registry));
+    FlowController flow =
+        new FlowController(
+            consensus,
+            watermarks,
+            mysql.getThrottle(),
+            settings.consensus().electionTimeout(),
+            registry);
+    startTimer("flow-control", FlowController.STEP_INTERVAL, flow::runStep);
+    startTimer("binlog-purge", BINLOG_PURGE_INTERVAL, mysql::purgeBinlog);
     LocalNodeControl control =
         new LocalNodeControl(
-            config.self(), consensus, mysql, roles, repairs, watermarks, servingState);
+            config.self(), consensus, mysql, roles, repairs, flow, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
     startListeners(consensus, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();
@@ -179,6 +194,13 @@ public final class Node implements AutoCloseable {
     if (lockFile.tryLock() == null) {
       throw new IOException("data directory " + directory + " is in use by another node process");
     }
+  }
+
+  private void startTimer(String threadName, Duration interval, Runnable task) {
+    GuardedScheduler timer = new GuardedScheduler(threadName, 1);
+    // An interrupt would close the log's file channels.
+    components.push(timer::shutdown);
+    timer.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private <T extends AutoCloseable> T addComponent(T component) {

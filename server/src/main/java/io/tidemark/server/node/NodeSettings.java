@@ -8,11 +8,13 @@ import io.tidemark.server.repair.RepairSettings;
 import io.tidemark.server.role.RoleSettings;
 import io.tidemark.server.snapshot.SnapshotSettings;
 import io.tidemark.server.stream.StreamSettings;
+import io.tidemark.server.supervisor.StorageSettings;
 
 /** The {@code settings} section of the cluster configuration. Immutable. */
 public record NodeSettings(
     RoleSettings role,
     ConsensusSettings consensus,
+    StorageSettings storage,
     StreamSettings stream,
     SnapshotSettings snapshot,
     ReadSettings read,

@@ -6,8 +6,7 @@ import java.time.Duration;
 
 /** The limits of the read path. Immutable. */
 public record ReadSettings(
-    @Setting(defaultValue = "heap / 8", defaultMax = "256MiB", description = "The row cache")
-        long cacheBytes,
+    @Setting(defaultValue = "heap / 8", description = "The row cache") long cacheBytes,
     @Setting(defaultValue = "10000", description = "Keys in one read") int maxKeysPerRead,
     @Setting(defaultValue = "16MiB", description = "The largest result of more than one row")
         long maxResultBytes,

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces the MySQL data, which must not belong to another history, with a peer's. */
 final class Cloning implements RoleState {
-  private static final Duration DONOR_TIMEOUT = Duration.ofSeconds(5);
+  /** A copy survives a stall of its donor for this long. */
+  private static final Duration DONOR_TIMEOUT = Duration.ofSeconds(30);
 
   /** Without a donor for this long, the node examines its own data again. */
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
@@ -64,8 +65,8 @@ final class Cloning implements RoleState {
     if (copy.operation().isDone()) {
       return copy.runStep();
     }
-    if (context.consensus().getPeers().stream().noneMatch(this::isServingDonor)) {
-      throw new DatabaseException("clone donor " + donorId + " stopped serving");
+    if (context.consensus().getPeers().stream().noneMatch(this::isRunningDonor)) {
+      throw new DatabaseException("clone donor " + donorId + " has stopped");
     }
     return this;
   }
@@ -84,9 +85,10 @@ final class Cloning implements RoleState {
             () -> new Stopped(context, "the clone is complete", Duration.ZERO));
   }
 
-  private boolean isServingDonor(PeerStatus peer) {
+  /** A donor whose MySQL only stalls stops serving, but keeps its visible position. */
+  private boolean isRunningDonor(PeerStatus peer) {
     return peer.nodeId().equals(donorId)
-        && peer.role().isServing()
+        && peer.visiblePosition() >= 0
         && peer.ageMillis() < DONOR_TIMEOUT.toMillis();
   }
 

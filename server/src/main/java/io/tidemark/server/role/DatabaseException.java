@@ -10,7 +10,10 @@ public final class DatabaseException extends Exception {
   public enum Kind {
     /** A statement timed out. The server may resume. */
     UNRESPONSIVE,
-    /** The applier failed or the server crashed. If that persists, the data is unusable. */
+    /**
+     * The applier or the server failed, and not for lack of a resource. If that persists, the data
+     * is unusable.
+     */
     APPLIER_ERROR,
     /** The log cannot bring the data up to date. */
     DIVERGED,

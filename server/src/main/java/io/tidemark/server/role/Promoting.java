@@ -3,19 +3,27 @@ package io.tidemark.server.role;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.log.LogPrefix;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The node leads a term and applies the rest of the log. It goes on answering reads. */
 final class Promoting implements RoleState {
+  /** A leader that applies its backlog within this time keeps the leadership. */
+  private static final Duration MAX_APPLY_TIME = Duration.ofMillis(1200);
+
   private final RoleContext context;
   private final long term;
   private final Deadline leadershipDeadline;
   private final QuarantineHandover handover;
+  private final long startNs;
+  private final long startPosition;
   private CompletableFuture<?> fork;
 
   private Promoting(RoleContext context, long term) {
     this.context = context;
     this.term = term;
+    startNs = context.clockNs().getAsLong();
+    startPosition = context.watermarks().visible().get();
     handover = new QuarantineHandover(context);
     leadershipDeadline = context.startDeadline(CatchingUp.LEADERSHIP_TIMEOUT);
     fork = context.consensus().forkLogAfterLoss(term);
@@ -66,7 +74,15 @@ final class Promoting implements RoleState {
   public boolean canLead() {
     long visiblePosition = context.watermarks().visible().get();
     return !leadershipDeadline.hasPassed()
+        || isApplyingInTime(visiblePosition)
         || context.listReplicas().noneMatch(peer -> peer.visiblePosition() > visiblePosition);
+  }
+
+  private boolean isApplyingInTime(long visiblePosition) {
+    double timeShare =
+        (double) (context.clockNs().getAsLong() - startNs) / MAX_APPLY_TIME.toNanos();
+    long initialBacklogCount = context.getLog().getLastPosition() - startPosition;
+    return (double) (visiblePosition - startPosition) > timeShare * initialBacklogCount;
   }
 
   @Override

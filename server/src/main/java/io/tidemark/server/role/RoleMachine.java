@@ -126,8 +126,7 @@ public final class RoleMachine {
     DatabaseException failure =
         Objects.requireNonNullElse(context.database().takeCrash(), observed);
     String reason = String.valueOf(failure.getMessage());
-    if (state instanceof AwaitingOperation
-        || failure.getKind() == DatabaseException.Kind.APPLIER_ERROR) {
+    if (failure.getKind() == DatabaseException.Kind.APPLIER_ERROR) {
       dataFailureCount++;
     }
     boolean isDataUnusable =

@@ -24,6 +24,11 @@ public record RoleSettings(
             description = "How long a node without a leader keeps its streams open")
         Duration leaderTimeout,
     @Setting(
+            defaultValue = "5m",
+            min = "1s",
+            description = "How long a primary goes on serving after SIGTERM while its replicas lag")
+        Duration handoverTimeout,
+    @Setting(
             defaultValue = "1ms",
             min = "0ms",
             max = "20ms",

@@ -6,7 +6,9 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.PeerStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,10 @@ final class Switchover {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** Writes stop only when the target is at most about this far behind. */
-  private static final Duration MAX_TARGET_LAG = Duration.ofMillis(250);
+  private static final Duration INITIAL_LAG_LIMIT = Duration.ofMillis(250);
+
+  /** The limit doubles up to this, which exceeds the lag that flow control maintains. */
+  private static final Duration MAX_LAG_LIMIT = Duration.ofSeconds(1);
 
   /** What happens while the target has more quarantined tables than the primary. */
   enum Mode {
@@ -34,7 +39,9 @@ final class Switchover {
   private final Mode mode;
   private final @Nullable String requestedId;
   private final CompletableFuture<String> result = new CompletableFuture<>();
+  private final Deadline repairDeadline;
   private Deadline deadline;
+  private Duration lagLimit = INITIAL_LAG_LIMIT;
   private Deadline lagDeadline;
   private long awaitedPosition;
   private boolean isAwaitingRepair;
@@ -45,7 +52,10 @@ final class Switchover {
     this.context = context;
     this.requestedId = requestedId;
     isAwaitingRepair = mode != Mode.FORCED;
-    deadline = context.startDeadline(TIMEOUT);
+    repairDeadline = context.startDeadline(TIMEOUT);
+    deadline =
+        context.startDeadline(
+            mode == Mode.SHUTDOWN ? context.settings().handoverTimeout() : TIMEOUT);
     lagDeadline = context.startDeadline(Duration.ZERO);
   }
 
@@ -77,6 +87,8 @@ final class Switchover {
             : context.listReplicas().filter(peer -> peer.nodeId().equals(requestedId)).findAny();
     if (requestedId != null && context.getSeriesPolicy().isOnlyUpgradedNode(requestedId)) {
       fail(requestedId + " has a newer MySQL series than both peers; upgrade another node first");
+    } else if (target.isEmpty() && isAwaitingRecovery()) {
+      return state;
     } else if (target.isEmpty()) {
       fail(
           requestedId == null
@@ -89,6 +101,7 @@ final class Switchover {
       fail("replica " + target.get().nodeId() + " is too far behind");
     } else if (isCurrent(target.get())) {
       hasTransferred = true;
+      deadline = context.startDeadline(TIMEOUT);
       if (!isAwaitingRepair) {
         announceForcedTarget(target.get().nodeId());
       }
@@ -106,11 +119,20 @@ final class Switchover {
     context.database().setOffline(false);
   }
 
+  /** A stopping primary also waits for a peer that catches up and is not yet a replica. */
+  private boolean isAwaitingRecovery() {
+    return mode == Mode.SHUTDOWN
+        && !deadline.hasPassed()
+        && context
+            .listReachablePeers()
+            .anyMatch(
+                peer -> !peer.role().isServing() && peer.hasBase() && peer.visiblePosition() >= 0);
+  }
+
   private void checkRepairTimeout(PeerStatus target) {
-    if (deadline.hasPassed() && mode == Mode.SHUTDOWN) {
+    if (repairDeadline.hasPassed() && mode == Mode.SHUTDOWN) {
       isAwaitingRepair = false;
-      deadline = context.startDeadline(TIMEOUT);
-    } else if (deadline.hasPassed()) {
+    } else if (repairDeadline.hasPassed()) {
       fail(
           "replica "
               + target.nodeId()
@@ -129,7 +151,8 @@ final class Switchover {
   private boolean isCurrent(PeerStatus target) {
     if (lagDeadline.hasPassed()) {
       awaitedPosition = context.getLog().getLastPosition();
-      lagDeadline = context.startDeadline(MAX_TARGET_LAG);
+      lagDeadline = context.startDeadline(lagLimit);
+      lagLimit = Collections.min(List.of(lagLimit.multipliedBy(2), MAX_LAG_LIMIT));
     }
     return target.visiblePosition() >= awaitedPosition;
   }

@@ -5,22 +5,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses {@code replica_parallel_workers}. The single-threaded applier is the cheapest. Workers
- * are faster if pages come from disk or cores are idle, and slower otherwise, so they are tried
- * when the backlog grows and kept while they help. See journal/replica-apply-cost.md. Not
- * thread-safe.
+ * are faster if pages come from disk or cores are idle, and slower otherwise. Each decision uses
+ * the mean of a period that was either entirely with or entirely without a backlog, because page
+ * flushes make single samples vary widely. See journal/flow-control.md. Not thread-safe.
  */
 final class ApplierScaling {
-  static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+  static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
   static final int DISK_BOUND_WORKER_COUNT = 16;
   static final int CPU_BOUND_WORKER_COUNT = 4;
-  static final int RETRY_SAMPLE_COUNT = 10;
 
-  static final int MIN_HOLD_SAMPLE_COUNT = 5;
-  private static final int MAX_HOLD_SAMPLE_COUNT = 300;
-  private static final int MAX_BACKLOG_COUNT = 1000;
+  /** A backlog of this duration starts workers, unless it is about to end. */
+  static final int START_SECONDS = 3;
 
-  /** At high rates, batching and page flushes alone cause a backlog above the fixed limit. */
-  private static final double MAX_BACKLOG_SECONDS = 0.3;
+  /** The workers' rate is compared with the single thread's over this duration. */
+  static final int COMPARISON_SECONDS = 20;
+
+  static final int MIN_HOLD_SECONDS = 60;
+  private static final int MAX_HOLD_SECONDS = 600;
+
+  /** Workers stop if they reach less than this share of the single thread's rate. */
+  private static final double MIN_WORKER_RATE_SHARE = 0.8;
+
+  private static final int MAX_BACKLOG_COUNT = 16;
+
+  /** Above the backlog of batching, and below the one that flow control maintains. */
+  private static final double MAX_BACKLOG_SECONDS = 0.15;
 
   private static final double DISK_BOUND_READS_PER_TRANSACTION = 0.25;
 
@@ -31,51 +40,103 @@ final class ApplierScaling {
     }
   }
 
-  private @Nullable Sample previous;
+  private record Period(Sample start, Sample end) {
+    double getSeconds() {
+      return (end.timeNs() - start.timeNs()) / 1e9;
+    }
 
-  /** Transactions per second just before this class started workers, or 0 if it did not. */
+    long getAppliedCount() {
+      return end.visiblePosition() - start.visiblePosition();
+    }
+
+    double getRate() {
+      return getAppliedCount() / getSeconds();
+    }
+
+    boolean isDiskBound() {
+      return end.pageReadCount() - start.pageReadCount()
+          > DISK_BOUND_READS_PER_TRANSACTION * getAppliedCount();
+    }
+  }
+
+  private @Nullable Sample previous;
+  private @Nullable Sample periodStart;
+  private boolean hasBacklog;
+
+  /** The single thread's rate before this class last started workers, or 0 if it never did. */
   private double singleThreadRate;
 
-  private int samplesUntilRetry;
+  /** The rate of workers that were stopped as too slow during the current backlog, or 0. */
+  private double slowWorkerRate;
 
-  /** Workers stop after this many samples without a backlog; more, if they were needed lately. */
-  private int holdSampleCount;
-
-  private int caughtUpSampleCount;
+  /** Workers stop after this long without a backlog; later, if they were needed again soon. */
+  private double holdSeconds;
 
   /** Returns the worker count to use from now on. A count that the user configured is kept. */
   int chooseWorkerCount(int workerCount, Sample current) {
-    Sample earlier = previous;
-    previous = current;
-    if (earlier == null || current.visiblePosition() <= earlier.visiblePosition()) {
+    Period period = extendPeriod(current);
+    if (period == null || (workerCount > 0 && singleThreadRate == 0)) {
       return workerCount;
     }
-    double appliedCount = (double) (current.visiblePosition() - earlier.visiblePosition());
-    double rate = appliedCount * 1e9 / (current.timeNs() - earlier.timeNs());
-    double maxBacklogCount = Math.max(MAX_BACKLOG_COUNT, rate * MAX_BACKLOG_SECONDS);
-    boolean isFallingBehind =
-        earlier.getBacklogCount() > maxBacklogCount
-            && current.getBacklogCount() >= earlier.getBacklogCount();
-    if (workerCount > 0) {
-      samplesUntilRetry = isFallingBehind ? RETRY_SAMPLE_COUNT : 0;
-      caughtUpSampleCount =
-          current.getBacklogCount() > maxBacklogCount ? 0 : caughtUpSampleCount + 1;
-      if (singleThreadRate > 0 && caughtUpSampleCount >= holdSampleCount) {
-        return 0;
-      }
-      return rate < (isFallingBehind ? singleThreadRate : singleThreadRate / 2) ? 0 : workerCount;
+    int newCount =
+        workerCount == 0 ? chooseForSingleThread(period) : chooseForWorkers(workerCount, period);
+    if (newCount != workerCount || (hasBacklog && period.getSeconds() >= COMPARISON_SECONDS)) {
+      periodStart = current;
     }
-    samplesUntilRetry = Math.max(0, samplesUntilRetry - 1);
-    holdSampleCount = Math.max(0, holdSampleCount - (isFallingBehind ? 0 : 1));
-    if (!isFallingBehind || samplesUntilRetry > 0) {
+    return newCount;
+  }
+
+  /** Returns the period that ends at {@code current}, or null if a new one begins there. */
+  private @Nullable Period extendPeriod(Sample current) {
+    Sample earlier = previous;
+    previous = current;
+    boolean hadBacklog = hasBacklog;
+    double rate = earlier == null ? 0 : new Period(earlier, current).getRate();
+    hasBacklog =
+        current.getBacklogCount() > Math.max(MAX_BACKLOG_COUNT, rate * MAX_BACKLOG_SECONDS);
+    boolean hasRestarted = earlier != null && current.pageReadCount() < earlier.pageReadCount();
+    if (periodStart == null || hasBacklog != hadBacklog || hasRestarted) {
+      periodStart = current;
+      return null;
+    }
+    return new Period(periodStart, current);
+  }
+
+  private int chooseForSingleThread(Period period) {
+    if (!hasBacklog) {
+      if (period.getSeconds() >= holdSeconds) {
+        holdSeconds = 0;
+        slowWorkerRate = 0;
+      }
       return 0;
     }
-    singleThreadRate = rate;
-    caughtUpSampleCount = 0;
-    holdSampleCount = Math.min(MAX_HOLD_SAMPLE_COUNT, MIN_HOLD_SAMPLE_COUNT + 4 * holdSampleCount);
-    double readsPerTransaction = (current.pageReadCount() - earlier.pageReadCount()) / appliedCount;
-    return readsPerTransaction >= DISK_BOUND_READS_PER_TRANSACTION
-        ? DISK_BOUND_WORKER_COUNT
-        : CPU_BOUND_WORKER_COUNT;
+    boolean isBacklogEnding = period.end().getBacklogCount() < period.start().getBacklogCount() / 2;
+    boolean mayWorkersBeFaster =
+        slowWorkerRate == 0 || period.getRate() < slowWorkerRate || period.isDiskBound();
+    if (period.getSeconds() < START_SECONDS
+        || period.getAppliedCount() <= 0
+        || isBacklogEnding
+        || !mayWorkersBeFaster) {
+      return 0;
+    }
+    singleThreadRate = period.getRate();
+    holdSeconds = Math.min(MAX_HOLD_SECONDS, MIN_HOLD_SECONDS + 2 * holdSeconds);
+    return period.isDiskBound() ? DISK_BOUND_WORKER_COUNT : CPU_BOUND_WORKER_COUNT;
+  }
+
+  private int chooseForWorkers(int workerCount, Period period) {
+    if (!hasBacklog) {
+      slowWorkerRate = 0;
+      return period.getSeconds() >= holdSeconds ? 0 : workerCount;
+    }
+    if (period.isDiskBound()) {
+      return period.getSeconds() >= START_SECONDS ? DISK_BOUND_WORKER_COUNT : workerCount;
+    }
+    if (period.getSeconds() < COMPARISON_SECONDS
+        || period.getRate() >= MIN_WORKER_RATE_SHARE * singleThreadRate) {
+      return workerCount;
+    }
+    slowWorkerRate = period.getRate();
+    return 0;
   }
 }

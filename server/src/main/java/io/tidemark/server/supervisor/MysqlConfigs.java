@@ -1,19 +1,22 @@
 package io.tidemark.server.supervisor;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlInstallation;
 import io.tidemark.mysql.control.MysqlLocator;
 import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.security.CertificateFiles;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Maps a node's configuration to that of its MySQL server. Stateless. */
 public final class MysqlConfigs {
-  private static final long MAX_DEFAULT_BUFFER_POOL_BYTES = 4L << 30;
 
   private MysqlConfigs() {}
 
@@ -35,10 +38,12 @@ public final class MysqlConfigs {
 
     CertificateFiles files = CertificateFiles.of(node);
     Map<String, String> options = new LinkedHashMap<>();
-    // MySQL's own default is 128 MiB. The default heap limit is a quarter of the memory.
-    options.put(
-        "innodb_buffer_pool_size",
-        Long.toString(Math.min(Runtime.getRuntime().maxMemory(), MAX_DEFAULT_BUFFER_POOL_BYTES)));
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long bufferPoolBytes =
+        computeBufferPoolBytes(
+            memoryBytes / countLocalNodes(node), Runtime.getRuntime().maxMemory());
+    options.put("innodb_buffer_pool_size", Long.toString(bufferPoolBytes));
     options.putAll(node.getMysqlOptions());
     return new MysqlServerConfig(
         installation,
@@ -49,5 +54,26 @@ public final class MysqlConfigs {
         new MysqlServerConfig.TlsFiles(
             files.authorityFile(), files.identityFile(), files.identityFile()),
         options);
+  }
+
+  /**
+   * Returns two thirds of what the heap leaves of a node's share of the memory, and at least an
+   * eighth of that share. The rest is for MySQL's connections and the page cache of the logs.
+   */
+  static long computeBufferPoolBytes(long memoryBytes, long heapBytes) {
+    long sizeBytes = Math.max(memoryBytes / 8, (memoryBytes - heapBytes) / 3 * 2);
+    // InnoDB would round up, to a multiple of 128 MiB for each of its instances.
+    long unitBytes = Math.max(128L << 20, Long.highestOneBit(sizeBytes) / 8);
+    return sizeBytes < unitBytes ? sizeBytes : sizeBytes / unitBytes * unitBytes;
+  }
+
+  /** Counts the cluster's nodes that share the machine of {@code node}, itself included. */
+  private static long countLocalNodes(NodeConfig node) {
+    String host = node.self().host();
+    return node.cluster().shards().stream()
+        .flatMap(shard -> shard.nodes().stream())
+        .map(NodeSpec::host)
+        .filter(HostPort.isLoopback(host) ? HostPort::isLoopback : host::equalsIgnoreCase)
+        .count();
   }
 }

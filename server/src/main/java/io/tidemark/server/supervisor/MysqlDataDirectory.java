@@ -5,6 +5,7 @@ import io.tidemark.server.role.DatabaseState;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
@@ -25,6 +26,7 @@ public final class MysqlDataDirectory {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MysqlDataDirectory.class);
   private static final String STATE_VERSION = "1";
+  private static final long LOW_SPACE_BYTES = 1 << 30;
 
   /** Schema names that MySQL uses as directory names without encoding. */
   private static final Pattern PLAIN_NAME = Pattern.compile("[0-9A-Za-z_]+");
@@ -125,6 +127,22 @@ public final class MysqlDataDirectory {
       Path discarded = stagingDirectory.resolve("discarded");
       DurableFiles.rename(path, discarded);
       DurableFiles.deleteRecursively(discarded);
+    }
+  }
+
+  /**
+   * Deletes the stopped server's relay logs if the disk is nearly full. Nothing in them is needed,
+   * but otherwise only a running server discards them.
+   */
+  void reclaimRelayLogs() throws IOException {
+    if (getFreeBytes() >= LOW_SPACE_BYTES) {
+      return;
+    }
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(path, "{relay.*,large-relay-log.link}")) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
     }
   }
 

@@ -92,8 +92,7 @@ final class ReplicaChannel {
     boolean isEscalated =
         switch (reason.cause()) {
           case APPLIER_ERROR, RECEIVER_ERROR -> escalateFailure();
-          case RESOURCE_ERROR -> false;
-          case OTHER -> throw new DatabaseException(reason.message());
+          case RESOURCE_ERROR, OTHER -> throw new DatabaseException(reason.message());
         };
     // After a receiver error, STOP REPLICA would wait a minute for the rest of the transaction.
     if (!isEscalated || reason.cause() == ApplierMonitor.Cause.RECEIVER_ERROR) {

@@ -9,17 +9,16 @@ import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
+import io.tidemark.mysql.control.BinlogPurger;
 import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlProcess;
 import io.tidemark.mysql.control.MysqlServerConfig;
-import io.tidemark.mysql.control.MysqlStartup;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.control.SafetySettingsCheck;
 import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.apply.SourceVersions;
@@ -29,14 +28,14 @@ import io.tidemark.server.capture.BinlogCapture;
 import io.tidemark.server.capture.BinlogRewinder;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.role.Database;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.role.RoleSettings;
-import io.tidemark.server.security.CertificateFiles;
-import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,15 +54,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A MySQL server that runs as a child process of the node. {@link #getPid} is thread-safe; all else
- * is for the role thread.
+ * A MySQL server that runs as a child process of the node. {@link #getPid} and {@link #purgeBinlog}
+ * are thread-safe; all else is for the role thread.
  */
 public final class SupervisedMysql implements Database {
   private static final Logger LOGGER = LoggerFactory.getLogger(SupervisedMysql.class);
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration KILL_RETRY_INTERVAL = Duration.ofMillis(20);
 
-  private final NodeConfig node;
   private final MysqlEndpoint endpoint;
   private final InstallationSelector installation;
   private final CommittedLog log;
@@ -81,6 +78,10 @@ public final class SupervisedMysql implements Database {
   private final Counter quarantinedPromotions;
   private final ScheduledEvents scheduledEvents;
   private final HealthCheck healthCheck;
+  private final MysqlLauncher launcher;
+  private final PeerClone peerClone;
+  private final BinlogPurger binlogPurger;
+  private final CommitThrottle throttle = new CommitThrottle(System::nanoTime);
   private Runnable changeListener = () -> {};
   private CompletableFuture<Void> operation = CompletableFuture.completedFuture(null);
   private volatile @Nullable MysqlProcess process;
@@ -93,11 +94,11 @@ public final class SupervisedMysql implements Database {
   public SupervisedMysql(
       NodeConfig node,
       RoleSettings settings,
+      StorageSettings storage,
       Consensus consensus,
       Watermarks watermarks,
       MeterRegistry registry)
       throws IOException {
-    this.node = node;
     this.log = consensus.getLog();
     this.watermarks = watermarks;
     this.registry = registry;
@@ -117,6 +118,9 @@ public final class SupervisedMysql implements Database {
         Counter.builder("tidemark.quarantine.promotions")
             .description("Promotions of this copy while it may have lacked acknowledged changes")
             .register(registry);
+    launcher = new MysqlLauncher(directory, started -> process = started);
+    peerClone = new PeerClone(node, storage, installation, launcher, directory, quarantineFile);
+    binlogPurger = new BinlogPurger(endpoint, directory.getPath(), storage.maxBinlogBytes());
     healthCheck = new HealthCheck(session, applier, directory, watermarks, timeout);
   }
 
@@ -127,6 +131,22 @@ public final class SupervisedMysql implements Database {
 
   public MysqlEndpoint getEndpoint() {
     return endpoint;
+  }
+
+  /** Returns the throttle, which is enabled while the server accepts writes. */
+  public CommitThrottle getThrottle() {
+    return throttle;
+  }
+
+  /** Deletes the binlog files beyond the limits. It can block for seconds. */
+  public void purgeBinlog() {
+    try {
+      if (watermarks.visible().get() != Watermark.VOID) {
+        binlogPurger.purgeFiles();
+      }
+    } catch (IOException | SQLException e) {
+      LOGGER.info("Cannot purge the binlog: {}", e.toString());
+    }
   }
 
   /** Returns the id of the running server process, or null. */
@@ -183,75 +203,22 @@ public final class SupervisedMysql implements Database {
         "MySQL start",
         () -> {
           directory.deleteStagingDirectory();
+          directory.reclaimRelayLogs();
           healthCheck.checkFreeSpace();
           if (hadErrantGtids) {
             BinlogRewinder.discardRefusedStatements(directory.getPath());
             hadErrantGtids = false;
           }
-          if (startProcess(installation.getConfig(), directory.getPath())
-              .hasLoggedMissingTablespace()) {
-            throw new DatabaseException(
-                DatabaseException.Kind.DIVERGED,
-                "a tablespace file is missing from " + directory.getPath(),
-                null);
-          }
+          launcher.startOnData(installation.getConfig());
           directory.removeOrphanSchemaDirectories(admin.readSchemaNames());
         });
   }
 
-  /** A new, empty server receives the clone, because the old data may be unable to start. */
   @Override
   public CompletableFuture<Void> cloneFrom(
       String donorId, MysqlVersion donorVersion, DatabaseState newState) {
-    HostPort donor = node.cluster().getNode(donorId).getMysqlAddress();
     return runAsync(
-        "clone of " + donorId,
-        () -> {
-          MysqlServerConfig config = installation.createRecipientConfig(donorVersion);
-          Path staging = directory.createStagingDirectory();
-          MysqlProcess.initialize(config, staging.resolve("recipient"));
-          MysqlProcess recipient = startProcess(config, staging.resolve("recipient"));
-          QuarantineState earlierMarks = quarantineFile.fetchState(donorId);
-          if (!directory.hasSpaceForCopy()) {
-            if (mustPreserveData(earlierMarks)) {
-              throw new IOException(
-                  directory.getPath()
-                      + " may have rows that the donor lacks, and the disk cannot hold both copies");
-            }
-            directory.delete();
-          }
-          try (AdminSession cloneSession = new AdminSession(getEndpoint())) {
-            new MysqlAdmin(cloneSession)
-                .cloneInstance(
-                    donor.host(),
-                    donor.port(),
-                    config.accounts().nodePassword(),
-                    CertificateFiles.of(node).authorityFile(),
-                    staging.resolve("clone"));
-          }
-          recipient.kill();
-          // The copy's position lies between the two states, so it needs the marks of both.
-          QuarantineState marks = earlierMarks.merge(quarantineFile.fetchState(donorId));
-          QuarantineFile.writeState(staging.resolve("clone"), marks);
-          if (mustPreserveData(marks)) {
-            directory.preserveData();
-          }
-          directory.replaceWith(staging.resolve("clone"), newState);
-          installation.selectForClone(donorVersion);
-          quarantineFile.loadState(Long.MAX_VALUE);
-        });
-  }
-
-  private boolean mustPreserveData(QuarantineState donorState) throws IOException {
-    DatabaseState state = directory.readState();
-    return state != null
-        && state.origin() == DatabaseState.Origin.JOINED
-        && quarantineFile.mayHaveBetterRowsThan(donorState);
-  }
-
-  private MysqlProcess startProcess(MysqlServerConfig config, Path dataDirectory)
-      throws IOException, InterruptedException {
-    return MysqlStartup.startServer(config, dataDirectory, started -> process = started);
+        "clone of " + donorId, () -> peerClone.replaceData(donorId, donorVersion, newState));
   }
 
   private CompletableFuture<Void> runAsync(String name, DatabaseFailures.Action action) {
@@ -273,6 +240,7 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public void kill() {
+    throttle.setEnabled(false);
     stopWatchdog();
     // An operation ends when its process does. An interrupt would close the log's file channels.
     while (!operation.isDone()) {
@@ -329,7 +297,7 @@ public final class SupervisedMysql implements Database {
         closeTask(tracker);
         // A shutdown can wait 10 s for an applier that has only just started.
         admin.stopReplica();
-        current.shutDown(SHUTDOWN_TIMEOUT);
+        current.shutDown(admin.computeShutdownTimeout());
       }
     } catch (SQLException e) {
       LOGGER.warn("Killing MySQL, which does not respond: {}", e.getMessage());
@@ -394,7 +362,8 @@ public final class SupervisedMysql implements Database {
           watermarks.quarantine().cancelClone();
           admin.enableSemiSync();
           capture =
-              BinlogCapture.start(getEndpoint(), writer, log, watermarks, registry, changeListener);
+              BinlogCapture.start(
+                  getEndpoint(), writer, log, watermarks, throttle, registry, changeListener);
         });
   }
 
@@ -439,6 +408,7 @@ public final class SupervisedMysql implements Database {
           if (watermarks.quarantine().getState().mayLackChanges()) {
             quarantinedPromotions.increment();
           }
+          throttle.setEnabled(true);
           admin.allowWrites();
           scheduledEvents.setSchedulerRunning(config.runsScheduledEvents());
         });
@@ -446,6 +416,7 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public void refuseWrites() throws DatabaseException {
+    throttle.setEnabled(false);
     run("setting super_read_only", () -> admin.refuseWrites(timeout.dividedBy(2)));
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +50,20 @@ class ReplicaFeedIT extends ReplicationFixture {
     }
     assertCopiesEqual();
     assertThat(replica.queryValue("SELECT SUM(total) FROM shop.counters")).isEqualTo("1800");
+  }
+
+  @Test
+  void boundsTheRelayLogWhileTheApplierIsStopped() throws Exception {
+    write("CREATE TABLE shop.backlog (id SERIAL, data LONGBLOB)");
+    replica.awaitCaughtUp();
+    replica.query("STOP REPLICA SQL_THREAD");
+    long start = getLastPosition();
+    write("INSERT INTO shop.backlog (data) VALUES (REPEAT('x', 1 << 20));".repeat(60).split(";"));
+    assertThat(replica.watermarks.fed().await(start + 16, ReplicatedServer.TIMEOUT)).isTrue();
+    assertThat(replica.watermarks.fed().await(start + 34, Duration.ofSeconds(1))).isFalse();
+    replica.query("START REPLICA SQL_THREAD");
+    assertCopiesEqual();
+    write("DROP TABLE shop.backlog");
   }
 
   @Test

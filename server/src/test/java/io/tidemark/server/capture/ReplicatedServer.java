@@ -13,6 +13,7 @@ import io.tidemark.server.apply.ReplicaFeed;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.apply.VisibilityTracker;
 import io.tidemark.server.apply.XaTranslator;
+import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.role.RoleSettings;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
@@ -79,6 +80,7 @@ final class ReplicatedServer implements AutoCloseable {
             log,
             log.getCommitted(),
             watermarks,
+            new CommitThrottle(System::nanoTime),
             new SimpleMeterRegistry(),
             () -> {});
     XaTranslator.restorePreparedTransactions(

@@ -11,6 +11,7 @@ import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.CacheEffect;
 import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
+import io.tidemark.server.config.SettingsBinder;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.read.GatedRequest;
 import io.tidemark.server.read.ReadDispatcher;
@@ -24,6 +25,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -41,6 +43,10 @@ final class SimulatedReadPath implements ShardCopy {
       new TableState(
           0, GtidSet.EMPTY, TableState.KEYS.stream().mapToLong(key -> Long.MIN_VALUE).toArray());
 
+  /** The default cache grows with the heap, and the tests create many. */
+  private static final ReadSettings SETTINGS =
+      SettingsBinder.bind(Map.of("cache_bytes", "16MiB"), ReadSettings.class);
+
   private final SimulatedNode node;
   private final Scheduler scheduler;
   private final History history;
@@ -56,7 +62,7 @@ final class SimulatedReadPath implements ShardCopy {
             this,
             this::decodeTransaction,
             (table, keys, minPosition, schemaEpoch) -> queryRows(keys),
-            ReadSettings.DEFAULTS,
+            SETTINGS,
             scheduler::getTimeNs,
             new CompositeMeterRegistry());
     dispatcher = new ReadDispatcher(reader, createExecutor(node.process), new FairLimit(1 << 20));

@@ -4,72 +4,88 @@ import static io.tidemark.server.supervisor.ApplierScaling.CPU_BOUND_WORKER_COUN
 import static io.tidemark.server.supervisor.ApplierScaling.DISK_BOUND_WORKER_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ApplierScalingTest {
+  private static final int MAX_SECONDS = 1000;
+
   private final ApplierScaling scaling = new ApplierScaling();
   private ApplierScaling.Sample sample = new ApplierScaling.Sample(0, 0, 0, 0);
   private int workerCount;
   private int readsPerTransaction;
 
   @Test
-  void keepsWorkersUntilTheLoadDrops() {
-    assertThat(applyForOneSecond(6000, 2000)).isZero();
-    assertThat(applyForOneSecond(6000, 3000)).isEqualTo(CPU_BOUND_WORKER_COUNT);
-    assertThat(applyForOneSecond(7000, 0)).isEqualTo(CPU_BOUND_WORKER_COUNT);
-    assertThat(applyForOneSecond(1500, 0)).isZero();
+  void keepsWorkersThroughSlowSamplesWhileTheBacklogGrows() {
+    startWorkers(4000);
+    Random random = new Random(1);
+    for (int second = 0; second < 600; second++) {
+      long appliedCount = second % 5 == 0 ? 500 : random.nextInt(4000, 7000);
+      assertThat(applyForOneSecond(appliedCount, 4000 + 500L * second))
+          .isEqualTo(CPU_BOUND_WORKER_COUNT);
+    }
+  }
+
+  @Test
+  void startsWorkersAtTheBacklogThatFlowControlMaintains() {
+    assertThat(countSecondsUntilChange(100, 40)).isEqualTo(ApplierScaling.START_SECONDS + 1);
   }
 
   @Test
   void stopsWorkersAfterATransientBacklogAndLaterEachTimeItRecurs() {
-    assertThat(countSamplesWithWorkers()).isEqualTo(ApplierScaling.MIN_HOLD_SAMPLE_COUNT);
-    assertThat(countSamplesWithWorkers()).isBetween(3 * ApplierScaling.MIN_HOLD_SAMPLE_COUNT, 100);
-    for (int index = 0; index < 100; index++) {
-      applyForOneSecond(7000, 0);
-    }
-    assertThat(countSamplesWithWorkers()).isEqualTo(ApplierScaling.MIN_HOLD_SAMPLE_COUNT);
-  }
-
-  /** Causes a short backlog, and returns for how many samples the workers run after it. */
-  private int countSamplesWithWorkers() {
-    applyForOneSecond(6000, 2000);
-    applyForOneSecond(6000, 3000);
-    int sampleCount = 0;
-    for (; workerCount > 0 && sampleCount < 1000; sampleCount++) {
-      applyForOneSecond(7000, 0);
-    }
-    return sampleCount;
+    startWorkers(6000);
+    assertThat(countSecondsUntilChange(7000, 0)).isEqualTo(ApplierScaling.MIN_HOLD_SECONDS + 1);
+    startWorkers(6000);
+    assertThat(countSecondsUntilChange(7000, 0)).isEqualTo(3 * ApplierScaling.MIN_HOLD_SECONDS + 1);
+    assertThat(countSecondsUntilChange(7000, 0)).isEqualTo(MAX_SECONDS);
+    startWorkers(6000);
+    assertThat(countSecondsUntilChange(7000, 0)).isEqualTo(ApplierScaling.MIN_HOLD_SECONDS + 1);
   }
 
   @Test
-  void startsMoreWorkersForDiskReads() {
+  void startsMoreWorkersForDiskReadsAndKeepsThemAtAnyRate() {
+    startWorkers(6000);
     readsPerTransaction = 1;
-    applyForOneSecond(1000, 2000);
-    assertThat(applyForOneSecond(1000, 2500)).isEqualTo(DISK_BOUND_WORKER_COUNT);
+    countSecondsUntilChange(1000, 2000);
+    assertThat(workerCount).isEqualTo(DISK_BOUND_WORKER_COUNT);
+    assertThat(countSecondsUntilChange(1000, 2000)).isEqualTo(MAX_SECONDS);
   }
 
   @Test
-  void stopsWorkersThatAreSlowerAndRetriesLater() {
-    applyForOneSecond(6000, 2000);
-    applyForOneSecond(6000, 3000);
-    for (int index = 0; index < ApplierScaling.RETRY_SAMPLE_COUNT; index++) {
-      assertThat(applyForOneSecond(4000, 6000)).isZero();
+  void stopsWorkersThatAreSlowerUntilTheSingleThreadIsSlowerStill() {
+    startWorkers(6000);
+    assertThat(countSecondsUntilChange(4000, 6000)).isEqualTo(ApplierScaling.COMPARISON_SECONDS);
+    assertThat(countSecondsUntilChange(6000, 6000)).isEqualTo(MAX_SECONDS);
+    assertThat(countSecondsUntilChange(3000, 6000)).isLessThan(ApplierScaling.COMPARISON_SECONDS);
+  }
+
+  @Test
+  void staysSingleThreadedIfTheBacklogIsAboutToEnd() {
+    for (long backlogCount = 20_000; backlogCount >= 0; backlogCount -= 4000) {
+      assertThat(applyForOneSecond(6000, backlogCount)).isZero();
     }
-    assertThat(applyForOneSecond(4000, 6000)).isEqualTo(CPU_BOUND_WORKER_COUNT);
-  }
-
-  @Test
-  void staysSingleThreadedWhileCatchingUp() {
-    applyForOneSecond(6000, 9000);
-    assertThat(applyForOneSecond(6000, 8000)).isZero();
   }
 
   @Test
   void keepsAConfiguredWorkerCount() {
     workerCount = 7;
-    applyForOneSecond(6000, 2000);
-    assertThat(applyForOneSecond(6000, 3000)).isEqualTo(7);
-    assertThat(applyForOneSecond(1, 0)).isEqualTo(7);
+    assertThat(countSecondsUntilChange(6000, 3000)).isEqualTo(MAX_SECONDS);
+    assertThat(countSecondsUntilChange(1, 0)).isEqualTo(MAX_SECONDS);
+  }
+
+  private void startWorkers(long singleThreadRate) {
+    countSecondsUntilChange(singleThreadRate, singleThreadRate);
+    assertThat(workerCount).isEqualTo(CPU_BOUND_WORKER_COUNT);
+  }
+
+  /** Repeats a sample until the worker count changes, at most {@link #MAX_SECONDS} times. */
+  private int countSecondsUntilChange(long appliedCount, long backlogCount) {
+    int initialCount = workerCount;
+    int seconds = 0;
+    for (; workerCount == initialCount && seconds < MAX_SECONDS; seconds++) {
+      applyForOneSecond(appliedCount, backlogCount);
+    }
+    return seconds;
   }
 
   private int applyForOneSecond(long appliedCount, long backlogCount) {

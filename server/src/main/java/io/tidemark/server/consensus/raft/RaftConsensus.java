@@ -323,6 +323,12 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         () -> getState().isRecovering() ? 1 : 0);
     registerGauge("log.first.position", "First retained position", getLog()::getFirstPosition);
     registerGauge("log.size.bytes", "Size of the segment files", context.log()::getSizeBytes);
+    registerGauge(
+        "log.retained.seconds", "How far back the log reaches", context.log()::getRetainedSeconds);
+    registerGauge(
+        "log.half.retention.transactions",
+        "Transactions within half of the retention limits",
+        context.log()::countTransactionsInHalfRetention);
     context.registry().counter("tidemark.raft.failures");
   }
 

@@ -1,0 +1,43 @@
+package io.tidemark.it.lag;
+
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.supervisor.MysqlConfigs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** One node's metrics, files and administrative MySQL account. Immutable. */
+record NodeAccess(TestCluster cluster, String id) {
+  Connection openAdminConnection() throws IOException, SQLException {
+    Path configFile = cluster.getLocalCluster().getDirectory().getConfigFile();
+    return MysqlConfigs.createNodeEndpoint(NodeConfig.load(configFile, id)).openConnection();
+  }
+
+  double readMetric(String name) throws IOException, InterruptedException {
+    String prefix = "tidemark_" + name + " ";
+    return cluster
+        .sendHttpRequest(cluster.newHttpRequest(id, "/metrics"))
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .mapToDouble(
+            line -> Double.parseDouble(line.substring(prefix.length()).replace("Inf", "Infinity")))
+        .findAny()
+        .orElseThrow();
+  }
+
+  String readLog() throws IOException {
+    return Files.readString(cluster.getLogFile(id));
+  }
+
+  long countLogLines(String substring) throws IOException {
+    return readLog().lines().filter(line -> line.contains(substring)).count();
+  }
+
+  Path resolvePath(String relativePath) {
+    return cluster.getConfig().getNode(id).dataDirectory().resolve(relativePath);
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.server.flow;
+
+import io.tidemark.server.consensus.PeerStatus;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the commit rate at which one replica stays able to take over. See
+ * journal/flow-control.md. Not thread-safe.
+ */
+final class FlowPolicy {
+  private static final long MAX_REPORT_AGE_MS = 1500;
+
+  /** Half of the interval of reports. A smaller difference is the same report again. */
+  private static final long MIN_SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final LongPredicate isBulkPosition;
+  private final Map<String, ReplicaLimit> replicasById = new HashMap<>();
+  private @Nullable CatchUpReserve reserve;
+
+  /** {@code isBulkPosition} tells whether the transaction at a position is DDL or large. */
+  FlowPolicy(LongPredicate isBulkPosition) {
+    this.isBulkPosition = isBulkPosition;
+  }
+
+  /** Takes the peers' latest reports, and returns the limit in transactions per second. */
+  double computeCommitRate(long nowNs, long durablePosition, List<PeerStatus> peers) {
+    peers.forEach(peer -> recordReport(nowNs, durablePosition, peer));
+    Collection<ReplicaLimit> replicas = replicasById.values();
+    ReplicaLimit successor =
+        replicas.stream()
+            .max(
+                Comparator.comparing((ReplicaLimit replica) -> !replica.isCatchingUp())
+                    .thenComparing(replica -> replica.getProgress().isActive(nowNs))
+                    .thenComparingDouble(ReplicaLimit::getCommitRate))
+            .orElse(null);
+    if (successor == null) {
+      return CommitThrottle.UNLIMITED;
+    }
+    if (successor.isCurrent()) {
+      replicas.forEach(ReplicaLimit::exemptLargeBacklog);
+    }
+    ReplicaLimit lagging =
+        replicas.stream()
+            .filter(replica -> !replica.equals(successor) && !replica.isCurrent())
+            .findAny()
+            .orElse(null);
+    if (lagging == null || successor.isCatchingUp()) {
+      reserve = null;
+      return successor.getCommitRate();
+    }
+    if (reserve == null) {
+      reserve = new CatchUpReserve(nowNs);
+    }
+    return Math.min(
+        successor.getCommitRate(),
+        reserve.computeCommitRate(nowNs, successor, lagging.getProgress()));
+  }
+
+  /** Returns the smallest backlog of a replica, or infinity if no peer applies the log. */
+  double getMinBacklogSeconds() {
+    return replicasById.values().stream()
+        .map(ReplicaLimit::getProgress)
+        .filter(ApplyProgress::isBacklogKnown)
+        .mapToDouble(ApplyProgress::getBacklogSeconds)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private void recordReport(long nowNs, long durablePosition, PeerStatus peer) {
+    long visiblePosition = peer.visiblePosition();
+    if (visiblePosition < 0 || peer.ageMillis() > MAX_REPORT_AGE_MS) {
+      replicasById.remove(peer.nodeId());
+      return;
+    }
+    long timeNs = nowNs - TimeUnit.MILLISECONDS.toNanos(peer.ageMillis());
+    ReplicaLimit replica = replicasById.get(peer.nodeId());
+    if (replica == null || visiblePosition < replica.getProgress().getVisiblePosition()) {
+      var progress = new ApplyProgress(timeNs, durablePosition, visiblePosition, isBulkPosition);
+      replicasById.put(peer.nodeId(), new ReplicaLimit(progress));
+    } else if (timeNs - replica.getProgress().getLastSampleTimeNs() >= MIN_SAMPLE_INTERVAL_NS) {
+      replica.addSample(timeNs, durablePosition, visiblePosition);
+    }
+  }
+}

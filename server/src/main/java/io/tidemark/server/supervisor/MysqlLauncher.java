@@ -1,0 +1,77 @@
+package io.tidemark.server.supervisor;
+
+import io.tidemark.mysql.control.MysqlProcess;
+import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.MysqlStartup;
+import io.tidemark.server.role.DatabaseException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a node's MySQL processes, and finds out whether its data is the cause of a failed start.
+ * For one operation at a time.
+ */
+final class MysqlLauncher {
+  private final MysqlDataDirectory directory;
+  private final Consumer<MysqlProcess> processListener;
+  private @Nullable MysqlProcess lastProcess;
+
+  /** {@code processListener} receives each process as it starts, and owns it from then on. */
+  MysqlLauncher(MysqlDataDirectory directory, Consumer<MysqlProcess> processListener) {
+    this.directory = directory;
+    this.processListener = processListener;
+  }
+
+  /** Starts a server on the node's data. An {@link IOException} is no evidence against the data. */
+  void startOnData(MysqlServerConfig config)
+      throws IOException, InterruptedException, DatabaseException {
+    MysqlProcess server;
+    try {
+      server = startServer(config, directory.getPath());
+    } catch (IOException e) {
+      throw new DatabaseException(
+          classifyFailure(config), "MySQL start failed: " + e.getMessage(), e);
+    }
+    if (server.hasLoggedMissingTablespace()) {
+      throw new DatabaseException(
+          DatabaseException.Kind.DIVERGED,
+          "a tablespace file is missing from " + directory.getPath(),
+          null);
+    }
+  }
+
+  /** Starts a server on new data within {@code stagingDirectory}. */
+  MysqlProcess startEmptyServer(MysqlServerConfig config, Path stagingDirectory)
+      throws IOException, InterruptedException {
+    Path dataDirectory = stagingDirectory.resolve("empty");
+    MysqlProcess.initialize(config, dataDirectory);
+    return startServer(config, dataDirectory);
+  }
+
+  /** The data is suspect only if a server with the same options starts without it. */
+  private DatabaseException.Kind classifyFailure(MysqlServerConfig config)
+      throws IOException, InterruptedException {
+    MysqlProcess failed = lastProcess;
+    if (failed == null || !failed.hasFailed() || failed.hasLoggedResourceError()) {
+      return DatabaseException.Kind.FAILED;
+    }
+    if (failed.hasLoggedPageCorruption()) {
+      return DatabaseException.Kind.DIVERGED;
+    }
+    try {
+      startEmptyServer(config, directory.createStagingDirectory()).kill();
+      return DatabaseException.Kind.APPLIER_ERROR;
+    } catch (IOException e) {
+      return DatabaseException.Kind.FAILED;
+    }
+  }
+
+  private MysqlProcess startServer(MysqlServerConfig config, Path dataDirectory)
+      throws IOException, InterruptedException {
+    lastProcess = null;
+    return MysqlStartup.startServer(
+        config, dataDirectory, processListener.andThen(started -> lastProcess = started));
+  }
+}
