@@ -14,6 +14,9 @@ tests:
       - {series: 'tidemark_reads_total{shard="0",node="a",result="hit"}', values: 0+1000x40}
       - {series: 'tidemark_read_failures_total{shard="0",node="a",code="OVERLOADED"}', values: 0+1x40}
       - {series: 'tidemark_read_failures_total{shard="0",node="a",code="UNKNOWN_TABLE"}', values: 0+500x40}
+      - {series: 'tidemark_failover_expected_seconds{shard="0",node="a"}', values: 1.3x40}
+      - {series: 'tidemark_group_lag_transactions{shard="0",node="a",group="g"}', values: 400x40}
+      - {series: 'tidemark_log_half_retention_transactions{shard="0",node="a"}', values: 500x40}
       - {series: 'disk_free_bytes{job="tidemark",node="a"}', values: 50x40}
       - {series: 'disk_total_bytes{job="tidemark",node="a"}', values: 100x40}
       - {series: 'tidemark_certificate_expiry_timestamp_seconds{node="a"}', values: 9000000x40}
@@ -34,6 +37,9 @@ tests:
       - {series: 'tidemark_quarantine_tables{node="a"}', values: 1x40}
       - {series: 'tidemark_quarantine_clone_pending{node="a"}', values: 0x40}
       - {series: 'tidemark_stream_decode_fallbacks_total{node="a"}', values: 0x30 1x10}
+      - {series: 'tidemark_failover_expected_seconds{shard="0",node="a"}', values: 9x40}
+      - {series: 'tidemark_group_lag_transactions{shard="2",node="c",group="g"}', values: 600x40}
+      - {series: 'tidemark_log_half_retention_transactions{shard="2",node="c"}', values: 500x40}
       - {series: 'tidemark_stream_failed{node="a"}', values: 1x40}
       - {series: 'tidemark_repair_undecided_tables{shard="0",node="a"}', values: 1x40}
       - {series: 'tidemark_repair_keys_total{shard="0",node="a"}', values: 0x40}
@@ -70,5 +76,7 @@ tests:
           - {labels: '{alertname="TidemarkReadsSlow"}', value: 1}
           - {labels: '{alertname="TidemarkReadsRefused"}', value: 1}
           - {labels: '{alertname="TidemarkConsumerGroupLagging"}', value: 1}
+          - {labels: '{alertname="TidemarkFailoverSlow"}', value: 1}
+          - {labels: '{alertname="TidemarkGroupOffsetExpiring"}', value: 1}
           - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
           - {labels: '{alertname="TidemarkConfigReloadFailing"}', value: 1}

@@ -69,6 +69,13 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} is more than 30 s behind its shard's log.
 
+      - alert: TidemarkFailoverSlow
+        expr: max by (shard) (tidemark_failover_expected_seconds > 2)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: No replica of shard {{ $labels.shard }} could take over within 2 s.
+
       - alert: TidemarkFrequentElections
         expr: max by (shard) (changes(tidemark_raft_term[15m])) > 5
         labels: {severity: warning}
@@ -124,6 +131,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Group {{ $labels.group }} is more than 100,000 transactions behind on a shard.
+
+      - alert: TidemarkGroupOffsetExpiring
+        expr: >-
+          max by (group, shard) (tidemark_group_lag_transactions
+            > ignoring (group) group_left () tidemark_log_half_retention_transactions)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The lag of group {{ $labels.group }} has used half of the retention of shard {{ $labels.shard }}.
 
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
