@@ -10,7 +10,6 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.Capabilities;
 import io.tidemark.protocol.wire.Capability;
@@ -18,11 +17,8 @@ import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
-import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.SchemaLookup;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
   private final IntObjectMap<Token> historyTokensByShard = new IntObjectHashMap<>();
   private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
-  private final Map<TableName, Message.DefineTable> tableDefinitions = new HashMap<>();
+  private final TableIds tableIds = new TableIds(this::sendDefinition);
   private final FrameAssembler assembler;
   private final Runnable flushTask = this::flushOutput;
   private final FrameAssembler.RefusalListener refusalListener = this::failRefusedExchange;
@@ -122,22 +118,31 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
     }
   }
 
-  /** Returns the table id for {@code request}, after sending its definition if that is new. */
-  int defineTable(ReadRequest request) {
-    Message.DefineTable definition = tableDefinitions.get(request.table());
-    if (definition == null || !definition.keyColumns().equals(request.keyColumns())) {
-      if (definition == null && tableDefinitions.size() == Message.DefineTable.TABLE_ID_LIMIT) {
-        tableDefinitions.clear();
-      }
-      int tableId = definition == null ? tableDefinitions.size() : definition.tableId();
-      definition = new Message.DefineTable(tableId, request.table(), request.keyColumns());
-      tableDefinitions.put(request.table(), definition);
-      sendMessage(
-          serverCapabilities.hasCapability(Capability.KEY_COLUMNS)
-              ? definition
-              : new Message.DefineTable(tableId, request.table()));
+  TableIds getTableIds() {
+    return tableIds;
+  }
+
+  /**
+   * Returns whether the server has {@code capability}. If not, exchange {@code id} later fails with
+   * a retryable error, because another node may already be upgraded.
+   */
+  boolean checkCapability(int id, Capability capability) {
+    if (serverCapabilities.hasCapability(capability)) {
+      return true;
     }
-    return definition.tableId();
+    TidemarkException error =
+        TidemarkException.of(
+            ErrorCode.UNAVAILABLE,
+            "the version of " + nodeId + " lacks " + capability + "; upgrade it");
+    Objects.requireNonNull(context).executor().execute(() -> failExchange(id, error));
+    return false;
+  }
+
+  private void sendDefinition(Message.DefineTable definition) {
+    sendMessage(
+        serverCapabilities.hasCapability(Capability.KEY_COLUMNS)
+            ? definition
+            : new Message.DefineTable(definition.tableId(), definition.table()));
   }
 
   void sendMessage(Message message) {
@@ -231,6 +236,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
     byte type = Frames.getType(frame, 0);
     if (type != FrameType.EVENTS
         && type != FrameType.READ_RESULT
+        && type != FrameType.MULTI_READ_RESULT
         && type != FrameType.WAIT_RESULT
         && type != FrameType.GROUP_RESULT) {
       handleMessage(MessageCodec.readMessage(frame));
@@ -276,7 +282,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
   }
 
   private void failRefusedExchange(byte type, int id, TidemarkException error) {
-    if (type != FrameType.EVENTS && type != FrameType.READ_RESULT) {
+    if (type != FrameType.EVENTS
+        && type != FrameType.READ_RESULT
+        && type != FrameType.MULTI_READ_RESULT) {
       // Closes the connection, because later frames can depend on this one.
       throw error;
     }

@@ -4,15 +4,21 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.IndexPrefix;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.MultiReadCodec;
+import io.tidemark.protocol.wire.ReadRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +40,7 @@ public final class InMemoryClient extends TidemarkClient {
   private final List<InMemoryShard> shards;
   private final List<InMemoryGroups> groups;
   private final Map<TableName, TableSchema> schemas = new HashMap<>();
+  private final Map<TableName, List<List<String>>> indexesByTable = new HashMap<>();
   private @Nullable ErrorCode readError;
   private boolean closed;
 
@@ -44,7 +52,18 @@ public final class InMemoryClient extends TidemarkClient {
     for (TableSchema schema : tables) {
       schema.checkPrimaryKey();
       schemas.put(schema.getTable(), schema);
+      indexesByTable.put(schema.getTable(), new ArrayList<>(List.of(schema.getPrimaryKeyNames())));
     }
+  }
+
+  /** Declares a secondary index of {@code database.table}, which a {@code where} needs. */
+  public synchronized void addIndex(String table, String... columns) {
+    TableSchema schema = getSchema(TableName.parse(table));
+    getIndexes(schema)
+        .add(
+            Stream.of(columns)
+                .map(name -> schema.getColumn(schema.getColumnIndex(name)).name())
+                .toList());
   }
 
   /** Inserts or updates the row of {@code values} in {@code database.table}; returns its event. */
@@ -83,13 +102,20 @@ public final class InMemoryClient extends TidemarkClient {
   @Override
   public CompletableFuture<ReadResult> readAsync(
       Token token, TableName table, List<Key> keys, Duration timeout) {
+    return runRequest(() -> selectRows(getShardShowing(token), ReadRequest.of(table, keys)));
+  }
+
+  @Override
+  public CompletableFuture<MultiReadResult> readAsync(
+      Token token, List<ReadRequest> reads, Duration timeout) {
     return runRequest(
         () -> {
+          MultiReadCodec.checkRequests(reads);
           InMemoryShard shard = getShardShowing(token);
-          TableSchema schema = getSchema(table);
-          List<@Nullable Row> rows =
-              keys.stream().map(key -> shard.findRow(schema, schema.normalizeKey(key))).toList();
-          return new ReadResult(rows, schema, shard.getEndToken(), NODE_ID, true);
+          return new MultiReadResult(
+              reads.stream().map(read -> selectRows(shard, read)).toList(),
+              shard.getEndToken(),
+              NODE_ID);
         });
   }
 
@@ -140,6 +166,24 @@ public final class InMemoryClient extends TidemarkClient {
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private ReadResult selectRows(InMemoryShard shard, ReadRequest request) {
+    TableSchema schema = getSchema(request.table());
+    List<@Nullable Row> rows = new ArrayList<>();
+    if (request.isWhere()) {
+      Key values = schema.normalizeWhere(request.keys().get(0));
+      IndexPrefix.selectIndex(request.table(), getIndexes(schema), values.getColumnNames());
+      rows.addAll(shard.findMatchingRows(schema, values));
+    } else {
+      request.keys().forEach(key -> rows.add(shard.findRow(schema, schema.normalizeKey(key))));
+    }
+    return new ReadResult(
+        Collections.unmodifiableList(rows), schema, shard.getEndToken(), NODE_ID, true);
+  }
+
+  private List<List<String>> getIndexes(TableSchema schema) {
+    return Objects.requireNonNull(indexesByTable.get(schema.getTable()));
   }
 
   private InMemoryShard getShard(int shard) {

@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
@@ -8,13 +10,14 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
-import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.row.ValueReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,20 +77,36 @@ final class InMemoryShard {
     if (schema.matchesPrimaryKey(names)) {
       return rows.get(new RowId(schema.getTable(), key));
     }
-    List<Column> columns = schema.resolveKeyColumns(names);
-    List<Row> matches =
-        rows.values().stream()
-            .filter(row -> row.getSchema().equals(schema))
-            .filter(
-                row ->
-                    key.equals(
-                        Key.fromValues(columns, names.stream().map(row::getObject).toList())))
-            .toList();
+    List<Row> matches = findMatchingRows(schema, key);
     if (matches.size() > 1) {
       throw TidemarkException.ofInvalidArgument(
           new KeyMismatchException(schema, names, "several rows match " + key));
     }
     return matches.isEmpty() ? null : matches.get(0);
+  }
+
+  /** Returns the rows with the normalized, named {@code values}, in primary key order. */
+  List<Row> findMatchingRows(TableSchema schema, Key values) {
+    return rows.values().stream()
+        .filter(row -> row.getSchema().equals(schema))
+        .filter(row -> values.equals(row.selectColumns(values.getColumnNames())))
+        .sorted(InMemoryShard::comparePrimaryKeys)
+        .toList();
+  }
+
+  private static int comparePrimaryKeys(Row first, Row second) {
+    ValueReader firstKey = requireNonNull(first.getKey()).openReader();
+    ValueReader secondKey = requireNonNull(second.getKey()).openReader();
+    int order = 0;
+    while (order == 0 && firstKey.hasNext()) {
+      secondKey.next();
+      order =
+          switch (firstKey.next()) {
+            case TEXT, BYTES -> Arrays.compareUnsigned(firstKey.getBytes(), secondKey.getBytes());
+            default -> firstKey.getBigDecimal().compareTo(secondKey.getBigDecimal());
+          };
+    }
+    return order;
   }
 
   /** Commits one change; {@code after} is null for a delete. */

@@ -9,6 +9,7 @@ import io.tidemark.client.Connector.Endpoint;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
@@ -18,6 +19,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import java.time.Duration;
@@ -116,10 +118,30 @@ final class NetworkClient extends TidemarkClient {
   public CompletableFuture<ReadResult> readAsync(
       Token token, TableName table, List<Key> keys, Duration timeout) {
     try {
-      checkTextLength("the table name", table.database().length() + table.table().length());
+      checkTableName(table);
       ReadRequestCodec.checkKeys(keys);
       return submitRequest(
           token.shard(), new Request.Read(token, ReadRequest.of(table, keys)), timeout);
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<MultiReadResult> readAsync(
+      Token token, List<ReadRequest> reads, Duration timeout) {
+    try {
+      List<ReadRequest> requests = List.copyOf(reads);
+      MultiReadCodec.checkRequests(requests);
+      ReadRequest first = requests.get(0);
+      if (requests.size() == 1 && !first.isWhere()) {
+        // Every server version accepts a READ frame.
+        return readAsync(token, first.table(), first.keys(), timeout)
+            .thenApply(
+                result -> new MultiReadResult(List.of(result), result.token(), result.nodeId()));
+      }
+      requests.forEach(request -> checkTableName(request.table()));
+      return submitRequest(token.shard(), new Request.MultiRead(token, requests), timeout);
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -205,6 +227,10 @@ final class NetworkClient extends TidemarkClient {
       clock.advanceTime(System.nanoTime());
       TaskGuard.forEachGuarded(routers, Router::onTick);
     }
+  }
+
+  private static void checkTableName(TableName table) {
+    checkTextLength("the table name", table.database().length() + table.table().length());
   }
 
   /** An oversized frame would end the connection, and with it other callers' requests. */

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
@@ -11,6 +12,7 @@ import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
@@ -57,7 +59,7 @@ interface Request<T> {
   record Read(Token token, ReadRequest request) implements Request<ReadResult> {
     @Override
     public void writeTo(Connection connection, int id, int timeoutMs) {
-      int tableId = connection.defineTable(request);
+      int tableId = connection.getTableIds().defineTable(request);
       ReadRequestCodec.writeRequest(
           connection.getOutput(), id, token, timeoutMs, tableId, request.keys());
     }
@@ -90,6 +92,39 @@ interface Request<T> {
 
     @Override
     public Token getToken(ReadResult result) {
+      return result.token();
+    }
+  }
+
+  /** Reads several sets of rows from one state. */
+  record MultiRead(Token token, List<ReadRequest> requests) implements Request<MultiReadResult> {
+    @Override
+    public void writeTo(Connection connection, int id, int timeoutMs) {
+      if (connection.checkCapability(id, Capability.MULTI_READ)) {
+        int[] tableIds = connection.getTableIds().defineTables(requests);
+        MultiReadCodec.writeRequest(
+            connection.getOutput(),
+            id,
+            new MultiReadCodec.MultiRead(token, timeoutMs, requests),
+            tableIds);
+      }
+    }
+
+    @Override
+    public MultiReadResult readResult(Connection connection, ByteBuf frame) {
+      MultiReadResult result =
+          MultiReadCodec.readResult(frame, connection, token.shard(), connection.getNodeId());
+      long position = result.token().position();
+      if (result.results().size() != requests.size() || position < token.position()) {
+        throw new IllegalStateException(
+            "%d reads at position %d returned %d results at position %d"
+                .formatted(requests.size(), token.position(), result.results().size(), position));
+      }
+      return result;
+    }
+
+    @Override
+    public Token getToken(MultiReadResult result) {
       return result.token();
     }
   }

@@ -4,6 +4,7 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.RetryableException;
@@ -12,6 +13,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -120,6 +122,25 @@ public abstract sealed class TidemarkClient implements AutoCloseable
           event.operation() + " event of " + event.table() + " has no key to read");
     }
     return readAsync(event.token(), event.table(), List.of(event.key()));
+  }
+
+  /**
+   * Reads related rows, such as an order and its items. All results come from one committed state
+   * of the token's shard, at or after the token.
+   *
+   * @param timeout how long to wait for visibility and to retry
+   */
+  public abstract CompletableFuture<MultiReadResult> readAsync(
+      Token token, List<ReadRequest> reads, Duration timeout);
+
+  /** Reads related rows with the default timeout. */
+  public CompletableFuture<MultiReadResult> readAsync(Token token, List<ReadRequest> reads) {
+    return readAsync(token, reads, requestTimeout);
+  }
+
+  /** Reads related rows with the default timeout and waits for the result. */
+  public MultiReadResult read(Token token, List<ReadRequest> reads) throws InterruptedException {
+    return awaitResult(readAsync(token, reads));
   }
 
   /** Reads rows with the default timeout and waits for the result. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The answer to a read, from one committed state at or after the request's token. Immutable and
  * thread-safe.
  *
- * @param rows one element per key, in order; null where the row is absent
+ * @param rows one element per key, in order; null where the row is absent. For a {@code where}, all
+ *     matching rows
  * @param schema the table's columns in that state; a read of zero keys returns only this
  * @param token a read with this token, on any copy, returns this state or a newer one
  * @param nodeId the node that answered
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReadResult(
     List<@Nullable Row> rows, TableSchema schema, Token token, String nodeId, boolean cacheable) {
-  /** Returns the row of the first key, or null if it is absent. */
+  /** Returns the row of the first key or the first match, or null if there is none. */
   public @Nullable Row getFirstRow() {
-    return rows.get(0);
+    return rows.isEmpty() ? null : rows.get(0);
   }
 }

@@ -1,28 +1,20 @@
 package io.tidemark.mysql.query;
 
 import com.mysql.cj.exceptions.MysqlErrorNumbers;
-import io.tidemark.mysql.catalog.ColumnDefinition;
-import io.tidemark.mysql.charset.KeyText;
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Column;
-import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableSchema;
-import io.tidemark.protocol.row.ValueReader;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,33 +28,29 @@ final class KeyLookup {
   private final TableDescription description;
   private final TableSchema schema;
   private final SelectList selectList;
-  private final List<ColumnDefinition> keyColumns;
+  private final KeyMatcher matcher;
   private final List<String> keyNames;
-  private final List<Boolean> hasEmptyLabels;
   private final RowWriter writer = new RowWriter();
   private final Map<Key, Row> rowsByKey = new HashMap<>();
 
-  private final long maxBytes;
-  private long byteCount;
+  private final ResultLimit limit;
 
-  KeyLookup(TableDescription description, List<String> keyNames, long maxBytes) {
-    this.maxBytes = maxBytes;
+  KeyLookup(TableDescription description, List<String> keyNames, ResultLimit limit) {
+    this.limit = limit;
     this.description = description;
     this.schema = description.getSchema();
     this.selectList = description.getSelectList();
     this.keyNames = keyNames;
-    this.keyColumns =
-        schema.resolveKeyColumns(keyNames).stream()
-            .map(column -> selectList.getDefinition(schema.getColumnIndex(column.name())))
-            .toList();
-    this.hasEmptyLabels = keyColumns.stream().map(SqlText::hasEmptyLabel).toList();
+    this.matcher =
+        new KeyMatcher(
+            description, schema.resolveKeyColumns(keyNames).stream().map(Column::name).toList());
   }
 
   List<@Nullable Row> readRows(Statement statement, List<Key> normalizedKeys) throws SQLException {
     List<Key> distinctKeys = normalizedKeys.stream().distinct().toList();
     if (!schema.matchesPrimaryKey(keyNames)) {
       selectByFormerKey(statement, distinctKeys);
-    } else if (keyColumns.stream().anyMatch(definition -> needsJoin(definition.column().type()))) {
+    } else if (matcher.needsJoin()) {
       selectWithJoin(
           statement, distinctKeys, "", "STRAIGHT_JOIN " + description.getTableReference());
     } else {
@@ -75,30 +63,15 @@ final class KeyLookup {
     return rows;
   }
 
-  /** An IN list fails as a whole on one temporal literal that its column cannot hold. */
-  private static boolean needsJoin(ColumnType type) {
-    return !hasUniqueEncoding(type) || type.isTemporal();
-  }
-
-  private static boolean hasUniqueEncoding(ColumnType type) {
-    return !type.isCollated() && !type.isFloatingPoint();
-  }
-
   /** Matches rows to keys by their bytes. */
   private void selectWithInList(Statement statement, List<Key> keys) throws SQLException {
-    StringJoiner columns = new StringJoiner(",", "(", ")");
-    keyColumns.forEach(definition -> columns.add(SqlText.formatColumn(definition)));
-    StringJoiner tuples = new StringJoiner("),(", "((", "))");
-    keys.forEach(key -> tuples.add(formatValues(key)));
     String sql =
         "SELECT "
             + selectList.toSql()
             + " FROM "
             + description.getTableReference()
             + " WHERE "
-            + columns
-            + " IN "
-            + tuples;
+            + matcher.formatInList(keys);
     try (ResultSet result = description.executeQuery(statement, sql, 0)) {
       while (result.next()) {
         Row row = readRow(result);
@@ -130,18 +103,14 @@ final class KeyLookup {
   /** Joins a table of numbered keys, so that MySQL reports which key matched each row. */
   private void selectWithJoin(Statement statement, List<Key> keys, String hint, String join)
       throws SQLException {
-    StringJoiner tuples = new StringJoiner(",");
-    for (int index = 0; index < keys.size(); index++) {
-      tuples.add("ROW(" + index + "," + formatValues(keys.get(index)) + ")");
-    }
     String sql =
-        "SELECT %s %s, k.column_0 FROM (VALUES %s) AS k %s ON %s"
-            .formatted(hint, selectList.toSql(), tuples, join, formatJoinCondition());
+        "SELECT %s %s, k.column_0 FROM %s"
+            .formatted(hint, selectList.toSql(), matcher.formatJoin(keys, join));
     try (ResultSet result = description.executeQuery(statement, sql, 1)) {
       while (result.next()) {
         Row row = readRow(result);
         Key key = keys.get(result.getInt(selectList.getColumnCount() + 1));
-        if (hasExactValues(row, key) && rowsByKey.put(key, row) != null) {
+        if (matcher.hasExactValues(row, key) && rowsByKey.put(key, row) != null) {
           throw TidemarkException.ofInvalidArgument(
               new KeyMismatchException(schema, keyNames, "several rows match " + key));
         }
@@ -151,75 +120,7 @@ final class KeyLookup {
 
   private Row readRow(ResultSet result) throws SQLException {
     Row row = selectList.readRow(result, schema, writer);
-    byteCount += row.getLength();
-    if (byteCount > Math.max(maxBytes, row.getLength())) {
-      throw TidemarkException.of(
-          ErrorCode.REQUEST_TOO_LARGE,
-          "the requested rows of %s exceed %s bytes; read fewer keys at a time"
-              .formatted(schema.getTable(), maxBytes));
-    }
+    limit.addRow(row);
     return row;
-  }
-
-  private String formatJoinCondition() {
-    StringJoiner condition = new StringJoiner(") AND (", "(", ")");
-    int valueIndex = 0;
-    for (int index = 0; index < keyColumns.size(); index++) {
-      ColumnDefinition definition = keyColumns.get(index);
-      String column = SqlText.formatOperand(definition);
-      String value = "k.column_" + ++valueIndex;
-      if (definition.column().type().isCollated()) {
-        value = SqlText.formatConversion(value, definition);
-      }
-      String numberMatch =
-          hasEmptyLabels.get(index) ? " OR " + column + " = k.column_" + ++valueIndex : "";
-      condition.add(column + " = " + value + numberMatch);
-    }
-    return condition.toString();
-  }
-
-  /** Rejects matches through MySQL's coercions, such as an invalid date to the zero date. */
-  private boolean hasExactValues(Row row, Key key) {
-    ValueReader reader = key.openReader();
-    for (int index = 0; index < keyColumns.size(); index++) {
-      reader.next();
-      Column column = keyColumns.get(index).column();
-      Object value = row.getObject(schema.getColumnIndex(column.name()));
-      if (hasUniqueEncoding(column.type()) && !Objects.deepEquals(reader.getObject(), value)) {
-        return false;
-      }
-      if (hasEmptyLabels.get(index)
-          && !Objects.equals(
-              KeyText.findNumber(reader.getString()), KeyText.findNumber(String.valueOf(value)))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Text is passed as its stored bytes. A column with the label '' also gets its member number. */
-  private String formatValues(Key key) {
-    StringJoiner literals = new StringJoiner(",");
-    ValueReader reader = key.openReader();
-    for (int index = 0; index < keyColumns.size(); index++) {
-      ColumnDefinition definition = keyColumns.get(index);
-      if (!definition.column().type().isCollated()) {
-        literals.add(SqlText.readLiteral(reader));
-      } else if (hasEmptyLabels.get(index)) {
-        String text = reader.readString();
-        Long number = KeyText.findNumber(text);
-        literals.add(formatStoredBytes(definition, KeyText.getLabels(text)));
-        literals.add(number == null ? "NULL" : Long.toUnsignedString(number));
-      } else {
-        literals.add(formatStoredBytes(definition, reader.readString()));
-      }
-    }
-    return literals.toString();
-  }
-
-  /** Returns NULL, which matches no row, for text that the column cannot hold. */
-  private static String formatStoredBytes(ColumnDefinition definition, String text) {
-    byte[] stored = KeyText.encodeText(definition.characterSet(), text);
-    return stored == null ? "NULL" : "_binary x'" + HexFormat.of().formatHex(stored) + "'";
   }
 }

@@ -86,6 +86,12 @@ final class TableDescriber {
       cachePolicy =
           cachePolicy.withVirtualColumns(schema, CatalogReader.readDefinition(connection, table));
     }
-    return new TableDescription(schema, cachePolicy, columns, primaryIndex, signatures);
+    return new TableDescription(
+        schema,
+        cachePolicy,
+        columns,
+        primaryIndex,
+        BtreeIndexes.readIndexes(statement, table),
+        signatures);
   }
 }

@@ -37,6 +37,7 @@ public final class TableDescription {
   private final TableSchema schema;
   private final CachePolicy cachePolicy;
   private final PrimaryIndex primaryIndex;
+  private final BtreeIndexes indexes;
   private final SelectList selectList;
   private final String tableReference;
   private final List<FieldSignature> signatures;
@@ -46,10 +47,12 @@ public final class TableDescription {
       CachePolicy cachePolicy,
       List<ColumnDefinition> columns,
       PrimaryIndex primaryIndex,
+      BtreeIndexes indexes,
       List<FieldSignature> signatures) {
     this.schema = schema;
     this.cachePolicy = cachePolicy;
     this.primaryIndex = primaryIndex;
+    this.indexes = indexes;
     this.selectList = new SelectList(columns);
     this.signatures = signatures;
     String indexHint = " FORCE INDEX (" + TableName.quoteIdentifier(primaryIndex.name()) + ")";
@@ -96,6 +99,10 @@ public final class TableDescription {
     return primaryIndex.descendingColumns().contains(keyColumn);
   }
 
+  BtreeIndexes getIndexes() {
+    return indexes;
+  }
+
   SelectList getSelectList() {
     return selectList;
   }
@@ -117,9 +124,7 @@ public final class TableDescription {
       statement.setEscapeProcessing(false);
       result = statement.executeQuery(sql);
     } catch (SQLException e) {
-      throw STALE_DESCRIPTION_ERRORS.contains(e.getErrorCode())
-          ? new SchemaChangedException(schema.getTable(), e)
-          : e;
+      throw convertError(schema.getTable(), e);
     }
     if (result.getMetaData().getColumnCount() != selectList.getColumnCount() + extraColumnCount
         || !readSignatures(result, signatures.size()).equals(signatures)) {
@@ -127,6 +132,12 @@ public final class TableDescription {
       throw new SchemaChangedException(schema.getTable(), null);
     }
     return result;
+  }
+
+  static SQLException convertError(TableName table, SQLException error) {
+    return STALE_DESCRIPTION_ERRORS.contains(error.getErrorCode())
+        ? new SchemaChangedException(table, error)
+        : error;
   }
 
   static List<FieldSignature> readSignatures(ResultSet result, int columnCount)

@@ -77,14 +77,43 @@ public final class TableReader {
   public static List<@Nullable Row> readRows(
       Connection connection, TableDescription description, List<Key> keys, long maxBytes)
       throws SQLException {
+    return readRows(connection, description, keys, new ResultLimit(maxBytes));
+  }
+
+  /**
+   * Like {@link #readRows(Connection, TableDescription, List, long)}, with a shared {@code limit}.
+   */
+  public static List<@Nullable Row> readRows(
+      Connection connection, TableDescription description, List<Key> keys, ResultLimit limit)
+      throws SQLException {
     if (keys.isEmpty()) {
       return List.of();
     }
     try (Statement statement = createStreamingStatement(connection)) {
       List<Key> normalizedKeys = keys.stream().map(description.getSchema()::normalizeKey).toList();
       ReadRequest request = ReadRequest.of(description.getSchema().getTable(), normalizedKeys);
-      return new KeyLookup(description, request.keyColumns(), maxBytes)
+      return new KeyLookup(description, request.keyColumns(), limit)
           .readRows(statement, request.keys());
+    }
+  }
+
+  /**
+   * Returns, for each element of {@code whereValues}, all rows with its values in ascending primary
+   * key order. Each list comes from one snapshot, which the lists share only within a transaction.
+   *
+   * @param whereValues one or more keys that name the same columns
+   * @throws IllegalArgumentException if the columns do not start a B-tree index, or {@link
+   *     TableSchema#normalizeWhere} rejects the values
+   * @throws SchemaChangedException if the visible columns no longer match {@code description}
+   */
+  public static List<List<Row>> readWhere(
+      Connection connection, TableDescription description, List<Key> whereValues, ResultLimit limit)
+      throws SQLException {
+    List<Key> normalized =
+        whereValues.stream().map(description.getSchema()::normalizeWhere).toList();
+    try (Statement statement = createStreamingStatement(connection)) {
+      return new WhereLookup(description, normalized.get(0).getColumnNames(), limit)
+          .readRows(statement, normalized);
     }
   }
 

@@ -1,7 +1,9 @@
 package io.tidemark.protocol.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Row;
 import java.io.IOException;
 
@@ -13,13 +15,38 @@ public final class ReadResultJson {
   public static void writeResult(
       JsonGenerator generator, ReadResult result, Int64Format int64Format) throws IOException {
     generator.writeStartObject();
+    writeRows(generator, result, int64Format);
+    endResponse(generator, result.token(), result.nodeId());
+  }
+
+  /** Writes an object with the fields {@code results}, {@code token} and {@code node}. */
+  public static void writeResult(
+      JsonGenerator generator, MultiReadResult response, Int64Format int64Format)
+      throws IOException {
+    generator.writeStartObject();
+    generator.writeArrayFieldStart("results");
+    for (ReadResult result : response.results()) {
+      generator.writeStartObject();
+      writeRows(generator, result, int64Format);
+      generator.writeEndObject();
+    }
+    generator.writeEndArray();
+    endResponse(generator, response.token(), response.nodeId());
+  }
+
+  private static void writeRows(JsonGenerator generator, ReadResult result, Int64Format int64Format)
+      throws IOException {
     generator.writeArrayFieldStart("rows");
     for (Row row : result.rows()) {
       RowJson.writeRow(generator, row, int64Format);
     }
     generator.writeEndArray();
-    generator.writeStringField("token", result.token().toString());
-    generator.writeStringField("node", result.nodeId());
+  }
+
+  private static void endResponse(JsonGenerator generator, Token token, String nodeId)
+      throws IOException {
+    generator.writeStringField("token", token.toString());
+    generator.writeStringField("node", nodeId);
     generator.writeEndObject();
   }
 }

@@ -89,6 +89,14 @@ public final class RowJson {
     return schema.normalizeKey(Key.fromValues(columns, fields.values()));
   }
 
+  /** Reads the object at the parser's current (or first) token as the values of a {@code where}. */
+  public static Key readWhere(JsonParser parser, TableSchema schema) throws IOException {
+    Map<String, @Nullable Object> fields = readFields(parser, schema, schema.getColumns());
+    List<Column> columns =
+        fields.keySet().stream().map(schema::getColumnIndex).map(schema::getColumn).toList();
+    return schema.normalizeWhere(Key.fromValues(columns, fields.values()));
+  }
+
   /** Reads the object at the parser's current (or first) token, which must have every column. */
   public static Row readRow(JsonParser parser, TableSchema schema) throws IOException {
     Map<String, @Nullable Object> fields = readFields(parser, schema, schema.getColumns());

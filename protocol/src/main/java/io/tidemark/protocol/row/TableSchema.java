@@ -168,11 +168,40 @@ public final class TableSchema {
     }
   }
 
+  /**
+   * Like {@link #normalizeKey}, for the named values of a {@code where}. The result has its columns
+   * in table order.
+   *
+   * @throws IllegalArgumentException if the table has no primary key, a column is unknown or
+   *     repeated, or a value is NULL or of another type
+   */
+  public Key normalizeWhere(Key values) {
+    checkPrimaryKey();
+    List<Column> whereColumns =
+        values.getColumnNames().stream()
+            .map(this::getColumnIndex)
+            .distinct()
+            .sorted()
+            .map(columns::get)
+            .toList();
+    Key ordered = values.reorderColumns(whereColumns.stream().map(Column::name).toList());
+    if (ordered == null || whereColumns.isEmpty()) {
+      throw new IllegalArgumentException(
+          "'where' needs one value for each of one or more distinct columns, got "
+              + values.getColumnNames());
+    }
+    return normalizeValues(whereColumns, ordered, "'where'");
+  }
+
   private Key normalizeValues(Key key) {
-    List<Column> keyColumns = resolveKeyColumns(key.getColumnNames());
+    return normalizeValues(resolveKeyColumns(key.getColumnNames()), key, "key");
+  }
+
+  private Key normalizeValues(List<Column> keyColumns, Key key, String parameterName) {
     for (ValueReader reader = key.openReader(); reader.hasNext(); ) {
       if (reader.next() == ValueKind.NULL) {
-        throw new IllegalArgumentException("key for table " + table + " contains NULL");
+        throw new IllegalArgumentException(
+            parameterName + " for table " + table + " contains NULL");
       }
     }
     return Key.wrap(

@@ -9,4 +9,9 @@ public enum Capability {
   CASCADE_PARENTS,
   /** The server accepts the key columns of a {@link Message.DefineTable}. */
   KEY_COLUMNS,
+
+  /**
+   * The server accepts MULTI_READ frames, and a {@link Message.DefineTable} for a {@code where}.
+   */
+  MULTI_READ,
 }

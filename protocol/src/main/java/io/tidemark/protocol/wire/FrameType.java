@@ -12,6 +12,7 @@ public final class FrameType {
   public static final byte WAIT_FOR_TOKEN = 0x08;
   public static final byte WAIT_FOR_GTID = 0x09;
   public static final byte GROUP = 0x0a;
+  public static final byte MULTI_READ = 0x0b;
 
   /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;
@@ -24,6 +25,7 @@ public final class FrameType {
   public static final byte READ_RESULT = 0x46;
   public static final byte WAIT_RESULT = 0x47;
   public static final byte GROUP_RESULT = 0x48;
+  public static final byte MULTI_READ_RESULT = 0x49;
 
   private FrameType() {}
 }

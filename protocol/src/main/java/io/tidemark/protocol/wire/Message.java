@@ -79,8 +79,10 @@ public sealed interface Message {
    * Binds or rebinds {@code tableId} for this connection's later READ frames.
    *
    * @param keyColumns as in {@link ReadRequest}; empty without {@link Capability#KEY_COLUMNS}
+   * @param isWhere as in {@link ReadRequest}; only a MULTI_READ frame can use such a definition
    */
-  record DefineTable(int tableId, TableName table, List<String> keyColumns) implements Message {
+  record DefineTable(int tableId, TableName table, List<String> keyColumns, boolean isWhere)
+      implements Message {
     /** Table ids are less than this value. */
     public static final int TABLE_ID_LIMIT = 1024;
 
@@ -94,7 +96,7 @@ public sealed interface Message {
 
     /** Binds {@code tableId} for keys without column names. */
     public DefineTable(int tableId, TableName table) {
-      this(tableId, table, List.of());
+      this(tableId, table, List.of(), false);
     }
   }
 

@@ -26,6 +26,9 @@ public final class MessageCodec {
   /** The tag of a DEFINE_TABLE option that names the next key column. */
   private static final byte KEY_COLUMN_TAG = 1;
 
+  /** The tag of a DEFINE_TABLE option without a value: the key columns are those of a where. */
+  private static final byte WHERE_TAG = 2;
+
   private MessageCodec() {}
 
   /** Appends {@code message} as one complete frame. */
@@ -96,14 +99,16 @@ public final class MessageCodec {
     int tableId = input.readUnsignedShort();
     TableName table = Fields.readTable(input);
     List<String> keyColumns = new ArrayList<>();
+    boolean isWhere = false;
     while (input.isReadable()) {
       byte tag = input.readByte();
-      if (tag != KEY_COLUMN_TAG) {
-        throw Fields.createMalformedError("unknown DEFINE_TABLE option " + tag);
+      switch (tag) {
+        case KEY_COLUMN_TAG -> keyColumns.add(readString(input));
+        case WHERE_TAG -> isWhere = true;
+        default -> throw Fields.createMalformedError("unknown DEFINE_TABLE option " + tag);
       }
-      keyColumns.add(readString(input));
     }
-    return new Message.DefineTable(tableId, table, List.copyOf(keyColumns));
+    return new Message.DefineTable(tableId, table, List.copyOf(keyColumns), isWhere);
   }
 
   private static Message readSubscribe(int id, ByteBuf input) {
@@ -145,6 +150,9 @@ public final class MessageCodec {
       output.writeShort(definition.tableId());
       Fields.writeTable(output, definition.table());
       definition.keyColumns().forEach(name -> writeString(output.writeByte(KEY_COLUMN_TAG), name));
+      if (definition.isWhere()) {
+        output.writeByte(WHERE_TAG);
+      }
       return FrameType.DEFINE_TABLE;
     } else if (message instanceof Message.WaitForToken wait) {
       writeToken(output, wait.token());

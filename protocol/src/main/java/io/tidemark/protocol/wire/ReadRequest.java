@@ -5,21 +5,45 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
- * The rows of one table that a read selects. A connection sends the table and columns once, in a
- * {@link Message.DefineTable}, and only the keys' values in each READ frame. Immutable and
- * thread-safe.
+ * The rows of one table that a read selects, by keys or by equal values of indexed columns. A
+ * connection sends the table and columns once, in a {@link Message.DefineTable}, and only the
+ * values in each frame. Immutable and thread-safe.
  *
  * @param keyColumns the columns of every key, which the answering schema resolves; empty for that
  *     schema's primary key
+ * @param isWhere whether {@code keys} has one element that selects all rows with its values
  */
-public record ReadRequest(TableName table, List<String> keyColumns, List<Key> keys) {
+public record ReadRequest(
+    TableName table, List<String> keyColumns, List<Key> keys, boolean isWhere) {
+  /** The largest number of requests that are read from one state. */
+  public static final int MAX_READ_COUNT = 1_000;
+
+  /** The largest number of rows that the {@code where} requests among them select in total. */
+  public static final int MAX_WHERE_ROW_COUNT = 100_000;
+
   /** MySQL's limit on the columns of an index. */
   private static final int MAX_KEY_COLUMN_COUNT = 16;
 
   private static final int MAX_COLUMN_NAME_LENGTH = 64;
+
+  /** Rejects a {@code where} without named values with {@link ErrorCode#INVALID_REQUEST}. */
+  public ReadRequest {
+    if (isWhere && (keyColumns.isEmpty() || keys.size() != 1)) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST,
+          "'where' for table " + table + " needs one set of named columns");
+    }
+  }
+
+  /** Selects one row of {@code database.table}, or null, for each of {@code keys}. */
+  public static ReadRequest of(String table, Key... keys) {
+    return of(TableName.parse(table), List.of(keys));
+  }
 
   /**
    * Returns the request for {@code keys}, all with the columns of the first key that has names.
@@ -36,7 +60,47 @@ public record ReadRequest(TableName table, List<String> keyColumns, List<Key> ke
     }
     checkKeyColumns(keyColumns);
     return new ReadRequest(
-        table, keyColumns, isUniform ? List.copyOf(keys) : alignKeys(keys, keyColumns));
+        table, keyColumns, isUniform ? List.copyOf(keys) : alignKeys(keys, keyColumns), false);
+  }
+
+  /**
+   * Selects all rows of {@code database.table} whose {@code column} equals {@code value}, in
+   * ascending primary key order. The column must be the first of a B-tree index.
+   */
+  public static ReadRequest ofWhere(String table, String column, Object value) {
+    return ofWhere(table, Collections.singletonMap(column, value));
+  }
+
+  /** Like {@link #ofWhere(String, String, Object)}, for an index's leading columns in any order. */
+  public static ReadRequest ofWhere(String table, Map<String, ?> valuesByColumn) {
+    return ofWhere(
+        TableName.parse(table),
+        Key.of(valuesByColumn.values().toArray())
+            .withColumnNames(List.copyOf(valuesByColumn.keySet())));
+  }
+
+  /** Like {@link #ofWhere(String, Map)}, for the columns that {@code values} names. */
+  public static ReadRequest ofWhere(TableName table, Key values) {
+    checkKeyColumns(values.getColumnNames());
+    return new ReadRequest(table, values.getColumnNames(), List.of(values), true);
+  }
+
+  /** Throws unless {@code readCount} is from 1 to {@link #MAX_READ_COUNT}. */
+  public static void checkReadCount(int readCount) {
+    if (readCount < 1 || readCount > MAX_READ_COUNT) {
+      throw TidemarkException.of(
+          readCount < 1 ? ErrorCode.INVALID_REQUEST : ErrorCode.REQUEST_TOO_LARGE,
+          "a request must have from 1 to " + MAX_READ_COUNT + " reads");
+    }
+  }
+
+  /** Returns the number of keys in {@code requests}, where each {@code where} counts as one. */
+  public static int countKeys(List<ReadRequest> requests) {
+    int keyCount = 0;
+    for (int index = 0; index < requests.size(); index++) {
+      keyCount += requests.get(index).keys().size();
+    }
+    return keyCount;
   }
 
   /** Bounds the memory that a connection's table definitions retain. */

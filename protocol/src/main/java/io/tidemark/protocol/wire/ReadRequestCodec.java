@@ -23,7 +23,7 @@ public final class ReadRequestCodec {
   private static final int SHARD_OFFSET = HISTORY_ID_OFFSET + Long.BYTES;
   private static final int POSITION_OFFSET = SHARD_OFFSET + Short.BYTES;
   private static final int TIMEOUT_OFFSET = POSITION_OFFSET + Long.BYTES;
-  private static final int TABLE_ID_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
+  static final int TABLE_ID_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
   private static final int KEY_COUNT_OFFSET = TABLE_ID_OFFSET + Short.BYTES;
   private static final int MAX_UNSIGNED_SHORT = 0xffff;
 
@@ -41,7 +41,15 @@ public final class ReadRequestCodec {
 
   /** Throws {@link ErrorCode#REQUEST_TOO_LARGE} unless {@code keys} fit in one frame. */
   public static void checkKeys(List<Key> keys) {
-    long frameBytes = FIRST_KEY_OFFSET;
+    measureKeys(TABLE_ID_OFFSET, keys);
+  }
+
+  /**
+   * Checks the limits, and returns the size of a frame of {@code usedBytes} after {@link
+   * #writeKeys}.
+   */
+  static long measureKeys(long usedBytes, List<Key> keys) {
+    long frameBytes = usedBytes + FIRST_KEY_OFFSET - TABLE_ID_OFFSET;
     int largestKeyBytes = 0;
     for (Key key : keys) {
       frameBytes += KEY_HEADER_BYTES + key.getLength();
@@ -59,20 +67,30 @@ public final class ReadRequestCodec {
                   MAX_UNSIGNED_SHORT,
                   Frames.MAX_REQUEST_BYTES));
     }
+    return frameBytes;
   }
 
   /** Appends one complete frame. {@code keys} must have passed {@link #checkKeys}. */
   public static void writeRequest(
       ByteBuf output, int id, Token token, int timeoutMs, int tableId, List<Key> keys) {
     int frameIndex = Frames.beginFrame(output, FrameType.READ, id);
+    writeTarget(output, token, timeoutMs);
+    writeKeys(output, tableId, keys);
+    Frames.endFrame(output, frameIndex);
+  }
+
+  static void writeTarget(ByteBuf output, Token token, int timeoutMs) {
     output.writeLong(token.historyId()).writeShort(token.shard()).writeLong(token.position());
-    output.writeInt(timeoutMs).writeShort(tableId).writeShort(keys.size());
+    output.writeInt(timeoutMs);
+  }
+
+  static void writeKeys(ByteBuf output, int tableId, List<Key> keys) {
+    output.writeShort(tableId).writeShort(keys.size());
     for (Key key : keys) {
       output
           .writeShort(key.getLength())
           .writeBytes(key.getArray(), key.getOffset(), key.getLength());
     }
-    Frames.endFrame(output, frameIndex);
   }
 
   /**

@@ -101,7 +101,7 @@ public final class ReadResultCodec {
     return Collections.unmodifiableList(rows);
   }
 
-  private static @Nullable Row readRow(ByteBuf frame, TableSchema schema) {
+  static @Nullable Row readRow(ByteBuf frame, TableSchema schema) {
     int length = frame.readInt();
     return length == ABSENT_ROW_LENGTH ? null : Fields.sliceRow(frame, schema, length);
   }

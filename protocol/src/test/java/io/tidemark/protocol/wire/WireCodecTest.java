@@ -116,6 +116,7 @@ class WireCodecTest {
     values.add(new Message.Credit(id, 77));
     values.add(new Message.Cancel(id));
     values.add(new Message.DefineTable(random.nextInt(1024), new TableName(text, "t")));
+    values.add(new Message.DefineTable(0, new TableName(text, "t"), List.of("a", "b"), true));
     values.add(new Message.WaitForToken(id, TOKEN, 5));
     values.add(new Message.WaitForGtid(id, 2, text, 5));
     values.add(new Message.WaitResult(id, TOKEN, text));

@@ -97,7 +97,8 @@ final class ConnectionReads {
         new Message.DefineTable(
             definition.tableId(),
             new TableName(truncateIdentifier(name.database()), truncateIdentifier(name.table())),
-            definition.keyColumns()));
+            definition.keyColumns(),
+            definition.isWhere()));
   }
 
   /**

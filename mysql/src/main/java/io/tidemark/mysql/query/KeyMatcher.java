@@ -1,0 +1,134 @@
+package io.tidemark.mysql.query;
+
+import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.charset.KeyText;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.row.ValueReader;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.function.IntFunction;
+
+/** Formats the SQL that compares some columns of the table {@code t} with keys. Immutable. */
+final class KeyMatcher {
+  private final TableSchema schema;
+  private final List<ColumnDefinition> keyColumns;
+  private final List<Boolean> hasEmptyLabels;
+
+  KeyMatcher(TableDescription description, List<String> columnNames) {
+    schema = description.getSchema();
+    keyColumns =
+        columnNames.stream()
+            .map(schema::getColumnIndex)
+            .map(description.getSelectList()::getDefinition)
+            .toList();
+    hasEmptyLabels = keyColumns.stream().map(SqlText::hasEmptyLabel).toList();
+  }
+
+  /**
+   * Returns whether {@link #formatInList} is unusable: only MySQL knows which key matches a row, or
+   * the list would fail as a whole on one temporal literal that its column cannot hold.
+   */
+  boolean needsJoin() {
+    return keyColumns.stream()
+        .map(definition -> definition.column().type())
+        .anyMatch(type -> !hasUniqueEncoding(type) || type.isTemporal());
+  }
+
+  String formatInList(List<Key> keys) {
+    StringJoiner columns = new StringJoiner(",", "(", ")");
+    keyColumns.forEach(definition -> columns.add(SqlText.formatColumn(definition)));
+    StringJoiner tuples = new StringJoiner("),(", "((", "))");
+    keys.forEach(key -> tuples.add(String.join(",", formatLiterals(key))));
+    return columns + " IN " + tuples;
+  }
+
+  /**
+   * Returns a join of {@code keys} with the table, in which {@code k.column_0} is a key's index.
+   */
+  String formatJoin(List<Key> keys, String joinedTable) {
+    StringJoiner tuples = new StringJoiner(",");
+    for (int index = 0; index < keys.size(); index++) {
+      tuples.add("ROW(" + index + "," + String.join(",", formatLiterals(keys.get(index))) + ")");
+    }
+    return "(VALUES %s) AS k %s ON %s"
+        .formatted(tuples, joinedTable, formatCondition(index -> "k.column_" + (index + 1)));
+  }
+
+  /** Returns the condition for one key, which must have matched a row in {@link #formatJoin}. */
+  String formatEquality(Key key) {
+    return formatCondition(formatLiterals(key)::get);
+  }
+
+  /** Rejects matches through MySQL's coercions, such as an invalid date to the zero date. */
+  boolean hasExactValues(Row row, Key key) {
+    ValueReader reader = key.openReader();
+    for (int index = 0; index < keyColumns.size(); index++) {
+      reader.next();
+      Column column = keyColumns.get(index).column();
+      Object value = row.getObject(schema.getColumnIndex(column.name()));
+      if (hasUniqueEncoding(column.type()) && !Objects.deepEquals(reader.getObject(), value)) {
+        return false;
+      }
+      if (hasEmptyLabels.get(index)
+          && !Objects.equals(
+              KeyText.findNumber(reader.getString()), KeyText.findNumber(String.valueOf(value)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasUniqueEncoding(ColumnType type) {
+    return !type.isCollated() && !type.isFloatingPoint();
+  }
+
+  private String formatCondition(IntFunction<String> values) {
+    StringJoiner condition = new StringJoiner(") AND (", "(", ")");
+    int valueIndex = 0;
+    for (int index = 0; index < keyColumns.size(); index++) {
+      ColumnDefinition definition = keyColumns.get(index);
+      String column = SqlText.formatOperand(definition);
+      String value = values.apply(valueIndex++);
+      if (definition.column().type().isCollated()) {
+        value = SqlText.formatConversion(value, definition);
+      }
+      String numberMatch =
+          hasEmptyLabels.get(index) ? " OR " + column + " = " + values.apply(valueIndex++) : "";
+      condition.add(column + " = " + value + numberMatch);
+    }
+    return condition.toString();
+  }
+
+  /** Text is passed as its stored bytes. A column with the label '' also gets its member number. */
+  private List<String> formatLiterals(Key key) {
+    List<String> literals = new ArrayList<>();
+    ValueReader reader = key.openReader();
+    for (int index = 0; index < keyColumns.size(); index++) {
+      ColumnDefinition definition = keyColumns.get(index);
+      if (!definition.column().type().isCollated()) {
+        literals.add(SqlText.readLiteral(reader));
+      } else if (hasEmptyLabels.get(index)) {
+        String text = reader.readString();
+        Long number = KeyText.findNumber(text);
+        literals.add(formatStoredBytes(definition, KeyText.getLabels(text)));
+        literals.add(number == null ? "NULL" : Long.toUnsignedString(number));
+      } else {
+        literals.add(formatStoredBytes(definition, reader.readString()));
+      }
+    }
+    return literals;
+  }
+
+  /** Returns NULL, which matches no row, for text that the column cannot hold. */
+  private static String formatStoredBytes(ColumnDefinition definition, String text) {
+    byte[] stored = KeyText.encodeText(definition.characterSet(), text);
+    return stored == null ? "NULL" : "_binary x'" + HexFormat.of().formatHex(stored) + "'";
+  }
+}
