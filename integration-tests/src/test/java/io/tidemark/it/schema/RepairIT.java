@@ -1,5 +1,12 @@
 package io.tidemark.it.schema;
 
+import java.util.Map;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.server.repair.RepairRoutes;
+import io.tidemark.server.admin.AdminClient;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.server.repair.CheckReport;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -359,6 +366,33 @@ class RepairIT {
     shard.waitUntilEqual();
     cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.orders WHERE id > 0", "20000");
     shard.assertEventsMatchCopies(start);
+  }
+
+  @Test
+  void waitsForALaggingReplicaAndSkipsATableThatIsDropped() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.dropped (id INT)", "CREATE TABLE shop.kept (id INT)");
+    cluster.assertAllCopiesReturn("SELECT id FROM shop.kept");
+    String primaryId = shard.getPrimaryId();
+    AdminClient client = cluster.getLocalCluster().getAdminClient();
+    Map<String, String> request = Map.of("request_id", "lagging");
+    try (Connection primary = shard.openNodeConnection(primaryId);
+        Connection replica = shard.openNodeConnection(cluster.getReplicas(0).get(0).id())) {
+      replica.createStatement().execute("LOCK TABLES shop.kept READ");
+      primary.createStatement().execute("INSERT INTO shop.kept VALUES (1); LOCK TABLES shop.dropped WRITE");
+      for (var step : List.of(Map.entry("to catch up", replica), Map.entry("compared 1 rows", primary))) {
+        cluster.waitUntil(
+            "the check reports " + step.getKey(),
+            () -> client.sendAdminRequest(primaryId, RepairRoutes.CHECK_PATH, request).path("detail").asText().endsWith(step.getKey()));
+        step.getValue().createStatement().execute(step.getValue().equals(replica) ? "UNLOCK TABLES" : "DROP TABLE shop.dropped");
+      }
+    }
+
+    JsonNode status;
+    do {
+      status = client.sendAdminRequest(primaryId, RepairRoutes.CHECK_PATH, request);
+    } while (!status.hasNonNull("result"));
+    assertThat(Json.MAPPER.treeToValue(status.path("result"), CheckReport.class))
+        .isEqualTo(new CheckReport(primaryId, 2, 1, List.of(), List.of(), List.of()));
   }
 
   @Test

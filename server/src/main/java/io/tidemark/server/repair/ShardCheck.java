@@ -61,11 +61,7 @@ final class ShardCheck {
           DefinitionComparator.compareDefinitions(copies, null)) {
         addDifference(difference.name(), difference.nodeId(), difference.aspect(), List.of());
       }
-      List<TableName> remaining =
-          tables.stream().filter(table -> !differingNodeIdsByTable.containsKey(table)).toList();
-      for (int attempt = 1; !remaining.isEmpty(); attempt++) {
-        remaining = compareTables(remaining, attempt == MAX_ATTEMPTS);
-      }
+      compareRows(copies, tables);
       for (Map.Entry<TableName, Set<String>> entry : differingNodeIdsByTable.entrySet()) {
         for (String nodeId : entry.getValue()) {
           shard.reportDifference(entry.getKey(), nodeId, position);
@@ -88,6 +84,15 @@ final class ShardCheck {
 
   private CopyGroup openGroups() throws SQLException, IOException, InterruptedException {
     CopyGroup first = shard.openGroup("check-0", shard.context().listReplicaIds());
+    long deadlineNs = System.nanoTime() + shard.context().settings().queryTimeout().toNanos();
+    while (!first.getReplicaIds().containsAll(shard.context().listReplicaIds())
+        && canContinue(first)
+        && System.nanoTime() - deadlineNs < 0) {
+      job.setDetail("waiting for " + first.listMissingNodeIds() + " to catch up");
+      first.close();
+      Thread.sleep(RETRY_DELAY.toMillis());
+      first = shard.openGroup("check-0", shard.context().listReplicaIds());
+    }
     groups.add(first);
     while (groups.size() < shard.context().settings().checkConnections()) {
       groups.add(shard.openCompleteGroup("check-" + groups.size(), first.getReplicaIds()));
@@ -98,8 +103,30 @@ final class ShardCheck {
     return first;
   }
 
-  /** Returns the tables to compare again, after DDL or a failure. */
-  private List<TableName> compareTables(List<TableName> tables, boolean isLastAttempt)
+  /** Retries tables after DDL or a failure. A dropped table is skipped, and a renamed one followed. */
+  private void compareRows(CopyGroup copies, List<TableName> tables)
+      throws IOException, InterruptedException, ExecutionException {
+    Set<TableName> listedTables = Set.copyOf(tables);
+    Map<TableName, String> failuresByTable =
+        compareTables(tables.stream().filter(table -> !differingNodeIdsByTable.containsKey(table)).toList());
+    for (int attempt = 1; !failuresByTable.isEmpty(); attempt++) {
+      Thread.sleep(RETRY_DELAY.toMillis());
+      copies.refreshSnapshots(copies.getLatestPosition());
+      List<TableName> remaining = new ArrayList<>();
+      for (TableName table : DefinitionComparator.listTables(copies, null)) {
+        String failure = failuresByTable.get(table);
+        if (failure != null && attempt == MAX_ATTEMPTS) {
+          failures.add("table " + table + " was not compared: " + failure);
+        } else if (failure != null || (attempt == 1 && !listedTables.contains(table))) {
+          remaining.add(table);
+        }
+      }
+      failuresByTable = compareTables(remaining);
+    }
+  }
+
+  /** Returns the failure of each table that was not compared. */
+  private Map<TableName, String> compareTables(List<TableName> tables)
       throws IOException, InterruptedException, ExecutionException {
     List<TablePass> passes = tables.stream().map(TablePass::new).toList();
     AtomicInteger nextIndex = new AtomicInteger();
@@ -110,24 +137,17 @@ final class ShardCheck {
         throw new IOException("the shard's nodes changed during the check, or it was cancelled");
       }
     }
-    List<TableName> remaining = new ArrayList<>();
+    Map<TableName, String> failuresByTable = new HashMap<>();
     for (TablePass pass : passes) {
-      if (pass.failure == null) {
-        pass.differingNodeIds.forEach(
-            nodeId -> addDifference(pass.table, nodeId, "rows", pass.exampleKeys));
-        continue;
-      }
-      rowCount.addAndGet(-pass.passRowCount.get());
-      if (isLastAttempt) {
-        failures.add("table " + pass.table + " was not compared: " + pass.failure);
+      String failure = pass.failure;
+      if (failure == null) {
+        pass.differingNodeIds.forEach(nodeId -> addDifference(pass.table, nodeId, "rows", pass.exampleKeys));
       } else {
-        remaining.add(pass.table);
+        rowCount.addAndGet(-pass.passRowCount.get());
+        failuresByTable.put(pass.table, failure);
       }
     }
-    if (!remaining.isEmpty()) {
-      Thread.sleep(RETRY_DELAY.toMillis());
-    }
-    return remaining;
+    return failuresByTable;
   }
 
   /**
