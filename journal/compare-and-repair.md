@@ -20,6 +20,8 @@ The primary's node formats all SQL and sends the text. Letting each node format 
 | `SHOW CREATE TABLE` | Takes a metadata lock, ignores the snapshot, and prints equal tables differently |
 | `information_schema` | Chosen. It follows the snapshot on 8.4.2 and 9.3.0, which `TableQueriesIT` checks. Each view takes 1 to 31 ms for 1,000 tables |
 
+Its expressions are compared without backticks. DDL under `sql_quote_show_create=0` stores none on the primary only, which at first cloned both replicas.
+
 ## Hashes
 
 One connection on a million rows of 250 bytes, on a busy machine: 2.4 s with `IFNULL(column, 'n')`, and 1.6 s with an empty string after each nullable value

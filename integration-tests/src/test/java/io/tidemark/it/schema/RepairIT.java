@@ -1,15 +1,9 @@
 package io.tidemark.it.schema;
 
-import java.util.Map;
-import io.tidemark.protocol.json.Json;
-import io.tidemark.server.repair.RepairRoutes;
-import io.tidemark.server.admin.AdminClient;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.server.repair.CheckReport;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.compare.ComparisonConnection;
@@ -20,7 +14,11 @@ import io.tidemark.mysql.testing.RandomTable;
 import io.tidemark.mysql.testing.RandomValues;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.repair.CheckReport;
+import io.tidemark.server.repair.RepairRoutes;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -28,6 +26,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -200,6 +199,21 @@ class RepairIT {
     cluster.assertAllCopiesReturn("SELECT * FROM shop.orders WHERE id < 3", "0 5", "1 1", "2 2");
     shard.assertEventsMatchCopies(start);
     assertThat(shard.takeSavedRows()).contains("(2, -2)");
+  }
+
+  @Test
+  void savesAKeylessRowThatAUniqueIndexDisplaces() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.seats (owner INT, seat INT UNIQUE)",
+        "INSERT INTO shop.seats VALUES (1, 7), (2, NULL)");
+    shard.damagePrimary("REPLACE INTO shop.seats VALUES (3, 7), (4, NULL)");
+
+    assertThat(shard.runCommand("check").exitStatus()).isEqualTo(1);
+
+    shard.waitUntilEqual();
+    assertThat(shard.takeSavedRows()).contains("(1, 7)").doesNotContain("(2, NULL)");
+    shard.assertEventsMatchCopies(start);
   }
 
   @Test
@@ -378,12 +392,22 @@ class RepairIT {
     try (Connection primary = shard.openNodeConnection(primaryId);
         Connection replica = shard.openNodeConnection(cluster.getReplicas(0).get(0).id())) {
       replica.createStatement().execute("LOCK TABLES shop.kept READ");
-      primary.createStatement().execute("INSERT INTO shop.kept VALUES (1); LOCK TABLES shop.dropped WRITE");
-      for (var step : List.of(Map.entry("to catch up", replica), Map.entry("compared 1 rows", primary))) {
+      primary
+          .createStatement()
+          .execute("INSERT INTO shop.kept VALUES (1); LOCK TABLES shop.dropped WRITE");
+      for (var step :
+          List.of(Map.entry("to catch up", replica), Map.entry("compared 1 rows", primary))) {
         cluster.waitUntil(
             "the check reports " + step.getKey(),
-            () -> client.sendAdminRequest(primaryId, RepairRoutes.CHECK_PATH, request).path("detail").asText().endsWith(step.getKey()));
-        step.getValue().createStatement().execute(step.getValue().equals(replica) ? "UNLOCK TABLES" : "DROP TABLE shop.dropped");
+            () ->
+                client
+                    .sendAdminRequest(primaryId, RepairRoutes.CHECK_PATH, request)
+                    .path("detail")
+                    .asText()
+                    .endsWith(step.getKey()));
+        step.getValue()
+            .createStatement()
+            .execute(step.getValue().equals(replica) ? "UNLOCK TABLES" : "DROP TABLE shop.dropped");
       }
     }
 

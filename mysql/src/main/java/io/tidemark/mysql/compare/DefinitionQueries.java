@@ -36,10 +36,11 @@ public final class DefinitionQueries {
     /** Selects database, name, item count and checksum of {@code scope}, or of each object. */
     public String formatQuery(@Nullable TableName scope) {
       List<String> names = List.of(columnNames.split(" ", -1));
+      // Stored expressions have backticks only if the unlogged sql_quote_show_create was on.
       String checksums =
           names.stream()
               .skip(2)
-              .map(column -> "IFNULL(CRC32(`" + column + "`), '')")
+              .map(column -> "IFNULL(CRC32(REPLACE(`" + column + "`, '`', '')), '')")
               .collect(Collectors.joining(", "));
       return "SELECT %s, %s, COUNT(*), SUM(CRC32(CONCAT_WS(',', %s))) FROM information_schema.%s WHERE %s GROUP BY 1, 2"
           .formatted(

@@ -150,9 +150,11 @@ public final class TableQueries {
    * Selects the keys of the rows outside {@code condition} whose {@code parts} have {@code values}.
    */
   public String formatConflictQuery(List<Operand> parts, List<RowKey> values, String condition) {
-    return "SELECT %s FROM %s WHERE %s AND NOT %s"
+    return "SELECT %s FROM %s WHERE %s AND NOT (%s)"
         .formatted(
-            joinOperands(layout.primaryKey(), Operand::formatSelection),
+            layout.isKeyless()
+                ? keyChecksum
+                : joinOperands(layout.primaryKey(), Operand::formatSelection),
             layout.table().toSql(),
             formatIndexCondition(parts, values),
             condition);

@@ -12,7 +12,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -137,6 +139,22 @@ class TableQueriesIT {
       connection.openSnapshot();
       assertThat(readDefinitions()).as(ddl).isNotEqualTo(definitions);
     }
+  }
+
+  @Test
+  void definitionsIgnoreHowTheWriterQuotedNames() throws SQLException {
+    Set<List<RawRow>> definitions = new HashSet<>();
+    for (String setting : List.of("sql_quote_show_create = 0", "sql_quote_show_create = 1")) {
+      server.execute(
+          "SET " + setting,
+          "DROP TABLE IF EXISTS compared.t",
+          "CREATE TABLE compared.t (a INT CHECK (a > 0), b INT AS (a + 1), c INT DEFAULT (a),"
+              + " INDEX ((a * 2))) PARTITION BY HASH (a)",
+          "CREATE OR REPLACE VIEW compared.v AS SELECT a FROM compared.t");
+      connection.openSnapshot();
+      definitions.add(readDefinitions());
+    }
+    assertThat(definitions).hasSize(1);
   }
 
   @Test

@@ -103,12 +103,15 @@ final class ShardCheck {
     return first;
   }
 
-  /** Retries tables after DDL or a failure. A dropped table is skipped, and a renamed one followed. */
+  /**
+   * Retries tables after DDL or a failure. A dropped table is skipped, and a renamed one followed.
+   */
   private void compareRows(CopyGroup copies, List<TableName> tables)
       throws IOException, InterruptedException, ExecutionException {
     Set<TableName> listedTables = Set.copyOf(tables);
     Map<TableName, String> failuresByTable =
-        compareTables(tables.stream().filter(table -> !differingNodeIdsByTable.containsKey(table)).toList());
+        compareTables(
+            tables.stream().filter(table -> !differingNodeIdsByTable.containsKey(table)).toList());
     for (int attempt = 1; !failuresByTable.isEmpty(); attempt++) {
       Thread.sleep(RETRY_DELAY.toMillis());
       copies.refreshSnapshots(copies.getLatestPosition());
@@ -141,7 +144,8 @@ final class ShardCheck {
     for (TablePass pass : passes) {
       String failure = pass.failure;
       if (failure == null) {
-        pass.differingNodeIds.forEach(nodeId -> addDifference(pass.table, nodeId, "rows", pass.exampleKeys));
+        pass.differingNodeIds.forEach(
+            nodeId -> addDifference(pass.table, nodeId, "rows", pass.exampleKeys));
       } else {
         rowCount.addAndGet(-pass.passRowCount.get());
         failuresByTable.put(pass.table, failure);
