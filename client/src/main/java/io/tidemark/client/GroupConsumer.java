@@ -2,11 +2,13 @@ package io.tidemark.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.task.GuardedScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -93,6 +95,15 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   /**
+   * Returns the permanent errors of this member's shards, such as an expired offset. The member
+   * logs each of them, retries that shard every few seconds and continues with the others. It stops
+   * only if all shards of the cluster fail.
+   */
+  public List<ShardFailedException> getShardFailures() {
+    return memberships.stream().map(ShardMembership::getFailure).filter(Objects::nonNull).toList();
+  }
+
+  /**
    * Waits until the consumer is closed or fails.
    *
    * @throws ExecutionException with the non-retryable error or the handler's last exception
@@ -128,6 +139,10 @@ public final class GroupConsumer implements AutoCloseable {
 
   private void onTick() {
     memberships.forEach(ShardMembership::onTick);
+    List<ShardFailedException> shardFailures = getShardFailures();
+    if (failure == null && shardFailures.size() == memberships.size()) {
+      requestStop(shardFailures.get(0));
+    }
     handlerPool.setOwnedShardCount(getOwnedShards().size());
     if (memberships.stream().allMatch(ShardMembership::hasLeft)) {
       stopThreads();

@@ -55,6 +55,11 @@ final class RoundRobinQueue<T> {
     return item;
   }
 
+  boolean hasItems(int shard) {
+    Queue<T> queue = queuesByShard.get(shard);
+    return queue != null && !queue.isEmpty();
+  }
+
   boolean isEmpty() {
     return activeQueues.isEmpty();
   }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import java.time.Duration;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A group member's session with one shard's leader: heartbeats, offset commits, and the start and
  * end of ownership. At most one request is in flight. Confined to the coordinator thread, except
- * {@link #isConsuming}.
+ * {@link #isConsuming} and {@link #getFailure}.
  */
 final class ShardMembership {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardMembership.class);
@@ -25,12 +26,21 @@ final class ShardMembership {
       MILLISECONDS.toNanos(GroupRequest.SESSION_TIMEOUT_MS / 4);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * The interval between the attempts at a failed shard, and the time that an attempt must last to
+   * succeed.
+   */
+  private static final long FAILURE_RETRY_INTERVAL_NS = MILLISECONDS.toNanos(5_000);
+
   private final GroupContext context;
   private final String group;
   private final int shard;
   private final StartPosition initialStart;
   private @Nullable ShardProcessor processor;
   private volatile boolean consuming;
+  private volatile @Nullable ShardFailedException shardFailure;
+  private long lastAttemptTimeNs;
+  private @Nullable String offsetAtFailure;
   private boolean isOwner;
   private boolean needsFirstOffset;
   private final long joinTimeNs = System.nanoTime();
@@ -52,6 +62,10 @@ final class ShardMembership {
 
   boolean isConsuming() {
     return consuming;
+  }
+
+  @Nullable ShardFailedException getFailure() {
+    return shardFailure;
   }
 
   boolean hasLeft() {
@@ -131,6 +145,10 @@ final class ShardMembership {
   private void handleStatus(GroupRequest request, GroupStatus status, long sendTimeNs) {
     context.origin().recordStatus(status);
     needsFirstOffset = false;
+    boolean hasOtherOwner = status.owner() != null && !context.memberId().equals(status.owner());
+    if (isRetryDue() && (consuming || hasOtherOwner)) {
+      shardFailure = null;
+    }
     if (!context.memberId().equals(status.owner())
         || (processor != null && processor.getEpoch() != status.epoch())) {
       endOwnership();
@@ -138,7 +156,7 @@ final class ShardMembership {
     }
     StartPosition storedOffset =
         status.offset() == null ? null : StartPosition.parse(status.offset());
-    if (processor == null && !leaving) {
+    if (processor == null && !leaving && canStartAt(status.offset())) {
       if (storedOffset == null && initialStart.getLogToken() == null && request.timeMs() == null) {
         needsFirstOffset = true;
         return;
@@ -146,7 +164,9 @@ final class ShardMembership {
       StartPosition start = Objects.requireNonNullElse(storedOffset, initialStart);
       LOGGER.info(
           "Group {}: consuming shard {} at epoch {} from {}", group, shard, status.epoch(), start);
-      processor = new ShardProcessor(context, shard, status.epoch(), start);
+      processor =
+          new ShardProcessor(context, shard, status.epoch(), start, this::handlePermanentError);
+      lastAttemptTimeNs = System.nanoTime();
       isOwner = true;
     }
     if (processor != null && isOwner) {
@@ -167,9 +187,55 @@ final class ShardMembership {
     } else if (error instanceof TidemarkException failure
         && failure.getCode() == ErrorCode.OWNERSHIP_LOST) {
       endOwnership();
+    } else if (error instanceof TidemarkException failure) {
+      handlePermanentError(failure);
     } else {
       context.onFailure().accept(error);
     }
+  }
+
+  /** Commits what precedes a shard's own error, and retries, so that a reset needs no restart. */
+  private void handlePermanentError(TidemarkException error) {
+    if (!(ShardFailedException.classifyError(shard, error)
+        instanceof ShardFailedException failure)) {
+      context.onFailure().accept(error);
+      return;
+    }
+    reportFailure(failure);
+    shardFailure = failure;
+    offsetAtFailure = null;
+    needsFirstOffset = false;
+    if (processor != null) {
+      processor.startDrain();
+    }
+  }
+
+  /**
+   * After INVALID_TOKEN the handler may have received a write that a fork lost, together with its
+   * offset. The remaining offset is valid, so only a reset ends that failure.
+   */
+  private boolean canStartAt(@Nullable String offset) {
+    ShardFailedException failure = shardFailure;
+    if (failure == null || failure.getCode() != ErrorCode.INVALID_TOKEN) {
+      return isRetryDue();
+    }
+    if (isRetryDue()) {
+      reportFailure(failure);
+    }
+    if (offsetAtFailure == null) {
+      offsetAtFailure = String.valueOf(offset);
+    }
+    return !offsetAtFailure.equals(String.valueOf(offset));
+  }
+
+  private void reportFailure(ShardFailedException failure) {
+    LOGGER.error("Group {} cannot consume {} ({})", group, failure.getMessage(), failure.getCode());
+    lastAttemptTimeNs = System.nanoTime();
+  }
+
+  private boolean isRetryDue() {
+    return shardFailure == null
+        || System.nanoTime() - lastAttemptTimeNs >= FAILURE_RETRY_INTERVAL_NS;
   }
 
   private void endOwnership() {

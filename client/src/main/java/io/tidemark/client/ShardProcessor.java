@@ -9,6 +9,7 @@ import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ final class ShardProcessor {
   private final GroupContext context;
   private final int shard;
   private final long epoch;
+  private final Consumer<TidemarkException> onStreamFailure;
   private final Subscription subscription;
   private final EventScheduler scheduler;
   private final AtomicInteger runningHandlerCount = new AtomicInteger();
@@ -34,7 +36,13 @@ final class ShardProcessor {
   private boolean draining;
   private long drainDeadlineNs;
 
-  ShardProcessor(GroupContext context, int shard, long epoch, StartPosition start) {
+  ShardProcessor(
+      GroupContext context,
+      int shard,
+      long epoch,
+      StartPosition start,
+      Consumer<TidemarkException> onStreamFailure) {
+    this.onStreamFailure = onStreamFailure;
     this.context = context;
     this.shard = shard;
     this.epoch = epoch;
@@ -103,7 +111,7 @@ final class ShardProcessor {
         scheduler.addBatch(batch);
       }
     } catch (TidemarkException e) {
-      context.onFailure().accept(e);
+      onStreamFailure.accept(e);
     }
   }
 

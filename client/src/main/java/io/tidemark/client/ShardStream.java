@@ -49,6 +49,7 @@ final class ShardStream implements Connection.Exchange {
   private @Nullable Connection connection;
   private int subscriptionId;
   private boolean isConfirmed;
+  private boolean hasFailed;
   private boolean isInSnapshot;
   private int expiredMask;
   private long receivedBytes;
@@ -97,7 +98,7 @@ final class ShardStream implements Connection.Exchange {
     long nowNs = clock.getTimeNs();
     if (connection != null) {
       checkTimeouts(connection, nowNs);
-    } else if (nowNs < nextActionNs || subscription.whenTerminated().isDone()) {
+    } else if (hasFailed || nowNs < nextActionNs || subscription.whenTerminated().isDone()) {
       return;
     }
     int node = retryState.selectNode(nodes.getSelector(), 0);
@@ -166,7 +167,9 @@ final class ShardStream implements Connection.Exchange {
           (selector.getUsableMask() & ~expiredMask) == 0 && !selector.hasPendingFirstConnect();
     }
     if (isFinal) {
-      fail(error);
+      hasFailed = true;
+      splitter.flush();
+      subscription.failShard(shard, error);
     } else {
       retryState.recordFailure(source.getNode(), error.getCode());
       nextActionNs = 0;

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import java.time.Duration;
@@ -15,16 +16,21 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A stream of events from one or more shards. Each shard's events arrive in commit order, without
  * gaps or duplicates, across reconnects and failovers. Retryable failures are retried without a
- * time limit; any other failure is thrown by the poll methods, after the events that preceded it.
- * Shards are served round-robin, so the events of one do not wait for the backlog of another.
+ * time limit; any other failure is thrown by the poll methods, after the events that preceded it. A
+ * {@link ShardFailedException} is thrown once, and later polls continue with the other shards,
+ * unless none remains. Shards are served round-robin, so the events of one do not wait for the
+ * backlog of another.
  *
  * <p>Thread-safe, but order is meaningful only if one thread polls at a time.
  */
 public final class Subscription implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Subscription.class);
   private static final int TARGET_POLL_EVENT_COUNT = 1000;
 
   /** The number of one shard's events after which the next shard is served. */
@@ -38,6 +44,8 @@ public final class Subscription implements AutoCloseable {
           QUANTUM_EVENT_COUNT, queued -> Math.max(1, queued.batch().events().size()));
   private final Map<Integer, StartPosition> resumePositions;
   private final Set<Integer> unstartedShards;
+  private final Map<Integer, ShardFailedException> failuresByShard = new TreeMap<>();
+  private final List<ShardFailedException> unreportedFailures = new ArrayList<>();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
   private volatile Runnable readableListener = () -> {};
@@ -79,7 +87,11 @@ public final class Subscription implements AutoCloseable {
    */
   public synchronized @Nullable EventBatch pollBatch(Duration timeout) throws InterruptedException {
     long remainingNs = TimeUnit.NANOSECONDS.convert(timeout);
-    while (queue.isEmpty() && failure == null && !closed && remainingNs > 0) {
+    while (queue.isEmpty()
+        && unreportedFailures.isEmpty()
+        && failure == null
+        && !closed
+        && remainingNs > 0) {
       long startNs = System.nanoTime();
       TimeUnit.NANOSECONDS.timedWait(this, remainingNs);
       remainingNs -= System.nanoTime() - startNs;
@@ -93,6 +105,11 @@ public final class Subscription implements AutoCloseable {
    * @throws TidemarkException if the subscription has failed
    */
   public synchronized @Nullable EventBatch pollBatch() {
+    for (int index = 0; index < unreportedFailures.size(); index++) {
+      if (!queue.hasItems(unreportedFailures.get(index).getShard())) {
+        throw unreportedFailures.remove(index);
+      }
+    }
     if (queue.isEmpty() && failure != null && !closed) {
       throw TidemarkException.of(failure.getCode(), failure.getMessage(), failure);
     }
@@ -118,7 +135,8 @@ public final class Subscription implements AutoCloseable {
 
   /**
    * Returns a future that completes once every shard has fixed its start. A subscription from
-   * latest receives every transaction that commits after that.
+   * latest receives every transaction that commits after that. It fails if a shard fails before
+   * that.
    */
   public CompletableFuture<Void> whenStarted() {
     return started.copy();
@@ -132,12 +150,18 @@ public final class Subscription implements AutoCloseable {
     return List.copyOf(resumePositions.values());
   }
 
+  /** Returns the failures of the shards that deliver no further events, by shard number. */
+  public synchronized List<ShardFailedException> getShardFailures() {
+    return List.copyOf(failuresByShard.values());
+  }
+
   /** Ends the subscription, discards unconsumed events and wakes a blocked poll. */
   @Override
   public void close() {
     synchronized (this) {
       closed = true;
       queue.clear();
+      unreportedFailures.clear();
       notifyAll();
     }
     started.cancel(false);
@@ -163,6 +187,30 @@ public final class Subscription implements AutoCloseable {
       started.complete(null);
     }
     notifyListener();
+  }
+
+  /** Ends the events of {@code shard}, or of all shards if {@code error} concerns them all. */
+  void failShard(int shard, TidemarkException error) {
+    if (!(ShardFailedException.classifyError(shard, error)
+            instanceof ShardFailedException shardError)
+        || !recordFailure(shardError)) {
+      fail(error);
+      return;
+    }
+    LOGGER.error("The subscription continues without {}", shardError.getMessage());
+    started.completeExceptionally(shardError);
+    notifyListener();
+  }
+
+  /** Returns whether another shard remains. */
+  private synchronized boolean recordFailure(ShardFailedException error) {
+    failuresByShard.put(error.getShard(), error);
+    if (closed || failuresByShard.size() == resumePositions.size()) {
+      return false;
+    }
+    unreportedFailures.add(error);
+    notifyAll();
+    return true;
   }
 
   void fail(TidemarkException error) {

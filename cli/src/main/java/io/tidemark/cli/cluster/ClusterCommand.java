@@ -12,5 +12,6 @@ import picocli.CommandLine.Command;
       ClusterStatusCommand.class,
       ClusterStopCommand.class,
       ClusterInitCommand.class,
+      AddShardCommand.class,
     })
 public final class ClusterCommand {}

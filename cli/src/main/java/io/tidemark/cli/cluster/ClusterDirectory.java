@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * A directory with a cluster's configuration, credentials and {@code client.json}. Immutable.
@@ -127,10 +128,30 @@ public record ClusterDirectory(Path path) {
     }
     ClusterConfig config =
         loadConfig().mapNodes(node -> node.id().equals(replacement.id()) ? replacement : node);
+    saveConfig(config, List.of(replacement));
+  }
+
+  /** Appends {@code shard} to the configuration, and issues the certificates of its nodes. */
+  void addShard(ShardSpec shard) throws IOException {
+    changeFiles(
+        () -> {
+          ClusterConfig config = loadConfig();
+          if (config.shards().size() != shard.shard()) {
+            throw new CommandException("a concurrent command has added shard " + shard.shard());
+          }
+          saveConfig(
+              config.withShards(Stream.concat(config.shards().stream(), Stream.of(shard)).toList()),
+              shard.nodes());
+        });
+  }
+
+  private void saveConfig(ClusterConfig config, List<NodeSpec> newNodes) throws IOException {
     CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
     PrivateFiles.write(Path.of(getConfigFile() + ".previous"), Files.readString(getConfigFile()));
     config.save(getConfigFile());
-    authority.issueCertificate(replacement, CertificateAuthority.DEFAULT_NODE_VALIDITY);
+    for (NodeSpec node : newNodes) {
+      authority.issueCertificate(node, CertificateAuthority.DEFAULT_NODE_VALIDITY);
+    }
   }
 
   /** Rewrites {@code client.json} and the bundles from the configuration and the credentials. */

@@ -2,20 +2,15 @@ package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.TextTable;
-import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.ShardSpec;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,8 +18,6 @@ import picocli.CommandLine.Option;
     name = "init",
     description = "Write the configuration and credentials of a cluster on real machines.")
 final class ClusterInitCommand extends BaseCommand {
-  /** Added to all ports of each further node on the same host. */
-  private static final int PORT_STEP = 10;
 
   @Option(
       names = "--hosts",
@@ -80,50 +73,17 @@ final class ClusterInitCommand extends BaseCommand {
     }
     printResult(table.toString());
     for (ShardSpec shard : directory.loadConfig().shards()) {
-      if (shard.nodes().stream().map(node -> getMachineName(node.host())).distinct().count()
-          < ShardSpec.NODES_PER_SHARD) {
-        printProgress(
-            "Warning: shard "
-                + shard.shard()
-                + " has several nodes on one host, and cannot survive its loss.");
-      }
+      NodeLayout.findPlacementWarning(shard).ifPresent(this::printProgress);
     }
     printProgress("Copy each bundle to /etc/tidemark on its host, and run there:");
     printProgress("  tidemark node --config /etc/tidemark/cluster.yaml --node-id NODE");
   }
 
-  /** Every node also listens on 127.0.0.1, so all loopback addresses share their ports. */
-  private static String getMachineName(String host) {
-    return HostPort.isLoopback(host) ? "localhost" : host.toLowerCase(Locale.ROOT);
-  }
-
   private List<NodeSpec> createNodes(List<String> hosts) {
-    List<NodeSpec> nodes = new ArrayList<>();
-    Set<HostPort> addresses = new HashSet<>();
-    List<String> machines = hosts.stream().map(ClusterInitCommand::getMachineName).toList();
-    for (int index = 0; index < hosts.size(); index++) {
-      String host = hosts.get(index);
-      int offset =
-          PORT_STEP * Collections.frequency(machines.subList(0, index), machines.get(index));
-      int firstPort = httpPort + offset;
-      Ports ports =
-          new Ports(mysqlPort + offset, firstPort, firstPort + 1, firstPort + 2, firstPort + 3);
-      for (int port : ports.toList()) {
-        checkUsage(
-            addresses.add(new HostPort(machines.get(index), port)),
-            "--mysql-port and --http-port both assign port " + port + " on " + host);
-      }
-      String id = ClusterDirectory.getNodeId(index);
-      nodes.add(
-          new NodeSpec(
-              id,
-              index / ShardSpec.NODES_PER_SHARD,
-              host,
-              NodeSpec.getDefaultBindHost(host),
-              ports,
-              nodeDataDirectory.resolve(id),
-              Map.of()));
-    }
-    return nodes;
+    Ports ports = new Ports(mysqlPort, httpPort, httpPort + 1, httpPort + 2, httpPort + 3);
+    checkUsage(
+        Collections.frequency(ports.toList(), mysqlPort) == 1,
+        "--mysql-port and --http-port both assign port " + mysqlPort);
+    return new NodeLayout(ports, nodeDataDirectory).createNodes(List.of(), hosts);
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJsonWriter;
@@ -93,24 +94,52 @@ public final class TailCommand extends BaseCommand {
             TidemarkClient.connect(clientConfig.loadReloadable(), ClientOptions.DEFAULTS);
         Subscription subscription = client.subscribe(request.build());
         var output = new OrderedJsonOutput(System.out)) {
-      long startNs = System.nanoTime();
-      // checkError is true once the reader of a pipe, such as head, has exited.
-      while (remainingEventCount > 0 && !System.out.checkError()) {
-        EventBatch batch = subscription.pollBatch();
-        if (batch == null && !output.writeOldestBlock()) {
-          batch = subscription.pollBatch(POLL_TIMEOUT);
-        }
-        if (batch != null) {
-          addBatch(output, batch);
-        }
-        if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()
-            && !subscription.whenStarted().isDone()) {
-          throw new CommandException(
-              "a shard did not answer within "
-                  + START_TIMEOUT.toSeconds()
-                  + " s; see 'tidemark status'");
+      printEvents(subscription, output);
+      List<ShardFailedException> failures = subscription.getShardFailures();
+      if (!failures.isEmpty()) {
+        throw failures.get(0);
+      }
+    }
+  }
+
+  private void printEvents(Subscription subscription, OrderedJsonOutput output)
+      throws IOException, InterruptedException {
+    long startNs = System.nanoTime();
+    boolean hasBatch = false;
+    boolean isStartChecked = false;
+    // checkError is true once the reader of a pipe, such as head, has exited.
+    while (remainingEventCount > 0 && !System.out.checkError()) {
+      EventBatch batch = pollBatch(subscription, output);
+      if (batch != null) {
+        hasBatch = true;
+        addBatch(output, batch);
+      }
+      if (!isStartChecked && System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
+        isStartChecked = true;
+        String message =
+            "a shard did not answer within "
+                + START_TIMEOUT.toSeconds()
+                + " s; see 'tidemark status'";
+        if (!hasBatch) {
+          throw new CommandException(message);
+        } else if (!subscription.whenStarted().isDone()) {
+          printProgress("Warning: " + message);
         }
       }
+    }
+  }
+
+  private @Nullable EventBatch pollBatch(Subscription subscription, OrderedJsonOutput output)
+      throws IOException, InterruptedException {
+    try {
+      EventBatch batch = subscription.pollBatch();
+      return batch != null || output.writeOldestBlock()
+          ? batch
+          : subscription.pollBatch(POLL_TIMEOUT);
+    } catch (ShardFailedException e) {
+      printProgress(
+          "Error: " + e.getCode() + ": " + e.getMessage() + "; the other shards continue");
+      return null;
     }
   }
 

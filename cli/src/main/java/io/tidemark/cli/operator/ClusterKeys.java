@@ -7,6 +7,8 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.ServiceKeyClient;
+import io.tidemark.server.admin.ServiceKeyList;
+import io.tidemark.server.admin.ServiceKeySynchronizer;
 import io.tidemark.server.security.ApiKeyRecord;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,78 +16,115 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
-/** Applies a change of the service keys to every shard, each of which has its own copy. */
+/** Changes the service keys of the shards that have a primary, from which the others copy them. */
 final class ClusterKeys {
   private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(10);
 
-  private final AdminClient client;
-  private final ServiceKeyClient keyClient;
-  private final int shardCount;
-
-  ClusterKeys(AdminClient client) {
-    this.client = client;
-    this.keyClient = new ServiceKeyClient(client);
-    this.shardCount = client.getConfig().shards().size();
+  private interface ShardAction {
+    void run(NodeStatus primary) throws IOException, InterruptedException;
   }
 
-  /** Returns each key and the number of shards that have it. */
-  Map<ApiKeyRecord, Integer> countShardsByKey() throws IOException, InterruptedException {
+  private final AdminClient client;
+  private final ServiceKeyClient keyClient;
+  private final Consumer<String> warningPrinter;
+  private final Set<Integer> failedShards = new TreeSet<>();
+
+  ClusterKeys(AdminClient client, Consumer<String> warningPrinter) {
+    this.client = client;
+    this.keyClient = new ServiceKeyClient(client);
+    this.warningPrinter = warningPrinter;
+  }
+
+  /** Returns each key that is not revoked, and the number of available shards that have it. */
+  Map<ApiKeyRecord, Integer> countShardsByKey() throws InterruptedException {
+    List<ServiceKeyList> lists = new ArrayList<>();
+    forEachAvailableShard(primary -> lists.add(keyClient.listKeys(primary.id())));
     Map<ApiKeyRecord, Integer> shardCounts = new LinkedHashMap<>();
-    for (int shard = 0; shard < shardCount; shard++) {
-      keyClient
-          .listKeys(client.getPrimary(shard).id())
-          .forEach(key -> shardCounts.merge(key, 1, Integer::sum));
+    lists.stream()
+        .reduce(ServiceKeyList.EMPTY, ServiceKeyList::mergeWith)
+        .keys()
+        .forEach(key -> shardCounts.put(key, 0));
+    for (ServiceKeyList list : lists) {
+      list.keys().forEach(key -> shardCounts.computeIfPresent(key, (unused, count) -> count + 1));
     }
     return shardCounts;
   }
 
-  /** Returns once every serving node accepts {@code key}. */
-  void createKey(ApiKeyRecord key) throws IOException, InterruptedException {
+  /** Returns once every serving node accepts {@code key} or answers it retryably. */
+  void createKey(ApiKeyRecord key) throws InterruptedException {
     if (countShardsByKey().keySet().stream().anyMatch(other -> other.name().equals(key.name()))) {
       throw new CommandException("a key named '" + key.name() + "' exists");
     }
-    for (int shard = 0; shard < shardCount; shard++) {
-      try {
-        keyClient.createKey(client.getPrimary(shard).id(), key);
-        waitForServingNodes(shard, key.name(), true);
-      } catch (IOException | TidemarkException e) {
-        if (shard == 0
-            && e instanceof TidemarkException error
-            && error.getCode() == ErrorCode.INVALID_REQUEST) {
-          // Shard 0 decides between concurrent commands. A revocation would remove the other's key.
-          throw error;
-        }
-        throw new CommandException(
-            "shard %d failed: %s; revoke '%s' and create it again"
-                .formatted(shard, e.getMessage(), key.name()),
-            e);
-      }
+    List<Integer> changedShards = new ArrayList<>();
+    ShardAction creation =
+        primary -> {
+          try {
+            keyClient.createKey(primary.id(), key);
+          } catch (TidemarkException e) {
+            // The first shard decides between concurrent commands.
+            boolean isFinal = changedShards.isEmpty() && e.getCode() == ErrorCode.INVALID_REQUEST;
+            throw isFinal ? new CommandException(e.getMessage(), e) : e;
+          }
+          changedShards.add(primary.shard());
+          waitForServingNodes(primary.shard(), key.name(), true);
+        };
+    forEachAvailableShard(creation);
+    if (!failedShards.isEmpty()) {
+      Thread.sleep(ServiceKeySynchronizer.COMPLETENESS_PERIOD.toMillis());
+      warningPrinter.accept("Shards " + failedShards + " will copy the key from the others.");
     }
   }
 
   /**
    * Revokes a key on every available shard, and returns whether any had it.
    *
-   * @throws CommandException after that, if a shard was unavailable
+   * @throws CommandException after that, if an unavailable shard cannot copy the revocation
    */
   boolean revokeKey(String name) throws InterruptedException {
-    boolean wasFound = false;
-    List<String> failures = new ArrayList<>();
+    List<ServiceKeyList> changedLists = new ArrayList<>();
+    forEachAvailableShard(
+        primary -> {
+          if (keyClient.revokeKey(primary.id(), name)) {
+            changedLists.add(keyClient.listKeys(primary.id()));
+          }
+          waitForServingNodes(primary.shard(), name, false);
+        });
+    if (!failedShards.isEmpty()) {
+      if (changedLists.stream().allMatch(list -> list.revokedHashes() == null)) {
+        throw new CommandException(
+            "the key may still be valid on shards " + failedShards + "; repeat the command");
+      }
+      warningPrinter.accept(
+          "Shards " + failedShards + " accept the key until they reach another shard.");
+    }
+    return !changedLists.isEmpty();
+  }
+
+  /** Skips the shards that have failed before, and throws once all have. */
+  private void forEachAvailableShard(ShardAction action) throws InterruptedException {
+    int shardCount = client.getConfig().shards().size();
     for (int shard = 0; shard < shardCount; shard++) {
       try {
-        wasFound |= keyClient.revokeKey(client.getPrimary(shard).id(), name);
-        waitForServingNodes(shard, name, false);
+        if (!failedShards.contains(shard)) {
+          action.run(client.getPrimary(shard));
+        }
       } catch (IOException | TidemarkException e) {
-        failures.add("shard " + shard + ": " + e.getMessage());
+        if (e instanceof TidemarkException error
+            && error.getCode() == ErrorCode.PERMISSION_DENIED) {
+          throw error;
+        }
+        String message = "shard " + shard + " failed: " + e.getMessage();
+        failedShards.add(shard);
+        if (failedShards.size() == shardCount) {
+          throw new CommandException(message, e);
+        }
+        warningPrinter.accept("Warning: " + message);
       }
     }
-    if (!failures.isEmpty()) {
-      throw new CommandException(
-          "the key may still be valid on these shards; repeat the command:\n"
-              + String.join("\n", failures));
-    }
-    return wasFound;
   }
 
   private void waitForServingNodes(int shard, String name, boolean isExpected)
@@ -99,6 +138,6 @@ final class ClusterKeys {
   }
 
   private boolean hasKey(String nodeId, String name) throws IOException {
-    return keyClient.listKeys(nodeId).stream().anyMatch(key -> key.name().equals(name));
+    return !keyClient.listKeys(nodeId).findHashes(name).isEmpty();
   }
 }

@@ -64,8 +64,8 @@ public final class KeysCommand {
         Files.createFile(outputFile, PrivateFiles.OWNER_ONLY);
       }
       try {
-        new ClusterKeys(new AdminClient(config)).createKey(record);
-      } catch (IOException | InterruptedException | RuntimeException e) {
+        new ClusterKeys(new AdminClient(config), this::printProgress).createKey(record);
+      } catch (InterruptedException | RuntimeException e) {
         if (outputFile != null) {
           Files.deleteIfExists(outputFile);
         }
@@ -90,7 +90,7 @@ public final class KeysCommand {
     protected void run() throws IOException, InterruptedException {
       ClientConfig config = clientConfig.load();
       TextTable table = new TextTable("NAME", "SHARDS", "TABLES");
-      new ClusterKeys(new AdminClient(config))
+      new ClusterKeys(new AdminClient(config), this::printProgress)
           .countShardsByKey()
           .forEach(
               (key, shardCount) ->
@@ -112,7 +112,8 @@ public final class KeysCommand {
     @Override
     protected void run() throws IOException, InterruptedException {
       String checkedName = parseArgument(() -> ApiKeyRecord.checkName(name));
-      if (!new ClusterKeys(new AdminClient(clientConfig.load())).revokeKey(checkedName)) {
+      if (!new ClusterKeys(new AdminClient(clientConfig.load()), this::printProgress)
+          .revokeKey(checkedName)) {
         throw new CommandException("no shard has a key named '" + name + "'");
       }
       printResult("Revoked " + name);

@@ -58,6 +58,11 @@ public final class AdminClient {
     return config;
   }
 
+  /** Returns a client for {@code newConfig}, which is this one if the configuration is equal. */
+  AdminClient withConfig(ClientConfig newConfig) {
+    return newConfig.equals(config) ? this : new AdminClient(newConfig);
+  }
+
   /** Returns the shard of {@code nodeId}, or throws {@link ErrorCode#INVALID_REQUEST}. */
   public int getShardOf(String nodeId) {
     ClientConfig.Node node = getNode(nodeId);
@@ -145,12 +150,17 @@ public final class AdminClient {
    */
   public JsonNode sendAdminRequest(String nodeId, String path, @Nullable Object body)
       throws IOException {
+    return sendAdminRequest(nodeId, path, body, OPERATION_TIMEOUT);
+  }
+
+  JsonNode sendAdminRequest(String nodeId, String path, @Nullable Object body, Duration timeout)
+      throws IOException {
     if (config.adminKey() == null) {
       throw TidemarkException.of(
           ErrorCode.PERMISSION_DENIED, "the client configuration has no admin_key");
     }
     try {
-      return sendRequest(nodeId, path, body, config.adminKey(), OPERATION_TIMEOUT);
+      return sendRequest(nodeId, path, body, config.adminKey(), timeout);
     } catch (IOException e) {
       throw new IOException("node " + nodeId + " did not answer: " + e.getMessage(), e);
     }

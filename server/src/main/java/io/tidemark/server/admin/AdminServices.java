@@ -12,6 +12,7 @@ import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's service keys, password rotation, console and reloading of its configuration.
@@ -24,6 +25,8 @@ public final class AdminServices implements AutoCloseable {
   private final ConfigReloader reloader;
   private final OverviewCollector collector;
   private final MeterRegistry registry;
+  private final int shard;
+  private volatile @Nullable ServiceKeySynchronizer keySynchronizer;
 
   /** Creates the parts that the consensus layer needs. Starts no thread. */
   public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) {
@@ -33,6 +36,7 @@ public final class AdminServices implements AutoCloseable {
     this.reloader = new ConfigReloader(config, tls, registry);
     this.collector = new OverviewCollector(reloader::getClientConfig);
     this.registry = registry;
+    this.shard = config.self().shard();
     apiKeys.setCurrentCondition(() -> false);
   }
 
@@ -58,7 +62,12 @@ public final class AdminServices implements AutoCloseable {
   public void start(
       Consensus consensus, NodeControl control, MysqlEndpoint mysql, HttpRouter router)
       throws IOException {
-    apiKeys.setCurrentCondition(() -> consensus.isCurrentWithin(ApiKeys.MAX_STALENESS));
+    var synchronizer =
+        new ServiceKeySynchronizer(shard, this::getClientConfig, keyStore, consensus);
+    keySynchronizer = synchronizer;
+    apiKeys.setCompleteCondition(synchronizer::isComplete);
+    apiKeys.setCurrentCondition(
+        () -> consensus.isCurrentWithin(ApiKeys.MAX_STALENESS) && synchronizer.isCurrent());
     new ServiceKeyRoutes(keyStore, consensus).addTo(router);
     passwordRoutes.addTo(router, new PasswordRotation(mysql));
     new ConsoleRoutes(control, registry, collector).addTo(router);
@@ -67,6 +76,9 @@ public final class AdminServices implements AutoCloseable {
 
   @Override
   public void close() {
+    if (keySynchronizer != null) {
+      keySynchronizer.close();
+    }
     reloader.close();
     passwordRoutes.close();
     collector.close();

@@ -4,15 +4,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.security.ApiKeyRecord;
 import java.io.IOException;
-import java.util.List;
+import java.time.Duration;
 import java.util.Map;
 
 /** Calls the service key endpoints of single nodes with the admin key. Thread-safe. */
 public record ServiceKeyClient(AdminClient client) {
   /** Returns the keys that {@code nodeId} accepts now. */
-  public List<ApiKeyRecord> listKeys(String nodeId) throws IOException {
+  public ServiceKeyList listKeys(String nodeId) throws IOException {
     JsonNode response = client.sendAdminRequest(nodeId, ServiceKeyRoutes.KEYS_PATH, null);
-    return Json.MAPPER.treeToValue(response, ServiceKeyList.class).keys();
+    return Json.MAPPER.treeToValue(response, ServiceKeyList.class);
+  }
+
+  /**
+   * Returns the current keys of the shard of {@code nodeId}, or none if they have {@code digest}.
+   */
+  ServiceKeyList listDifferingKeys(String nodeId, String digest, Duration timeout)
+      throws IOException {
+    String path = ServiceKeyRoutes.KEYS_PATH + "?digest=" + digest;
+    return Json.MAPPER.treeToValue(
+        client.sendAdminRequest(nodeId, path, null, timeout), ServiceKeyList.class);
   }
 
   /** Adds {@code key} to the shard of {@code nodeId}. Idempotent. */

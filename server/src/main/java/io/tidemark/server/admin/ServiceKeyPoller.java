@@ -7,9 +7,9 @@ import io.tidemark.server.security.ApiKeys;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -18,9 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies the service keys from the nodes to a process that has no log of its own, such as a
- * gateway. A key is accepted only while every shard that has ever answered has it, so a revocation
- * that reached any shard takes effect. A completed revocation has reached all shards, so the keys
- * are current while any primary answers. Thread-safe.
+ * gateway. A key is accepted if any shard has it and none has revoked it. The shards copy
+ * revocations from each other, so the keys are current while any primary answers. Thread-safe.
  */
 public final class ServiceKeyPoller implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyPoller.class);
@@ -28,7 +27,8 @@ public final class ServiceKeyPoller implements AutoCloseable {
 
   private final Supplier<ClientConfig> configs;
   private final ApiKeys apiKeys;
-  private final Map<Integer, Set<ApiKeyRecord>> keysByShard = new HashMap<>();
+  private final Map<Integer, ServiceKeyList> keysByShard = new HashMap<>();
+  private final Set<Integer> reachableShards = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService executor;
   private volatile long expiryTimeNs = System.nanoTime();
   private volatile AdminClient client;
@@ -45,6 +45,8 @@ public final class ServiceKeyPoller implements AutoCloseable {
   public static ServiceKeyPoller start(Supplier<ClientConfig> configs, ApiKeys apiKeys) {
     ServiceKeyPoller poller = new ServiceKeyPoller(configs, apiKeys);
     apiKeys.setCurrentCondition(() -> System.nanoTime() - poller.expiryTimeNs < 0);
+    int shardCount = poller.client.getConfig().shards().size();
+    apiKeys.setCompleteCondition(() -> poller.reachableShards.size() >= shardCount);
     poller.scheduleTask(poller::reloadConfig);
     poller
         .client
@@ -59,10 +61,8 @@ public final class ServiceKeyPoller implements AutoCloseable {
   }
 
   private void reloadConfig() {
-    ClientConfig config = configs.get();
-    if (!config.equals(client.getConfig())) {
-      client = new AdminClient(config);
-    }
+    AdminClient previous = client;
+    client = previous.withConfig(configs.get());
   }
 
   private void pollShard(int shard) {
@@ -72,19 +72,25 @@ public final class ServiceKeyPoller implements AutoCloseable {
           shard,
           new ServiceKeyClient(client).listKeys(client.getPrimary(shard).id()),
           requestTimeNs);
+      reachableShards.add(shard);
     } catch (IOException | RuntimeException e) {
+      reachableShards.remove(shard);
       LOGGER.debug("Keeping the last known API keys of shard {}", shard, e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private synchronized void applyKeys(int shard, List<ApiKeyRecord> keys, long requestTimeNs) {
-    Set<ApiKeyRecord> shardKeys = Set.copyOf(keys);
-    if (!shardKeys.equals(keysByShard.put(shard, shardKeys))) {
-      Set<ApiKeyRecord> commonKeys = new HashSet<>(shardKeys);
-      keysByShard.values().forEach(commonKeys::retainAll);
-      apiKeys.setServiceKeys(commonKeys);
+  private synchronized void applyKeys(int shard, ServiceKeyList keys, long requestTimeNs) {
+    if (!keys.equals(keysByShard.put(shard, keys))) {
+      ServiceKeyList merged =
+          keysByShard.values().stream().reduce(ServiceKeyList.EMPTY, ServiceKeyList::mergeWith);
+      Set<ApiKeyRecord> acceptedKeys = new HashSet<>(merged.keys());
+      // A shard that records no revocations may have revoked any key that it lacks.
+      keysByShard.values().stream()
+          .filter(list -> list.revokedHashes() == null)
+          .forEach(list -> acceptedKeys.retainAll(Set.copyOf(list.keys())));
+      apiKeys.setServiceKeys(acceptedKeys, merged.listRevokedHashes());
     }
     long newExpiryTimeNs = requestTimeNs + ApiKeys.MAX_STALENESS.toNanos();
     if (newExpiryTimeNs - expiryTimeNs > 0) {

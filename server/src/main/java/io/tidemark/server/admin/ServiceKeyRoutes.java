@@ -3,12 +3,14 @@ package io.tidemark.server.admin;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.http.ApiRequest;
 import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.http.JsonBody;
 import io.tidemark.server.security.ApiKeyRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,16 +25,32 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyRoutes.class);
   private static final long COMMIT_TIMEOUT_SECONDS = 10;
+  private static final Duration MAX_LIST_STALENESS = Duration.ofSeconds(2);
 
   void addTo(HttpRouter router) {
     HttpRouter.Access access = HttpRouter.Access.ADMIN_KEY;
-    router.addRoute(
-        HttpMethod.GET,
-        KEYS_PATH,
-        access,
-        request -> ApiResponse.ofJson(new ServiceKeyList(store.getKeys())).toFuture());
+    router.addRoute(HttpMethod.GET, KEYS_PATH, access, this::listKeys);
     router.addRoute(HttpMethod.POST, KEYS_PATH, access, this::createKey);
     router.addRoute(HttpMethod.POST, REVOKE_PATH, access, this::revokeKey);
+  }
+
+  /**
+   * With {@code digest}, the caller is another shard's node. It needs a current list, and gets an
+   * empty one if it has the same.
+   */
+  private CompletableFuture<ApiResponse> listKeys(ApiRequest request) {
+    List<String> digests = request.getParameters("digest");
+    if (!digests.isEmpty() && !consensus.isCurrentWithin(MAX_LIST_STALENESS)) {
+      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node's API keys may be outdated");
+    }
+    ServiceKeyList list =
+        digests.contains(store.getDigest()) ? ServiceKeyList.EMPTY : store.getKeyList();
+    return ApiResponse.ofJson(recordsHashes() ? list : new ServiceKeyList(list.keys(), null))
+        .toFuture();
+  }
+
+  private boolean recordsHashes() {
+    return consensus.isEnabled(Capability.KEY_MERGES);
   }
 
   private CompletableFuture<ApiResponse> createKey(ApiRequest request) {
@@ -49,7 +67,8 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
     JsonBody body = request.parseBody(List.of("name"));
     String name =
         ApiRequest.parseValue("name", () -> ApiKeyRecord.checkName(body.getString("name")));
-    return submitCommand(ServiceKeyStore.encodeRevocation(name), "Revoked API key " + name);
+    return submitCommand(
+        ServiceKeyStore.encodeRevocation(name, recordsHashes()), "Revoked API key " + name);
   }
 
   private CompletableFuture<ApiResponse> submitCommand(byte[] command, String auditMessage) {
@@ -80,7 +99,8 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
       case CONFLICT -> throw ApiRequest.createInvalidError("another key has this name or hash");
       case TOO_MANY_KEYS ->
           throw ApiRequest.createInvalidError(
-              "the limit of " + ServiceKeyStore.MAX_KEY_COUNT + " keys is reached");
+              "the limit of %d keys or of %d revoked keys is reached"
+                  .formatted(ServiceKeyStore.MAX_KEY_COUNT, ServiceKeyStore.MAX_REVOKED_COUNT));
       case UNKNOWN_COMMAND ->
           throw new IllegalStateException("the leader cannot decode the command");
     };

@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +21,7 @@ public final class ServiceKeyStore implements ReplicatedState {
   public static final String STATE_NAME = "api-keys";
 
   static final int MAX_KEY_COUNT = 2000;
+  static final int MAX_REVOKED_COUNT = 100_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyStore.class);
 
@@ -35,11 +34,20 @@ public final class ServiceKeyStore implements ReplicatedState {
     UNKNOWN_COMMAND
   }
 
-  /** The JSON format of a command in the log. Exactly one component is set. */
-  record KeyCommand(@Nullable ApiKeyRecord create, @Nullable String revoke) {}
+  /**
+   * The JSON format of a command in the log. Exactly one of its first three components is set.
+   *
+   * @param recordsHash whether {@code revoke} also keeps other shards from restoring the key
+   */
+  record KeyCommand(
+      @Nullable ApiKeyRecord create,
+      @Nullable String revoke,
+      @Nullable ServiceKeyList merge,
+      boolean recordsHash) {}
 
   private final ApiKeys apiKeys;
-  private final SortedMap<String, ApiKeyRecord> keysByName = new TreeMap<>();
+  private ServiceKeyList keyList = ServiceKeyList.EMPTY;
+  private String digest = computeDigest(keyList);
 
   /** Creates an empty store that keeps {@code apiKeys} up to date. */
   public ServiceKeyStore(ApiKeys apiKeys) {
@@ -47,19 +55,28 @@ public final class ServiceKeyStore implements ReplicatedState {
   }
 
   static byte[] encodeCreation(ApiKeyRecord key) {
-    return encodeJson(new KeyCommand(key, null));
+    return encodeJson(new KeyCommand(key, null, null, false));
   }
 
-  static byte[] encodeRevocation(String name) {
-    return encodeJson(new KeyCommand(null, name));
+  static byte[] encodeRevocation(String name, boolean recordsHash) {
+    return encodeJson(new KeyCommand(null, name, null, recordsHash));
+  }
+
+  static byte[] encodeMerge(ServiceKeyList changes) {
+    return encodeJson(new KeyCommand(null, null, changes, false));
   }
 
   static Outcome decodeOutcome(byte[] result) {
     return Outcome.valueOf(new String(result, StandardCharsets.UTF_8));
   }
 
-  synchronized List<ApiKeyRecord> getKeys() {
-    return List.copyOf(keysByName.values());
+  synchronized ServiceKeyList getKeyList() {
+    return keyList;
+  }
+
+  /** Returns a value that is equal on the shards whose lists are equal. */
+  synchronized String getDigest() {
+    return digest;
   }
 
   @Override
@@ -70,42 +87,64 @@ public final class ServiceKeyStore implements ReplicatedState {
       if (command.create() != null) {
         outcome = createKey(command.create());
       } else if (command.revoke() != null) {
-        outcome = keysByName.remove(command.revoke()) == null ? Outcome.UNCHANGED : Outcome.CHANGED;
+        outcome = revokeKey(command.revoke(), command.recordsHash());
+      } else if (command.merge() != null) {
+        outcome = setKeyList(keyList.mergeWith(command.merge()));
       }
     } catch (IOException e) {
       LOGGER.error("Cannot decode an API key command of {} bytes", encodedCommand.length, e);
     }
-    if (outcome == Outcome.CHANGED) {
-      apiKeys.setServiceKeys(keysByName.values());
-    }
+
     return outcome.name().getBytes(StandardCharsets.UTF_8);
   }
 
   private Outcome createKey(ApiKeyRecord key) {
-    for (ApiKeyRecord existing : keysByName.values()) {
-      if (existing.name().equals(key.name()) || existing.sha256().equals(key.sha256())) {
-        return existing.equals(key) ? Outcome.UNCHANGED : Outcome.CONFLICT;
-      }
+    if (keyList.keys().contains(key)) {
+      return Outcome.UNCHANGED;
     }
-    if (keysByName.size() >= MAX_KEY_COUNT) {
+    ServiceKeyList merged = keyList.mergeWith(new ServiceKeyList(List.of(key), null));
+    if (merged.equals(keyList) || !keyList.findHashes(key.name()).isEmpty()) {
+      return Outcome.CONFLICT;
+    }
+    if (keyList.keys().size() >= MAX_KEY_COUNT
+        || keyList.listRevokedHashes().size() >= MAX_REVOKED_COUNT) {
       return Outcome.TOO_MANY_KEYS;
     }
-    keysByName.put(key.name(), key);
+    return setKeyList(merged);
+  }
+
+  private Outcome revokeKey(String name, boolean recordsHash) {
+    ServiceKeyList merged =
+        keyList.mergeWith(new ServiceKeyList(List.of(), keyList.findHashes(name)));
+    return setKeyList(
+        recordsHash ? merged : new ServiceKeyList(merged.keys(), keyList.revokedHashes()));
+  }
+
+  private Outcome setKeyList(ServiceKeyList newList) {
+    if (newList.equals(keyList)) {
+      return Outcome.UNCHANGED;
+    }
+    keyList = newList;
+    digest = computeDigest(newList);
+    apiKeys.setServiceKeys(newList.keys(), newList.listRevokedHashes());
     return Outcome.CHANGED;
   }
 
+  private static String computeDigest(ServiceKeyList list) {
+    return ApiKeys.hashKey(
+        list.keys().stream().map(ApiKeyRecord::sha256).toList() + " " + list.revokedHashes());
+  }
+
   @Override
-  public byte[] saveSnapshot() {
-    return encodeJson(new ServiceKeyList(getKeys()));
+  public synchronized byte[] saveSnapshot() {
+    return encodeJson(keyList);
   }
 
   @Override
   public synchronized void restoreSnapshot(byte[] snapshot) {
     try {
-      List<ApiKeyRecord> keys = Json.MAPPER.readValue(snapshot, ServiceKeyList.class).keys();
-      keysByName.clear();
-      keys.forEach(key -> keysByName.put(key.name(), key));
-      apiKeys.setServiceKeys(keys);
+      setKeyList(
+          ServiceKeyList.EMPTY.mergeWith(Json.MAPPER.readValue(snapshot, ServiceKeyList.class)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot decode the API key snapshot", e);
     }

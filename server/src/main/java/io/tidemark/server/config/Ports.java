@@ -29,4 +29,8 @@ public record Ports(
   public List<Integer> toList() {
     return List.of(mysql, http, binary, raft, feed);
   }
+
+  public Ports addOffset(int offset) {
+    return new Ports(mysql + offset, http + offset, binary + offset, raft + offset, feed + offset);
+  }
 }

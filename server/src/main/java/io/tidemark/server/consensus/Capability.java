@@ -11,6 +11,9 @@ public enum Capability {
   /** Consumer groups' tables, creation times and first offsets. */
   GROUP_ORIGINS,
 
+  /** The hashes of revoked API keys, and the merging of other shards' keys. */
+  KEY_MERGES,
+
   /** Requests to a {@link PeerService}. */
   PEER_SERVICES,
   /** Log entries with transaction attributes, table definitions and corrected statements. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.stream.CountingOutputStream;
@@ -100,6 +101,9 @@ public sealed interface ApiResponse {
                   generator.writeStringField("code", error.getCode().name());
                   generator.writeStringField("message", error.getMessage());
                   generator.writeBooleanField("retryable", error.isRetryable());
+                  if (error instanceof ShardFailedException shardError) {
+                    generator.writeNumberField("shard", shardError.getShard());
+                  }
                   generator.writeEndObject();
                   generator.writeEndObject();
                 })

@@ -1,15 +1,24 @@
 package io.tidemark.server.http;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.stream.EventSource;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The body of {@code GET /v1/events}: the lines of its shards, in turns. Not thread-safe. */
+/**
+ * The body of {@code GET /v1/events}: the lines of its shards, in turns. A shard's permanent error
+ * is one line, after which the other shards continue. Not thread-safe.
+ */
 final class EventResponseStream implements ResponseStream {
   /** How long the status line waits for an unreachable shard when others have started. */
   private static final Duration START_TIMEOUT = Duration.ofSeconds(1);
@@ -23,6 +32,8 @@ final class EventResponseStream implements ResponseStream {
   private static final Duration EVENT_ID_INTERVAL = Duration.ofSeconds(1);
 
   private final List<ShardStream> streams = new ArrayList<>();
+  private final List<ShardStream> failedStreams = new ArrayList<>();
+  private final Queue<TidemarkException> unwrittenErrors = new ArrayDeque<>();
   private final EventLineWriter lines;
   private final boolean hasCombinedEventIds;
   private final long startTimeNs = System.nanoTime();
@@ -38,6 +49,7 @@ final class EventResponseStream implements ResponseStream {
           .query()
           .starts()
           .forEach((shard, start) -> streams.add(new ShardStream(context, shard, start)));
+      forEachStream(ShardStream::openSubscription);
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -63,7 +75,9 @@ final class EventResponseStream implements ResponseStream {
   @Override
   public boolean isStarted() {
     checkReachable();
-    long startedCount = streams.stream().filter(ShardStream::isStarted).count();
+    List<Boolean> startFlags = new ArrayList<>();
+    forEachStream(stream -> startFlags.add(stream.isStarted()));
+    int startedCount = Collections.frequency(startFlags, true);
     return startedCount == streams.size()
         || (startedCount > 0 && System.nanoTime() - startTimeNs > START_TIMEOUT.toNanos());
   }
@@ -72,15 +86,24 @@ final class EventResponseStream implements ResponseStream {
   public boolean writeAvailable(StreamOutput output) {
     boolean hasMore = false;
     for (int count = 0; count < streams.size() && !output.isFull(); count++) {
-      hasMore |= streams.get(nextStreamIndex).writeAvailable(output);
-      nextStreamIndex = (nextStreamIndex + 1) % streams.size();
+      nextStreamIndex %= streams.size();
+      ShardStream stream = streams.get(nextStreamIndex++);
+      try {
+        hasMore |= stream.writeAvailable(output);
+      } catch (TidemarkException e) {
+        removeStream(stream, e);
+        hasMore = true;
+      }
     }
     checkReachable();
+    while (!unwrittenErrors.isEmpty() && !output.isFull()) {
+      lines.writeError(output, unwrittenErrors.remove());
+    }
     if (hasCombinedEventIds
         && System.nanoTime() - lastEventIdTimeNs >= EVENT_ID_INTERVAL.toNanos()) {
       lastEventIdTimeNs = System.nanoTime();
       lines.setNextEventId(
-          streams.stream()
+          Stream.concat(streams.stream(), failedStreams.stream())
               .map(stream -> stream.getResumePosition().toString())
               .collect(Collectors.joining(",")));
     }
@@ -89,6 +112,7 @@ final class EventResponseStream implements ResponseStream {
 
   @Override
   public void writeError(StreamOutput output, TidemarkException error) {
+    unwrittenErrors.forEach(shardError -> lines.writeError(output, shardError));
     lines.writeError(output, error);
   }
 
@@ -97,9 +121,36 @@ final class EventResponseStream implements ResponseStream {
     streams.forEach(ShardStream::close);
   }
 
+  private void forEachStream(Consumer<ShardStream> action) {
+    for (ShardStream stream : List.copyOf(streams)) {
+      try {
+        action.accept(stream);
+      } catch (TidemarkException e) {
+        removeStream(stream, e);
+      }
+    }
+  }
+
+  /** Throws {@code error} unless it concerns only {@code stream} and another stream remains. */
+  private void removeStream(ShardStream stream, TidemarkException error) {
+    TidemarkException classified = ShardFailedException.classifyError(stream.getShard(), error);
+    if (streams.size() == 1 || !(classified instanceof ShardFailedException)) {
+      throw error;
+    }
+    stream.close();
+    streams.remove(stream);
+    failedStreams.add(stream);
+    unwrittenErrors.add(classified);
+  }
+
   private void checkReachable() {
     for (ShardStream stream : streams) {
-      if (!stream.isSilentFor(SILENCE_TIMEOUT.toNanos())) {
+      try {
+        if (!stream.isSilentFor(SILENCE_TIMEOUT.toNanos())) {
+          return;
+        }
+      } catch (TidemarkException e) {
+        removeStream(stream, e);
         return;
       }
     }

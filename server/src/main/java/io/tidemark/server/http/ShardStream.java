@@ -57,6 +57,13 @@ final class ShardStream implements AutoCloseable {
     this.shard = shard;
     this.start = start;
     this.remoteConfig = context.shards().getConfig();
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  void openSubscription() {
     if (context.shards().isLocal(shard)) {
       subscribeLocally();
     } else {

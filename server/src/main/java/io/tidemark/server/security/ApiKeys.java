@@ -33,6 +33,8 @@ public final class ApiKeys {
   private final Map<String, Principal> builtInPrincipals = new HashMap<>();
   private final Map<String, Principal> servicePrincipals = new ConcurrentHashMap<>();
   private volatile BooleanSupplier areServiceKeysCurrent = () -> true;
+  private volatile BooleanSupplier areServiceKeysComplete = () -> true;
+  private volatile Set<String> revokedHashes = Set.of();
   private Set<ApiKeyRecord> serviceKeys = Set.of();
 
   public ApiKeys(Credentials credentials) {
@@ -49,7 +51,7 @@ public final class ApiKeys {
    * Returns the principal of {@code key}, or null if the key is unknown or revoked.
    *
    * @throws TidemarkException with {@link ErrorCode#UNAVAILABLE} for any key but a built-in one,
-   *     while the service keys are not current
+   *     while the service keys are not current, and for an unknown key while they are not complete
    */
   public @Nullable Principal authenticate(String key) {
     String hash = hashKey(key);
@@ -60,7 +62,20 @@ public final class ApiKeys {
     if (!areServiceKeysCurrent.getAsBoolean()) {
       throw Principal.createUnconfirmedKeyError();
     }
-    return servicePrincipals.get(hash);
+    // Read before the lookup, so that a key that arrives in between is not rejected.
+    boolean isComplete = areServiceKeysComplete.getAsBoolean();
+    Principal principal = servicePrincipals.get(hash);
+    if (principal == null && !isComplete && !revokedHashes.contains(hash)) {
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE,
+          "the API key is unknown to this server, but a shard that has not answered may have it");
+    }
+    return principal;
+  }
+
+  /** Sets the condition that no shard can have a service key that this process lacks. */
+  public void setCompleteCondition(BooleanSupplier condition) {
+    areServiceKeysComplete = condition;
   }
 
   /** Sets the condition that the service keys are at most {@link #MAX_STALENESS} old. */
@@ -69,7 +84,9 @@ public final class ApiKeys {
   }
 
   /** Replaces the services' keys, and revokes the principals of those that are no longer listed. */
-  public synchronized void setServiceKeys(Collection<ApiKeyRecord> records) {
+  public synchronized void setServiceKeys(
+      Collection<ApiKeyRecord> records, Set<String> newRevokedHashes) {
+    revokedHashes = newRevokedHashes;
     Set<ApiKeyRecord> newKeys = Set.copyOf(records);
     for (ApiKeyRecord previous : serviceKeys) {
       Principal removed =

@@ -10,11 +10,15 @@ import io.tidemark.server.config.Credentials;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.Principal;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServiceKeyStoreTest {
   private final Credentials credentials = Credentials.generate();
@@ -44,7 +48,7 @@ class ServiceKeyStoreTest {
     Principal search = apiKeys.authenticate("first");
     Principal billing = apiKeys.authenticate("second");
 
-    store.applyCommand(ServiceKeyStore.encodeRevocation("search"));
+    store.applyCommand(ServiceKeyStore.encodeRevocation("search", false));
 
     assertThat(search.isRevoked()).isTrue();
     assertThat(apiKeys.authenticate("first")).isNull();
@@ -64,7 +68,7 @@ class ServiceKeyStoreTest {
   void replacesAllKeysFromSnapshot() {
     createKey("search", "first", "*");
     byte[] snapshot = store.saveSnapshot();
-    store.applyCommand(ServiceKeyStore.encodeRevocation("search"));
+    store.applyCommand(ServiceKeyStore.encodeRevocation("search", true));
     createKey("billing", "second", "*");
 
     store.restoreSnapshot(snapshot);
@@ -85,6 +89,61 @@ class ServiceKeyStoreTest {
 
     apiKeys.setCurrentCondition(() -> true);
     assertThat(connected.findAccessError()).isNull();
+  }
+
+  @Test
+  void onlyRevokedKeysAreRejectedWhileAShardIsUnreachable() {
+    createKey("search", "first", "*");
+    createKey("billing", "second", "*");
+    store.applyCommand(ServiceKeyStore.encodeRevocation("search", true));
+    apiKeys.setCompleteCondition(() -> false);
+
+    assertThat(apiKeys.authenticate("first")).isNull();
+    assertThat(apiKeys.authenticate("second")).isNotNull();
+    assertThatThrownBy(() -> apiKeys.authenticate("third")).isInstanceOf(RetryableException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void shardsConvergeAndNoMergeRestoresARevokedKey(long seed) {
+    Random random = new Random(seed);
+    List<ServiceKeyStore> shards =
+        Stream.generate(() -> new ServiceKeyStore(new ApiKeys(credentials))).limit(4).toList();
+    Set<ApiKeyRecord> expectedKeys = new HashSet<>();
+    for (int step = 0; step < 300; step++) {
+      ServiceKeyStore shard = shards.get(random.nextInt(4));
+      var key =
+          new ApiKeyRecord(
+              "key" + random.nextInt(30), ApiKeys.hashKey("secret" + step), List.of("*"));
+      switch (random.nextInt(3)) {
+        case 0 -> {
+          if (ServiceKeyStore.decodeOutcome(shard.applyCommand(ServiceKeyStore.encodeCreation(key)))
+              == Outcome.CHANGED) {
+            expectedKeys.add(key);
+          }
+        }
+        case 1 -> {
+          shard.getKeyList().keys().stream()
+              .filter(other -> other.name().equals(key.name()))
+              .forEach(expectedKeys::remove);
+          shard.applyCommand(ServiceKeyStore.encodeRevocation(key.name(), true));
+        }
+        default -> mergeChanges(shard, shards.get(random.nextInt(4)));
+      }
+    }
+
+    for (int step = 0; step < 60; step++) {
+      mergeChanges(shards.get((step + 1) % 4), shards.get(step % 4));
+    }
+
+    store.restoreSnapshot(shards.get(0).saveSnapshot());
+    assertThat(store.getKeyList().keys()).containsExactlyInAnyOrderElementsOf(expectedKeys);
+    assertThat(shards).extracting(ServiceKeyStore::getDigest).containsOnly(store.getDigest());
+  }
+
+  private static void mergeChanges(ServiceKeyStore target, ServiceKeyStore source) {
+    target.applyCommand(
+        ServiceKeyStore.encodeMerge(target.getKeyList().selectChanges(source.getKeyList())));
   }
 
   @ParameterizedTest

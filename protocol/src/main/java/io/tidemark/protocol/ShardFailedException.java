@@ -1,0 +1,33 @@
+package io.tidemark.protocol;
+
+/**
+ * A permanent failure of one shard's events, after which a consumer's other shards continue. Safe
+ * to share between threads.
+ */
+public final class ShardFailedException extends TidemarkException {
+  private static final long serialVersionUID = 1L;
+
+  private final int shard;
+
+  private ShardFailedException(int shard, TidemarkException cause) {
+    super(cause.getCode(), "shard " + shard + ": " + cause.getMessage(), cause);
+    this.shard = shard;
+  }
+
+  /**
+   * Returns {@code error} as a failure of {@code shard}, or unchanged if it is retryable or
+   * concerns the whole consumer, as an invalid API key or request does.
+   */
+  public static TidemarkException classifyError(int shard, TidemarkException error) {
+    return switch (error.getCode()) {
+      case INTERNAL, INVALID_TOKEN, POSITION_EXPIRED, REQUEST_TOO_LARGE, UNKNOWN_SHARD ->
+          error instanceof ShardFailedException ? error : new ShardFailedException(shard, error);
+      default -> error;
+    };
+  }
+
+  /** Returns the number of the shard that delivers no further events. */
+  public int getShard() {
+    return shard;
+  }
+}
