@@ -90,7 +90,8 @@ public final class ServiceKeyPoller implements AutoCloseable {
       keysByShard.values().stream()
           .filter(list -> list.revokedHashes() == null)
           .forEach(list -> acceptedKeys.retainAll(Set.copyOf(list.keys())));
-      apiKeys.setServiceKeys(acceptedKeys, merged.listRevokedHashes());
+      apiKeys.setServiceKeys(acceptedKeys);
+      apiKeys.setRevokedHashes(merged.listRevokedHashes());
     }
     long newExpiryTimeNs = requestTimeNs + ApiKeys.MAX_STALENESS.toNanos();
     if (newExpiryTimeNs - expiryTimeNs > 0) {

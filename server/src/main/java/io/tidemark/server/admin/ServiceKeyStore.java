@@ -126,7 +126,8 @@ public final class ServiceKeyStore implements ReplicatedState {
     }
     keyList = newList;
     digest = computeDigest(newList);
-    apiKeys.setServiceKeys(newList.keys(), newList.listRevokedHashes());
+    apiKeys.setServiceKeys(newList.keys());
+    apiKeys.setRevokedHashes(newList.listRevokedHashes());
     return Outcome.CHANGED;
   }
 

@@ -83,10 +83,13 @@ public final class ApiKeys {
     areServiceKeysCurrent = condition;
   }
 
+  /** Sets the hashes of the keys that are rejected even while the keys are not complete. */
+  public void setRevokedHashes(Set<String> hashes) {
+    revokedHashes = hashes;
+  }
+
   /** Replaces the services' keys, and revokes the principals of those that are no longer listed. */
-  public synchronized void setServiceKeys(
-      Collection<ApiKeyRecord> records, Set<String> newRevokedHashes) {
-    revokedHashes = newRevokedHashes;
+  public synchronized void setServiceKeys(Collection<ApiKeyRecord> records) {
     Set<ApiKeyRecord> newKeys = Set.copyOf(records);
     for (ApiKeyRecord previous : serviceKeys) {
       Principal removed =

@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -200,7 +199,7 @@ class HttpServerTest {
       exchangeText(formatPost(SECOND_KEY + CLOSE, "served"));
     } while (streamedBytes.get() != previousBytes);
 
-    apiKeys.setServiceKeys(List.of(), Set.of());
+    apiKeys.setServiceKeys(List.of());
     assertThat(closedStreams.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
   }
 
@@ -224,7 +223,7 @@ class HttpServerTest {
             0, null, new Watermarks(), state, null, StreamSettings.DEFAULTS, registry);
     var shard = new ClientConfig.Shard(0, List.of(self.toClientNode()));
     var clientConfig = new ClientConfig("key", null, null, null, List.of(shard), List.of());
-    apiKeys.setServiceKeys(List.of(createKey("first"), createKey("second")), Set.of());
+    apiKeys.setServiceKeys(List.of(createKey("first"), createKey("second")));
     server =
         new HttpServer(
             self,
