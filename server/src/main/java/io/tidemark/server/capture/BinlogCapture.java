@@ -99,7 +99,7 @@ public final class BinlogCapture extends ReplicationTask {
           new WriterInspector(
               addResource(sessions.get()), MysqlVersion.readServerVersion(connection));
       StatementCorrector corrector = addResource(new StatementCorrector(sessions));
-      catalogTracker = new CatalogTracker(connection, addResource(sessions.get()));
+      catalogTracker = new CatalogTracker(connection, addResource(sessions.get()), loggedCatalog);
       annotator = new TransactionAnnotator(catalogTracker, inspector, corrector);
       dump =
           DumpClient.open(
@@ -203,6 +203,7 @@ public final class BinlogCapture extends ReplicationTask {
     refreshCatalog(
         catalogTracker.hasPendingDdl() && batch.stream().anyMatch(this::needsNewCatalog));
     List<BinlogTransaction> transactions = annotator.annotateBatch(batch, loggedCatalog);
+    proposeCatalog(); // A later leader cannot read the inexact parents from MySQL.
     awaitThrottle(transactions.size());
     proposeAndAcknowledge(batchBytes, batchEnd, () -> writer.appendTransactions(transactions));
     batch.clear();

@@ -62,14 +62,21 @@ final class CatalogTracker {
   private CompletableFuture<?> lock = CompletableFuture.completedFuture(true);
   private CompletableFuture<Boolean> acknowledgmentGate = CompletableFuture.completedFuture(true);
 
-  /** Reads the catalog of a server that accepts no writes. */
-  CatalogTracker(Connection readConnection, BackgroundSession lockSession) throws SQLException {
+  /**
+   * Reads the catalog of a server that accepts no writes, and keeps what only {@code loggedCatalog}
+   * knows.
+   */
+  CatalogTracker(Connection readConnection, BackgroundSession lockSession, Catalog loggedCatalog)
+      throws SQLException {
     this.readConnection = readConnection;
     this.lockSession = lockSession;
     gtidReader = new ExecutedGtidReader(readConnection);
     BackgroundSession.executeSql(readConnection, BackgroundSession.SESSION_SQL);
     readConnection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
-    catalog = catalogReader.readCatalog(readConnection);
+    catalog =
+        catalogReader
+            .readCatalog(readConnection)
+            .withInexactParents(loggedCatalog.getInexactParents());
     catalogReader.clearChanges();
   }
 
@@ -89,6 +96,7 @@ final class CatalogTracker {
       return;
     }
     statement.getTables().forEach(catalogReader::markChanged);
+    markInexactParents(statement);
     pendingTables.addAll(catalog.findConnectedTables(statement.getTables()));
     pendingTables.addAll(catalog.findConnectedTables(statement.getReferencedTables()));
     if (pendingDdl.isEmpty()) {
@@ -101,6 +109,15 @@ final class CatalogTracker {
       }
     }
     pendingDdl = pendingDdl.with(gtid);
+  }
+
+  /** A mark follows later renames. The catalog read after the statement drops the former names. */
+  private void markInexactParents(DdlStatement statement) {
+    Set<TableName> tables = new HashSet<>(catalog.getInexactParents());
+    if (statement.mayRebuildAndRename() || !Collections.disjoint(tables, statement.getTables())) {
+      tables.addAll(statement.getTables());
+      catalog = catalog.withInexactParents(tables);
+    }
   }
 
   boolean hasPendingDdl() {
@@ -139,7 +156,11 @@ final class CatalogTracker {
     if (isStale) {
       return;
     }
-    catalog = readConsistentCatalog();
+    Catalog current = readConsistentCatalog();
+    Set<TableName> inexactParents = new HashSet<>(catalog.getInexactParents());
+    inexactParents.removeIf(
+        table -> pendingDdl.isEmpty() && current.getReferencingKeys(table).isEmpty());
+    catalog = current.withInexactParents(inexactParents);
     if (pendingDdl.isEmpty()) {
       catalogReader.clearChanges();
       pendingTables.clear();

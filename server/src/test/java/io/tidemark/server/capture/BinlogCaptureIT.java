@@ -9,6 +9,9 @@ import static io.tidemark.server.capture.ReplicatedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.LoggedTransaction;
 import java.util.List;
@@ -154,6 +157,30 @@ class BinlogCaptureIT extends ReplicationFixture {
                 .hasExpressions())
         .isTrue();
     assertCopiesEqual();
+  }
+
+  @Test
+  void cascadesOfAParentThatOneStatementRebuiltAndRenamedAreInexact() throws Exception {
+    write(
+        "USE shop",
+        "CREATE TABLE carts (id INT PRIMARY KEY, total INT)",
+        "CREATE TABLE cart_items (id INT KEY, FOREIGN KEY (id) REFERENCES carts (id) ON DELETE CASCADE)",
+        "INSERT INTO carts VALUES (1, 0), (2, 0), (3, 0)");
+    assertThat(hasExactCascade("ALTER TABLE carts RENAME TO baskets", "baskets")).isTrue();
+    assertThat(hasExactCascade("ALTER TABLE baskets MODIFY total BIGINT, RENAME TO bags", "bags"))
+        .isFalse();
+    assertThat(hasExactCascade("RENAME TABLE bags TO carts", "carts")).isFalse();
+  }
+
+  private boolean hasExactCascade(String ddl, String parent) throws Exception {
+    write("USE shop", ddl, "DELETE FROM " + parent + " ORDER BY id LIMIT 1");
+    LoggedTransaction deletion = readLogAfter(getLastPosition() - 1).get(0);
+    Catalog catalog = Catalog.fromByteArray(deletion.getCatalog().toByteArray());
+    assertThat(catalog.getInexactParents()).isSubsetOf(new TableName("shop", parent));
+    try (ChangeReader changes =
+        new TransactionDecoder().openChanges(deletion.openEvents(), catalog)) {
+      return changes.readAll().get(1).exactParent() != null;
+    }
   }
 
   @Test
