@@ -8,6 +8,7 @@ import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.row.ValueReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +23,20 @@ import org.jspecify.annotations.Nullable;
  * @param collations how each column compares; empty if the rows cannot be cached
  * @param hasExactImages whether a logged row equals what SELECT returns. Otherwise only query
  *     results may be cached, until their row changes
+ * @param cascadeColumns the columns of each foreign key whose actions change rows without images
  */
-public record CachePolicy(List<Collation> collations, boolean hasExactImages) {
+public record CachePolicy(
+    List<Collation> collations, boolean hasExactImages, Set<List<String>> cascadeColumns) {
   /** Every read goes to MySQL. */
-  public static final CachePolicy NONE = new CachePolicy(List.of(), false);
+  public static final CachePolicy NONE = new CachePolicy(List.of(), false, Set.of());
 
   public CachePolicy {
     collations = List.copyOf(collations);
+    cascadeColumns = Set.copyOf(cascadeColumns);
   }
 
   /**
-   * Returns the policy of a table without virtual columns.
+   * Returns the policy of a table without virtual columns and cascades.
    *
    * @param collations gives the declared collation for the index of a column
    */
@@ -44,7 +48,8 @@ public record CachePolicy(List<Collation> collations, boolean hasExactImages) {
         IntStream.range(0, schema.getColumnCount())
             .mapToObj(index -> collations.apply(index).applyToType(schema.getColumn(index).type()))
             .toList(),
-        true);
+        true,
+        Set.of());
   }
 
   /** Returns this policy for a table with virtual columns, which a writer's session can affect. */
@@ -62,7 +67,15 @@ public record CachePolicy(List<Collation> collations, boolean hasExactImages) {
                         ? Collation.UNKNOWN
                         : collations.get(index))
             .toList(),
-        false);
+        false,
+        cascadeColumns);
+  }
+
+  /** Returns this policy with {@code columns} as its {@link #cascadeColumns}. */
+  public CachePolicy withCascadeColumns(Set<List<String>> columns) {
+    return columns.isEmpty() || !isCacheable()
+        ? this
+        : new CachePolicy(collations, hasExactImages, columns);
   }
 
   public boolean isCacheable() {

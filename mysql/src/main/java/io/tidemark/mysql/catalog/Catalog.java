@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class Catalog {
   private final boolean hasLowerCaseNames;
   private final Map<TableName, List<ForeignKey>> foreignKeysByParent;
   private final Map<TableName, List<ForeignKey>> foreignKeysByChild;
+  private final Map<TableName, Set<List<String>>> cascadeColumnsByChild;
   private final Set<TableName> inexactParents;
   private final @Nullable Map<TableName, TableDefinition> definitions;
   private final List<TableReference> references;
@@ -90,6 +92,14 @@ public final class Catalog {
         foreignKeys.stream().collect(groupingBy(ForeignKey::getChildTable, toUnmodifiableList()));
     this.foreignKeysByParent =
         foreignKeys.stream().collect(groupingBy(ForeignKey::parentTable, toUnmodifiableList()));
+    this.cascadeColumnsByChild =
+        foreignKeys.stream()
+            .collect(
+                groupingBy(
+                    ForeignKey::getChildTable,
+                    Collectors.mapping(
+                        key -> key.childColumns().getColumns().stream().map(Column::name).toList(),
+                        Collectors.toUnmodifiableSet())));
     this.inexactParents = Collections.unmodifiableSet(new TreeSet<>(inexactParents));
   }
 
@@ -176,8 +186,10 @@ public final class Catalog {
     return foreignKeysByChild.containsKey(table);
   }
 
-  /** Returns the policy of logged rows of {@code schema}, whose table map gives {@code policy}. */
-  public CachePolicy restrictPolicy(TableSchema schema, CachePolicy policy) {
+  /** Returns the policy of logged rows of {@code schema}, whose table map gives {@code base}. */
+  public CachePolicy restrictPolicy(TableSchema schema, CachePolicy base) {
+    CachePolicy policy =
+        base.withCascadeColumns(cascadeColumnsByChild.getOrDefault(schema.getTable(), Set.of()));
     if (!virtualColumnTables.contains(schema.getTable())) {
       return policy;
     }

@@ -2,6 +2,7 @@ package io.tidemark.mysql.query;
 
 import com.mysql.cj.exceptions.MysqlErrorNumbers;
 import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.catalog.CascadeColumnReader;
 import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.catalog.SystemDatabases;
@@ -81,7 +82,8 @@ final class TableDescriber {
             columns.stream().map(ColumnDefinition::column).toList(),
             primaryIndex.columns().stream().map(columns::indexOf).toList());
     CachePolicy cachePolicy =
-        CachePolicy.of(schema, index -> Collation.fromSqlName(columns.get(index).collation()));
+        CachePolicy.of(schema, index -> Collation.fromSqlName(columns.get(index).collation()))
+            .withCascadeColumns(CascadeColumnReader.readColumns(connection, table));
     if (columns.stream().anyMatch(ColumnDefinition::isVirtual)) {
       cachePolicy =
           cachePolicy.withVirtualColumns(schema, CatalogReader.readDefinition(connection, table));

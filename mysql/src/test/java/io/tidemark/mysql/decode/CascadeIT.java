@@ -7,6 +7,7 @@ import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.charset.Collation;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -113,12 +114,15 @@ class CascadeIT extends RecordingTest {
         "cascading (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)");
     createTable("computed (id INT PRIMARY KEY, v INT AS (id + 1) VIRTUAL INVISIBLE)");
     createTable("zoned (id INT PRIMARY KEY, t TIMESTAMP, v INT AS (HOUR(t)) VIRTUAL)");
-    assertCachePolicy("restricted", new CachePolicy(List.of(Collation.BYTES), true));
-    assertCachePolicy("cascading", new CachePolicy(List.of(Collation.BYTES), true));
-    assertCachePolicy("computed", new CachePolicy(List.of(Collation.BYTES, Collation.BYTES), true));
+    assertCachePolicy("restricted", new CachePolicy(List.of(Collation.BYTES), true, Set.of()));
+    assertCachePolicy(
+        "cascading", new CachePolicy(List.of(Collation.BYTES), true, Set.of(List.of("id"))));
+    assertCachePolicy(
+        "computed", new CachePolicy(List.of(Collation.BYTES, Collation.BYTES), true, Set.of()));
     assertCachePolicy(
         "zoned",
-        new CachePolicy(List.of(Collation.BYTES, Collation.BYTES, Collation.UNKNOWN), false));
+        new CachePolicy(
+            List.of(Collation.BYTES, Collation.BYTES, Collation.UNKNOWN), false, Set.of()));
   }
 
   @Test

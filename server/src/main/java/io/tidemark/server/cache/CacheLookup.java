@@ -22,6 +22,7 @@ public final class CacheLookup implements EncodedRows {
     int keyOffset;
     int keyLength;
     long hash;
+    long sequence;
     boolean isHit;
     byte @Nullable [] segment;
     int rowOffset;

@@ -30,9 +30,9 @@ public interface EncodedRows {
   /** Returns a row's encoded size, or 0 if it is absent. */
   int getLength(int rowIndex);
 
-  /** Returns whether the rows in the table's events equal those that reads return. */
+  /** Returns whether the table's row events alone determine its rows. */
   default boolean isCacheable() {
-    return cachePolicy().hasExactImages();
+    return cachePolicy().hasExactImages() && cachePolicy().cascadeColumns().isEmpty();
   }
 
   /** Returns the total encoded size of the rows. */

@@ -14,6 +14,10 @@ final class RecordRing {
 
   private static final int MIN_SEGMENT_BYTES = 64;
   private static final int MIN_SEGMENT_COUNT = 16;
+  private static final int MAX_SEGMENTS_PER_RECORD = 64;
+
+  /** The ring holds at least this many records of the maximum size. */
+  private static final int MIN_LARGE_RECORD_COUNT = 8;
 
   private record Segment(long number, byte[] bytes) {}
 
@@ -34,26 +38,38 @@ final class RecordRing {
   }
 
   int getMaxRecordBytes() {
-    return segmentBytes;
+    return segmentBytes
+        * Math.max(1, Math.min(MAX_SEGMENTS_PER_RECORD, maxSegmentCount / MIN_LARGE_RECORD_COUNT));
   }
 
   long getSizeBytes() {
     return sizeBytes;
   }
 
-  /** Reserves contiguous bytes and returns their address. Addresses are positive and increase. */
+  /**
+   * Reserves contiguous bytes and returns their address. Addresses are positive and increase. A
+   * record larger than a segment gets its own array, which counts as several segments.
+   */
   long allocateRecord(int byteCount) {
-    if (getOffset(nextAddress) + byteCount > segmentBytes) {
+    if (getOffset(nextAddress) != 0 && getOffset(nextAddress) + byteCount > segmentBytes) {
       nextAddress += segmentBytes - getOffset(nextAddress);
     }
     long address = nextAddress;
-    if (getOffset(address) == 0) {
-      long number = address >>> segmentShift;
-      segments.set(getSlot(number - maxSegmentCount), null);
-      segments.set(getSlot(number), new Segment(number, new byte[segmentBytes]));
-      sizeBytes = Math.min(number, maxSegmentCount) * segmentBytes;
-    }
     nextAddress += byteCount;
+    if (getOffset(address) == 0) {
+      long firstNumber = address >>> segmentShift;
+      long lastNumber = (nextAddress - 1) >>> segmentShift;
+      for (long number = firstNumber; number <= lastNumber; number++) {
+        segments.set(getSlot(number - maxSegmentCount), null);
+      }
+      segments.set(
+          getSlot(firstNumber),
+          new Segment(firstNumber, new byte[Math.max(segmentBytes, byteCount)]));
+      sizeBytes = Math.min(lastNumber, maxSegmentCount) * segmentBytes;
+      if (byteCount > segmentBytes) {
+        nextAddress = (lastNumber + 1) << segmentShift;
+      }
+    }
     return address;
   }
 

@@ -2,66 +2,85 @@ package io.tidemark.server.cache;
 
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.change.CacheEffect;
-import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.CacheEffect.TableEffect;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.VisibilityObserver;
 import io.tidemark.server.watermark.Watermark;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded subset of the rows of the committed state at one log position: the event gate or {@code
- * visible}, whichever is higher. It can therefore be ahead of the MySQL server that fills it;
- * journal/cache-ahead-of-mysql.md has the correctness argument. Thread-safe; it starts no thread.
+ * A bounded subset of the rows of the committed state at one log position, which follows the event
+ * gate or {@code visible}, whichever is higher. It can therefore be ahead of the MySQL server that
+ * fills it; journal/cache-ahead-of-mysql.md has the correctness argument.
  *
- * <p>Writers exclude each other with {@code writerLock}. Only a change of position also takes
- * {@code positionLock}, against which readers validate: admitting a row adds to the same state, so
- * readers need not wait for it.
+ * <p>Thread-safe; it starts no thread. Only its owner changes the contents: other threads publish a
+ * target position, a request to clear or a query's result, and do not wait. Only a change of
+ * position takes {@code positionLock}, against which readers validate: admitting a row adds to the
+ * same state, so readers need not wait for it.
  */
 public final class RowCache implements VisibilityObserver {
-  /** Bounds the query results that wait for a lagging applier before admission. */
-  private static final int MAX_FILL_COUNT = 64;
+  /** Bounds the query results that wait for admission. */
+  private static final int MAX_RESULT_COUNT = 256;
 
-  /** Bounds the transactions plus row images that one call inspects behind the cache's position. */
-  private static final int MAX_LOOK_BACK_COUNT = 2_048;
+  /** A cache that has lost the log resumes at most this far behind its target. */
+  private static final int MAX_CATCH_UP_COUNT = 2_048;
 
-  private final long capacityBytes;
+  private static final int POSITION_BITS = 48;
+
+  private final long maxResultBytes;
   private final DecodedTransactionSource transactions;
-  private final Lock writerLock = new ReentrantLock();
+  private final CacheContents contents;
   private final StampedLock positionLock = new StampedLock();
-  private final List<CacheFill> fills = new ArrayList<>();
-  private final RowStore store;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-  private final AtomicLong emittablePosition = new AtomicLong();
-  private volatile long position = Watermark.VOID;
-  private volatile long visiblePosition = Watermark.VOID;
-  private long lastClearPosition = Watermark.VOID;
-  private final AtomicLong clearCount = new AtomicLong();
-  private long schemaEpoch;
-  private long serverEpoch;
   private QuarantineSet quarantine = new QuarantineSet();
+  private volatile Executor owner = Runnable::run;
+
+  // Written by any thread.
+  private final AtomicInteger pendingUpdateCount = new AtomicInteger();
+  private final BlockingQueue<FillResult> results = new ArrayBlockingQueue<>(MAX_RESULT_COUNT);
+  private final AtomicLong resultBytes = new AtomicLong();
+  private final AtomicLong emittablePosition = new AtomicLong();
+  private final AtomicLong serverEpoch = new AtomicLong();
+  private final AtomicLong requestedClearEpoch = new AtomicLong();
+  private volatile long visiblePosition = Watermark.VOID;
+
+  // Written by the owner.
+  private final AtomicLong clearCount = new AtomicLong();
+  private volatile long position = Watermark.VOID;
+  private volatile long clearEpoch;
+  private volatile long lastDdlPosition;
+  private long lastClearPosition;
 
   /** Creates an empty cache that must be registered with {@code Watermarks.addObserver}. */
   public RowCache(long capacityBytes, DecodedTransactionSource transactions) {
-    this.capacityBytes = capacityBytes;
+    this.maxResultBytes = capacityBytes / 2;
     this.transactions = transactions;
-    this.store = new RowStore(capacityBytes);
+    this.contents = new CacheContents(capacityBytes);
+  }
+
+  /** Makes the thread of {@code executor} the owner. Until then, updates run in the caller. */
+  public void setOwner(Executor executor) {
+    owner = executor;
   }
 
   /** Admits no query result of a table in {@code tables}. Call it before the cache is shared. */
   public void followQuarantine(QuarantineSet tables) {
     quarantine = tables;
-    tables.addInvalidationListener(this::invalidateRows);
+    tables.addInvalidationListener(this::requestClear);
   }
 
   /** Returns the rows in one state at or after {@code minPosition}, or null on any miss. */
@@ -69,6 +88,18 @@ public final class RowCache implements VisibilityObserver {
     CacheLookup lookup = CacheLookup.of(keys);
     lookUpKeys(table, lookup);
     return lookup.trySelect(0, keys.size(), minPosition) ? lookup.toRowSet() : null;
+  }
+
+  /**
+   * Returns all rows whose columns have the normalized {@code values}, in primary key order and one
+   * state at or after {@code minPosition}. Returns null on a miss.
+   */
+  public @Nullable RowSet findWhere(TableName table, Key values, long minPosition) {
+    return this.<@Nullable RowSet>readAtomically(
+        () ->
+            position < minPosition || isClearPending()
+                ? null
+                : contents.whereIndex.findRows(table, values, position));
   }
 
   /** Looks up all keys of {@code lookup} in one state. */
@@ -85,62 +116,58 @@ public final class RowCache implements VisibilityObserver {
     }
   }
 
-  private void lookUpKeysUnlocked(TableName table, CacheLookup lookup) {
-    lookup.position = position;
-    store.lookUpKeys(table, lookup);
-    if (lookup.schema != null && !lookup.schema.matchesPrimaryKey(lookup.keyColumns)) {
-      lookup.schema = null;
+  /** Runs {@code lookups}, which may be repeated and must not block, in one state. */
+  public <T extends @Nullable Object> T readAtomically(Supplier<T> lookups) {
+    long stamp = positionLock.tryOptimisticRead();
+    T result = lookups.get();
+    if (positionLock.validate(stamp)) {
+      return result;
+    }
+    // The optimistic reads inside cannot fail under this lock, so they do not take it again.
+    stamp = positionLock.readLock();
+    try {
+      return lookups.get();
+    } finally {
+      positionLock.unlockRead(stamp);
     }
   }
 
   @Override
   public void prepareVisible(long newPosition) {
-    writerLock.lock();
-    try {
-      if (visiblePosition < lastClearPosition) {
-        // MySQL may only now have executed a DDL that the cache passed earlier.
-        schemaEpoch++;
-      }
-      visiblePosition = newPosition;
-      applyTransactions();
-    } finally {
-      unlockWriter();
+    visiblePosition = newPosition;
+    // An update in progress can still lower the position.
+    if (pendingUpdateCount.get() > 0 || newPosition > position) {
+      scheduleUpdate();
     }
   }
 
   @Override
   public void prepareEmittable(long newPosition) {
     emittablePosition.accumulateAndGet(newPosition, Math::max);
-    followEventGate();
+    scheduleUpdate();
   }
 
   @Override
   public void handleVoid() {
-    writerLock.lock();
-    try {
-      serverEpoch++;
-      visiblePosition = Watermark.VOID;
-      clearAt(Watermark.VOID);
-    } finally {
-      unlockWriter();
-    }
+    visiblePosition = Watermark.VOID;
+    serverEpoch.incrementAndGet();
+    requestClear();
   }
 
-  /** Registers a query, which must start after this call. */
+  /** Describes a query, which must start after this call. A {@code where} query has no keys. */
   public CacheFill beginFill(TableName table, List<Key> keys) {
-    writerLock.lock();
-    try {
-      CacheFill fill =
-          new CacheFill(table, keys, getQueryStartPosition(), schemaEpoch, serverEpoch);
-      if (fills.size() < MAX_FILL_COUNT
-          && quarantine.findMark(table) == null
-          && tryRecordAppliedChanges(fill)) {
-        fills.add(fill);
-      }
-      return fill;
-    } finally {
-      unlockWriter();
-    }
+    // The epochs change after the position or the mark that they protect, so they are read first.
+    long fillServerEpoch = serverEpoch.get();
+    long fillClearEpoch = requestedClearEpoch.get();
+    long startPosition = getQueryStartPosition();
+    long schemaEpoch = (fillClearEpoch << POSITION_BITS) + Math.min(startPosition, lastDdlPosition);
+    return new CacheFill(
+        table,
+        keys,
+        startPosition,
+        schemaEpoch,
+        fillServerEpoch,
+        quarantine.findMark(table) == null ? fillClearEpoch : -1);
   }
 
   /**
@@ -148,32 +175,27 @@ public final class RowCache implements VisibilityObserver {
    * query, which may then have run on a restarted server with an older state.
    */
   public boolean completeFill(CacheFill fill, RowSet result) {
-    writerLock.lock();
-    try {
-      if (fills.contains(fill)) {
-        fill.setResult(result);
-        if (fill.tryAdmit(store, position) || !fitsRetentionLimit(result)) {
-          fills.remove(fill);
-        }
-      }
-      return fill.serverEpoch == serverEpoch;
-    } finally {
-      unlockWriter();
-    }
+    return completeFill(fill, result, fill.startPosition);
   }
 
-  /** Ends a failed query. Returns false in the same case as {@link #completeFill}. */
+  /** Like {@link #completeFill(CacheFill, RowSet)}, for a state at or after {@code lowerBound}. */
+  public boolean completeFill(CacheFill fill, RowSet result, long lowerBound) {
+    offerResult(new FillResult(fill, null, result, lowerBound));
+    return abandonFill(fill);
+  }
+
+  /** Like {@link #completeFill(CacheFill, RowSet, long)}, for the result of {@link #findWhere}. */
+  public boolean completeWhereFill(CacheFill fill, Key values, RowSet result, long lowerBound) {
+    offerResult(new FillResult(fill, values, result, lowerBound));
+    return abandonFill(fill);
+  }
+
+  /** Ends a failed query. Returns false if {@code visible} was void during the query. */
   public boolean abandonFill(CacheFill fill) {
-    writerLock.lock();
-    try {
-      fills.remove(fill);
-      return fill.serverEpoch == serverEpoch;
-    } finally {
-      unlockWriter();
-    }
+    return fill.serverEpoch == serverEpoch.get();
   }
 
-  /** Runs {@code listener}, which must not block, after the cache has followed the event gate. */
+  /** Runs {@code listener}, which must not block, after the cache's position has changed. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }
@@ -192,83 +214,98 @@ public final class RowCache implements VisibilityObserver {
   }
 
   public long getSizeBytes() {
-    return store.getSizeBytes();
+    return contents.store.getSizeBytes();
   }
 
   public long getClearCount() {
     return clearCount.get();
   }
 
-  private void invalidateRows() {
-    writerLock.lock();
-    try {
-      clearAt(position);
-    } finally {
-      unlockWriter();
+  private void lookUpKeysUnlocked(TableName table, CacheLookup lookup) {
+    boolean isStale = isClearPending();
+    lookup.position = position;
+    contents.store.lookUpKeys(table, lookup);
+    if (isStale || (lookup.schema != null && !lookup.schema.matchesPrimaryKey(lookup.keyColumns))) {
+      lookup.schema = null;
     }
   }
 
-  /** Limits the results that wait for admission to a quarter of the capacity in all. */
-  private boolean fitsRetentionLimit(RowSet result) {
-    return result.countBytes() <= capacityBytes / (4 * MAX_FILL_COUNT);
+  private boolean isClearPending() {
+    return clearEpoch != requestedClearEpoch.get();
   }
 
-  /**
-   * Records in {@code fill} the changes that the cache has applied and its query may not see.
-   * Returns false if some are unknown, so that the result must not be admitted.
-   */
-  private boolean tryRecordAppliedChanges(CacheFill fill) {
-    if (fill.startPosition < lastClearPosition) {
-      return false;
+  /** Makes every lookup miss from now until the owner has removed the rows. */
+  private void requestClear() {
+    requestedClearEpoch.incrementAndGet();
+    scheduleUpdate();
+  }
+
+  private void offerResult(FillResult result) {
+    long byteCount = result.estimateBytes();
+    if (resultBytes.addAndGet(byteCount) <= maxResultBytes && results.offer(result)) {
+      scheduleUpdate();
+    } else {
+      resultBytes.addAndGet(-byteCount);
     }
-    long inspectedCount = position - fill.startPosition;
-    for (long applied = position; applied > fill.startPosition; applied--) {
-      DecodedTransaction transaction = transactions.getDecoded(applied);
-      if (transaction == null || !fill.tryRecordChanges(transaction)) {
-        return false;
-      }
-      inspectedCount += transaction.getEffects(fill.table).size();
-      if (inspectedCount > MAX_LOOK_BACK_COUNT) {
-        return false;
-      }
-    }
-    return true;
   }
 
-  private void unlockWriter() {
-    writerLock.unlock();
-    followEventGate();
-  }
-
-  /** Leaves the work to the lock's holder, because a consensus thread must not wait for a fill. */
-  private void followEventGate() {
-    while (visiblePosition != Watermark.VOID
-        && position < emittablePosition.get()
-        && writerLock.tryLock()) {
+  private void scheduleUpdate() {
+    if (pendingUpdateCount.getAndIncrement() == 0) {
       try {
-        if (visiblePosition != Watermark.VOID) {
-          applyTransactions();
-        }
-      } finally {
-        writerLock.unlock();
+        owner.execute(this::runUpdates);
+      } catch (RejectedExecutionException e) {
+        // The process is shutting down, and the contents stay true for their position.
       }
-      listeners.forEach(Runnable::run);
     }
   }
 
-  private void applyTransactions() {
-    long targetPosition = Math.max(visiblePosition, emittablePosition.get());
-    if (position == Watermark.VOID) {
-      clearAt(targetPosition);
+  private void runUpdates() {
+    for (int count = pendingUpdateCount.get();
+        count > 0;
+        count = pendingUpdateCount.addAndGet(-count)) {
+      TaskGuard.runGuarded(this::updateContents);
     }
+  }
+
+  private void updateContents() {
+    long previousPosition = position;
+    long requestedEpoch = requestedClearEpoch.get();
+    long visible = visiblePosition;
+    long targetPosition =
+        visible == Watermark.VOID ? visible : Math.max(visible, emittablePosition.get());
+    if (position == Watermark.VOID && targetPosition != Watermark.VOID) {
+      clearAt(targetPosition);
+    } else if (requestedEpoch != clearEpoch) {
+      clearAt(Math.min(position, targetPosition));
+    }
+    clearEpoch = requestedEpoch;
     while (position < targetPosition) {
       DecodedTransaction transaction = transactions.getDecoded(position + 1);
       if (transaction == null) {
-        clearAt(Math.max(position + 1, targetPosition - MAX_LOOK_BACK_COUNT));
-      } else if (transaction.hasDdl()) {
-        clearAt(position + 1);
+        clearAt(Math.max(position + 1, targetPosition - MAX_CATCH_UP_COUNT));
       } else {
         applyTransaction(transaction);
+      }
+    }
+    if (position != previousPosition) {
+      TaskGuard.forEachGuarded(listeners, Runnable::run);
+    }
+    admitResults();
+  }
+
+  /** A result waits until the cache has seen every change that its query could have seen. */
+  private void admitResults() {
+    for (int remainingCount = results.size(); remainingCount > 0; remainingCount--) {
+      FillResult result = results.remove();
+      boolean isValid =
+          result.fill().clearEpoch == clearEpoch
+              && result.lowerBound() >= Math.max(0, lastClearPosition);
+      boolean isReady = result.rows().position() <= position;
+      if (!isValid || isReady || !results.offer(result)) {
+        resultBytes.addAndGet(-result.estimateBytes());
+      }
+      if (isValid && isReady) {
+        result.admitRows(contents, transactions, position);
       }
     }
   }
@@ -278,32 +315,40 @@ public final class RowCache implements VisibilityObserver {
       throw new IllegalStateException(
           "transaction " + transaction.position() + " does not follow cache position " + position);
     }
+    if (transaction.hasDdl()) {
+      lastDdlPosition = transaction.position();
+    }
+    List<CacheEffect> effects = transaction.effects();
+    int index = 0;
     long stamp = positionLock.writeLock();
     try {
-      for (CacheEffect effect : transaction.effects()) {
-        if (effect instanceof PutRow put) {
-          store.putImage(put, put.isExact());
-        } else if (effect instanceof TableEffect tableEffect) {
-          store.invalidateTable(tableEffect.table());
+      for (; index < effects.size(); index++) {
+        if (effects.get(index) instanceof TableEffect effect) {
+          contents.applyEffect(effect, Sequence.ofEffect(transaction.position(), index));
+        } else {
+          clearContents();
         }
       }
-      position = transaction.position();
     } finally {
+      if (index < effects.size()) {
+        clearContents(); // After a failure, readers must not see a part of the transaction.
+      }
+      position = transaction.position();
       positionLock.unlockWrite(stamp);
     }
-
-    fills.removeIf(fill -> !fill.tryRecordChanges(transaction) || fill.tryAdmit(store, position));
   }
 
   private void clearAt(long newPosition) {
-
+    lastDdlPosition = newPosition;
+    lastClearPosition = newPosition;
     long stamp = positionLock.writeLock();
-    store.clear();
+    clearContents();
     position = newPosition;
     positionLock.unlockWrite(stamp);
-    fills.clear();
-    lastClearPosition = newPosition;
+  }
+
+  private void clearContents() {
+    contents.store.clear();
     clearCount.incrementAndGet();
-    schemaEpoch++;
   }
 }

@@ -9,12 +9,10 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.cache.CacheLookup.Probe;
-import io.tidemark.server.change.CacheEffect.PutRow;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -26,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * touches one index bucket and one record and writes nothing, and no object per row remains for the
  * garbage collector; journal/row-cache.md compares this with Caffeine.
  *
- * <p>One thread at a time may write while any number read. A record is immutable once the index
- * refers to it, and the cache's lock makes a group of writes atomic.
+ * <p>One thread may write while any number read. A record is immutable once the index refers to it,
+ * and the cache's lock makes a group of writes atomic.
  */
 final class RowStore {
   private static final VarHandle INT =
@@ -35,9 +33,11 @@ final class RowStore {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
-  // A record is the table id, the key's length, the row's length, the key and the row.
-  private static final int KEY_LENGTH_OFFSET = Long.BYTES;
-  private static final int ROW_LENGTH_OFFSET = KEY_LENGTH_OFFSET + Integer.BYTES;
+  // A record is a header, the key, the slots of its dependencies and the row.
+  private static final int SEQUENCE_OFFSET = Long.BYTES;
+  private static final int KEY_LENGTH_OFFSET = SEQUENCE_OFFSET + Long.BYTES;
+  private static final int SLOT_COUNT_OFFSET = KEY_LENGTH_OFFSET + Integer.BYTES;
+  private static final int ROW_LENGTH_OFFSET = SLOT_COUNT_OFFSET + Integer.BYTES;
   private static final int HEADER_BYTES = ROW_LENGTH_OFFSET + Integer.BYTES;
   private static final int ABSENT_ROW_LENGTH = -1;
 
@@ -51,22 +51,17 @@ final class RowStore {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
 
-  /** A table's definition. Its id is never reused, so removing it makes its rows unreachable. */
-  private record CachedTable(long id, TableSchema schema, CachePolicy policy) {
-    boolean hasDefinition(TableSchema otherSchema, CachePolicy otherPolicy) {
-      return schema.getFingerprint() == otherSchema.getFingerprint() && policy.equals(otherPolicy);
-    }
-  }
-
   private final Map<TableName, CachedTable> tables = new ConcurrentHashMap<>();
   private final int bucketCount;
   private final AtomicLongArray index;
   private final RecordRing records;
-  private long nextTableId;
+  private final DependencyVersions versions;
+  private long nextId;
 
   RowStore(long capacityBytes) {
     bucketCount = (int) Math.min(MAX_BUCKET_COUNT, 1 + capacityBytes / CAPACITY_BYTES_PER_BUCKET);
     index = new AtomicLongArray(bucketCount * BUCKET_SIZE);
+    versions = new DependencyVersions(bucketCount);
     records = new RecordRing(capacityBytes - getIndexBytes());
   }
 
@@ -77,56 +72,87 @@ final class RowStore {
       lookup.schema = null;
       return;
     }
-    lookup.schema = table.schema();
-    lookup.cachePolicy = table.policy();
+    lookup.schema = table.schema;
+    lookup.cachePolicy = table.policy;
     Probe[] probes = lookup.probes;
     int keyCount = lookup.keyCount;
     for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-      computeHash(table, probes[keyIndex]);
+      computeHash(table.id, probes[keyIndex]);
     }
     if (keyCount > 1) {
       lookup.prefetchChecksum =
           prefetchBuckets(probes, keyCount) + prefetchRecords(probes, keyCount);
     }
     for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-      probes[keyIndex].isHit = findRecord(table, probes[keyIndex]);
+      Probe probe = probes[keyIndex];
+      probe.isHit =
+          tryReadRecord(table.id, probe)
+              && (probe.segment != null || probe.sequence > table.absenceSequence);
     }
   }
 
-  /** Records the table unless it is known, and returns whether it now has this definition. */
-  boolean defineTable(TableSchema schema, CachePolicy policy) {
-    return tables
-        .computeIfAbsent(schema.getTable(), name -> new CachedTable(nextTableId++, schema, policy))
-        .hasDefinition(schema, policy);
+  /** Returns the valid record of {@code key} among those with {@code id}, or null on a miss. */
+  @Nullable Probe findRecord(long id, Key key) {
+    Probe probe = createProbe(id, key);
+    return tryReadRecord(id, probe) ? probe : null;
   }
 
-  /** Removes all rows of {@code name}. An uncacheable table has none, and keeps its definition. */
-  void invalidateTable(TableName name) {
-    tables.computeIfPresent(name, (unused, table) -> table.policy().isCacheable() ? null : table);
+  @Nullable CachedTable findTable(TableName name) {
+    return tables.get(name);
   }
 
-  /** Makes {@code image} the state of its key, or removes the key if it cannot be cached. */
-  void putImage(PutRow image, boolean isExact) {
-    TableSchema schema = image.schema();
-    CachedTable table = tables.get(schema.getTable());
-    if (table == null || !table.hasDefinition(schema, image.policy())) {
-      table = new CachedTable(nextTableId++, schema, image.policy());
-      tables.put(schema.getTable(), table);
+  /** Replaces the table of {@code schema} by one without records. */
+  CachedTable defineTable(TableSchema schema, CachePolicy policy, long sequence) {
+    CachedTable table = new CachedTable(allocateId(), schema, policy, sequence);
+    tables.put(schema.getTable(), table);
+    return table;
+  }
+
+  void removeTable(TableName name) {
+    tables.remove(name);
+  }
+
+  /** Returns an id that no record has. */
+  long allocateId() {
+    return nextId++;
+  }
+
+  DependencyVersions getVersions() {
+    return versions;
+  }
+
+  /** Stores {@code row}, or the absence of {@code key}, as of {@code sequence}. */
+  void putRow(CachedTable table, Key key, @Nullable Row row, long sequence) {
+    putRecord(table.id, key, row, sequence, versions.listSlots(table, key, row));
+  }
+
+  /** Replaces the record of {@code key}, or removes it if the new one is too large. */
+  void putRecord(
+      long id, Key key, @Nullable EncodedValues value, long sequence, int[] dependencies) {
+    long recordBytes =
+        (long) HEADER_BYTES
+            + key.getLength()
+            + (long) Integer.BYTES * dependencies.length
+            + (value == null ? 0 : value.getLength());
+    if (recordBytes > records.getMaxRecordBytes()) {
+      removeRecord(id, key);
+      return;
     }
-    Key key = image.key();
-    Row row = image.after();
-    Probe probe = new Probe();
-    probe.setKey(key.getArray(), key.getOffset(), key.getLength());
-    computeHash(table, probe);
-    int slot = selectSlot(table, probe);
-    long recordBytes = (long) HEADER_BYTES + key.getLength() + (row == null ? 0 : row.getLength());
-    boolean isAllowed =
-        isExact && (row != null || image.policy().comparesByBytes(schema, List.of()));
-    if (isAllowed && recordBytes <= records.getMaxRecordBytes()) {
-      long address = records.allocateRecord((int) recordBytes);
-      writeRecord(address, table, key, row);
-      index.set(slot, (address << TAG_BITS) | (probe.hash & TAG_MASK));
-    } else if (findMatchingSegment(index.get(slot), table, probe) != null) {
+    Probe probe = createProbe(id, key);
+    int slot = selectSlot(id, probe);
+    long address = records.allocateRecord((int) recordBytes);
+    byte[] segment = requireNonNull(records.findSegment(address));
+    int offset = records.getOffset(address);
+    LONG.set(segment, offset, id);
+    LONG.set(segment, offset + SEQUENCE_OFFSET, sequence);
+    writeContents(segment, offset, key, dependencies, value);
+    index.set(slot, (address << TAG_BITS) | (probe.hash & TAG_MASK));
+  }
+
+  void removeRecord(long id, Key key) {
+    Probe probe = createProbe(id, key);
+    int slot = selectSlot(id, probe);
+    if (findMatchingSegment(index.get(slot), id, probe) != null) {
       index.set(slot, 0);
     }
   }
@@ -141,7 +167,7 @@ final class RowStore {
   }
 
   private long getIndexBytes() {
-    return (long) index.length() * Long.BYTES;
+    return (long) index.length() * Long.BYTES + versions.getSizeBytes();
   }
 
   /**
@@ -191,17 +217,24 @@ final class RowStore {
     }
   }
 
-  private boolean findRecord(CachedTable table, Probe probe) {
+  private boolean tryReadRecord(long id, Probe probe) {
     int firstSlot = getFirstSlot(probe.hash);
     for (int slot = firstSlot; slot < firstSlot + BUCKET_SIZE; slot++) {
       long entry = index.get(slot);
-      byte[] segment = findMatchingSegment(entry, table, probe);
+      byte[] segment = findMatchingSegment(entry, id, probe);
       if (segment != null) {
         int offset = records.getOffset(entry >>> TAG_BITS);
         int length = (int) INT.get(segment, offset + ROW_LENGTH_OFFSET);
         probe.segment = length == ABSENT_ROW_LENGTH ? null : segment;
         probe.rowOffset = offset + HEADER_BYTES + probe.keyLength;
         probe.rowLength = Math.max(0, length);
+        probe.sequence = (long) LONG.get(segment, offset + SEQUENCE_OFFSET);
+        for (int count = (int) INT.get(segment, offset + SLOT_COUNT_OFFSET); count > 0; count--) {
+          if (!versions.isCurrent((int) INT.get(segment, probe.rowOffset), probe.sequence)) {
+            return false;
+          }
+          probe.rowOffset += Integer.BYTES;
+        }
         return true;
       }
     }
@@ -209,12 +242,12 @@ final class RowStore {
   }
 
   /** Returns the key's slot if it has one, and otherwise the oldest slot of its bucket. */
-  private int selectSlot(CachedTable table, Probe probe) {
+  private int selectSlot(long id, Probe probe) {
     int firstSlot = getFirstSlot(probe.hash);
     int oldestSlot = firstSlot;
     for (int slot = firstSlot; slot < firstSlot + BUCKET_SIZE; slot++) {
       long entry = index.get(slot);
-      if (findMatchingSegment(entry, table, probe) != null) {
+      if (findMatchingSegment(entry, id, probe) != null) {
         return slot;
       }
       if (entry < index.get(oldestSlot)) {
@@ -225,7 +258,7 @@ final class RowStore {
   }
 
   /** Returns the segment of the entry's record if that is a record of {@code key}. */
-  private byte @Nullable [] findMatchingSegment(long entry, CachedTable table, Probe probe) {
+  private byte @Nullable [] findMatchingSegment(long entry, long id, Probe probe) {
     if (!hasTag(entry, probe.hash)) {
       return null;
     }
@@ -233,7 +266,7 @@ final class RowStore {
     int offset = records.getOffset(entry >>> TAG_BITS);
     boolean isMatch =
         segment != null
-            && (long) LONG.get(segment, offset) == table.id()
+            && (long) LONG.get(segment, offset) == id
             && Arrays.equals(
                 segment,
                 offset + HEADER_BYTES,
@@ -244,32 +277,55 @@ final class RowStore {
     return isMatch ? segment : null;
   }
 
-  private void writeRecord(long address, CachedTable table, Key key, @Nullable Row row) {
-    byte[] segment = requireNonNull(records.findSegment(address));
-    int offset = records.getOffset(address);
-    LONG.set(segment, offset, table.id());
-    INT.set(segment, offset + KEY_LENGTH_OFFSET, key.getLength());
-    int rowLength = row == null ? ABSENT_ROW_LENGTH : row.getLength();
-    INT.set(segment, offset + ROW_LENGTH_OFFSET, rowLength);
-    offset += HEADER_BYTES;
+  private static void writeContents(
+      byte[] segment,
+      int recordOffset,
+      Key key,
+      int[] dependencies,
+      @Nullable EncodedValues value) {
+    INT.set(segment, recordOffset + KEY_LENGTH_OFFSET, key.getLength());
+    INT.set(segment, recordOffset + SLOT_COUNT_OFFSET, dependencies.length);
+    int valueLength = value == null ? ABSENT_ROW_LENGTH : value.getLength();
+    INT.set(segment, recordOffset + ROW_LENGTH_OFFSET, valueLength);
+    int offset = recordOffset + HEADER_BYTES;
     System.arraycopy(key.getArray(), key.getOffset(), segment, offset, key.getLength());
-    if (row != null) {
-      System.arraycopy(
-          row.getArray(), row.getOffset(), segment, offset + key.getLength(), rowLength);
+    offset += key.getLength();
+    for (int dependency : dependencies) {
+      INT.set(segment, offset, dependency);
+      offset += Integer.BYTES;
+    }
+    if (value != null) {
+      System.arraycopy(value.getArray(), value.getOffset(), segment, offset, valueLength);
     }
   }
 
   private int getFirstSlot(long hash) {
-    return (int) (((hash >>> 32) * bucketCount) >>> 32) * BUCKET_SIZE;
+    return reduceHash(hash, bucketCount) * BUCKET_SIZE;
   }
 
   private static boolean hasTag(long entry, long hash) {
     return ((entry ^ hash) & TAG_MASK) == 0;
   }
 
+  private static Probe createProbe(long id, Key key) {
+    Probe probe = new Probe();
+    probe.setKey(key.getArray(), key.getOffset(), key.getLength());
+    computeHash(id, probe);
+    return probe;
+  }
+
+  private static void computeHash(long id, Probe probe) {
+    probe.hash =
+        mixHash(id, EncodedValues.hashBytes(probe.keyArray, probe.keyOffset, probe.keyLength));
+  }
+
   /** Multiplicative hashing with 2^64 divided by the golden ratio. */
-  private static void computeHash(CachedTable table, Probe probe) {
-    int keyHash = EncodedValues.hashBytes(probe.keyArray, probe.keyOffset, probe.keyLength);
-    probe.hash = ((table.id() << 32) ^ keyHash) * 0x9E3779B97F4A7C15L;
+  static long mixHash(long scope, int keyHash) {
+    return ((scope << 32) ^ keyHash) * 0x9E3779B97F4A7C15L;
+  }
+
+  /** Maps the high bits of {@code hash} to a number below {@code bound}. */
+  static int reduceHash(long hash, int bound) {
+    return (int) (((hash >>> 32) * bound) >>> 32);
   }
 }

@@ -39,7 +39,7 @@ public final class ReadBatch implements AutoCloseable {
       return null;
     }
     lookup.checkSize(reader.settings.maxResultBytes());
-    hitCount++;
+    hitCount += keyCount > 0 ? 1 : 0; // A read of zero keys only fetches the schema.
     return lookup;
   }
 

@@ -16,6 +16,7 @@ import io.tidemark.server.limit.RateLimiter;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +122,9 @@ public final class ShardReader {
 
   /** Counts an admitted read that needs a query. On a primary, later reads pay for its cost. */
   void recordMiss(int keyCount) {
-    metrics.recordMiss();
+    if (keyCount > 0) {
+      metrics.recordMiss();
+    }
     if (copy.getRole() == NodeRole.PRIMARY) {
       primaryLimiter.addDebt((UNCACHED_KEY_WEIGHT - 1L) * Math.max(1, keyCount));
     }
@@ -150,7 +153,7 @@ public final class ShardReader {
     RowSet rows = cache.findRows(table, keys, position);
     if (rows != null) {
       rows.checkSize(settings.maxResultBytes());
-      metrics.recordHits(1);
+      metrics.recordHits(keys.isEmpty() ? 0 : 1);
     }
     return rows;
   }
@@ -159,6 +162,11 @@ public final class ShardReader {
   public CachePolicy findCachePolicy(TableName table) {
     RowSet definition = cache.findRows(table, List.of(), 0);
     return definition == null ? CachePolicy.NONE : definition.cachePolicy();
+  }
+
+  /** Makes the thread of {@code executor} the only one that changes the cache. */
+  public void setCacheOwner(Executor executor) {
+    cache.setOwner(executor);
   }
 
   public int getShard() {

@@ -19,7 +19,8 @@ class RowStoreTest {
   @Property(tries = 100, seed = "20270108")
   void returnsTheLastImageOfAKeyOrAMiss(@ForAll long seed) {
     Random random = new Random(seed);
-    RowStore store = new RowStore(2_000 + random.nextInt(20_000));
+    CacheContents contents = new CacheContents(2_000 + random.nextInt(20_000));
+    RowStore store = contents.store;
     Map<List<Object>, Row> expectedRows = new HashMap<>();
     List<TableSchema> schemas =
         List.of(
@@ -38,7 +39,7 @@ class RowStoreTest {
       }
       String value = step + "x".repeat(random.nextInt(10) == 0 ? random.nextInt(1_000) : 0);
       Row row = random.nextInt(5) == 0 ? null : Row.of(schema, id, value);
-      store.putImage(new PutRow(schema, TestShard.POLICY, Key.of(id), null, row), true);
+      contents.applyEffect(new PutRow(schema, TestShard.POLICY, Key.of(id), null, row), step + 1L);
       expectedRows.put(rowId, row);
       if (random.nextInt(1_000) == 0) {
         store.clear();

@@ -11,17 +11,17 @@ import io.tidemark.mysql.charset.Collation;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.server.cache.CacheLookup;
-import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
-import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.Arbitraries;
@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class RowCacheTest {
   private static final int KEY_COUNT = 5;
   private static final CachePolicy COLLATED_POLICY =
-      new CachePolicy(List.of(Collation.UNKNOWN, Collation.UNKNOWN), true);
+      new CachePolicy(List.of(Collation.UNKNOWN, Collation.UNKNOWN), true, Set.of());
 
   @Provide
   Arbitrary<CachePolicy> providePolicies() {
@@ -42,7 +42,7 @@ class RowCacheTest {
         CachePolicy.NONE,
         COLLATED_POLICY,
         TestShard.POLICY,
-        new CachePolicy(TestShard.POLICY.collations(), false));
+        new CachePolicy(TestShard.POLICY.collations(), false, Set.of()));
   }
 
   @Property(tries = 2000, seed = "20270108")
@@ -204,32 +204,46 @@ class RowCacheTest {
   }
 
   @Test
-  void eventGateLeavesItsTransactionsToTheThreadThatHoldsTheLock() {
-    CompletableFuture<Void> lockHeld = new CompletableFuture<>();
-    CompletableFuture<Void> gateOpened = new CompletableFuture<>();
-    Thread testThread = Thread.currentThread();
-    RowCache cache =
-        new RowCache(
-            1 << 20,
-            position -> {
-              if (!Thread.currentThread().equals(testThread)) {
-                lockHeld.complete(null);
-                gateOpened.orTimeout(1, TimeUnit.MINUTES).join();
-              }
-              return new DecodedTransaction(position, List.of());
-            });
-    cache.prepareVisible(0);
-    cache.prepareEmittable(1);
+  void onlyTheOwnerChangesTheContentsButAClearTakesEffectAtOnce() {
+    TestShard shard = new TestShard();
+    Queue<Runnable> ownerTasks = new ArrayDeque<>();
+    shard.reader.cache.setOwner(ownerTasks::add);
     List<Long> notifiedPositions = new ArrayList<>();
-    cache.addListener(() -> notifiedPositions.add(cache.getPosition()));
-    var fill = CompletableFuture.supplyAsync(() -> cache.beginFill(TABLE, createKeys(1)));
-    lockHeld.orTimeout(1, TimeUnit.MINUTES).join();
+    shard.reader.cache.addListener(() -> notifiedPositions.add(shard.reader.cache.getPosition()));
+    shard.commitChange("a", 1);
+    shard.commitChange("b", 1);
+    assertThat(shard.reader.cache.getQueryStartPosition()).isZero();
 
-    cache.prepareEmittable(2);
-    gateOpened.complete(null);
-    fill.join();
-
+    ownerTasks.remove().run();
+    assertThat(ownerTasks).isEmpty();
     assertThat(notifiedPositions).containsExactly(2L);
+    assertThat(shard.reader.tryRead(2, TABLE, createKeys(1))).isNotNull();
+
+    shard.watermarks().quarantine().invalidateCachedRows();
+    assertThat(shard.reader.tryRead(2, TABLE, createKeys(1))).isNull();
+  }
+
+  @Test
+  void readOfZeroKeysIsNoHit() {
+    TestShard shard = new TestShard();
+    shard.commitChange("a", 1);
+    assertThat(shard.reader.tryRead(1, TABLE, List.of())).isNotNull();
+    assertThat(shard.reader.tryRead(1, TABLE, createKeys(1))).isNotNull();
+    assertThat(shard.registry.counter("tidemark.reads", "result", "hit").count()).isEqualTo(1);
+  }
+
+  @Test
+  void cachesRowsOfSeveralSegmentsWithinItsCapacity() {
+    TestShard shard = new TestShard(TestShard.createSettings(32 << 20, 1, 1), TestShard.POLICY);
+    String value = "x".repeat(3 << 20);
+    for (long id = 0; id < 24; id += 2) {
+      shard.commitChange(value, id);
+      shard.commitChange("small", id + 1);
+      assertThat(shard.reader.cache.findRows(TABLE, createKeys(id, id + 1), 0).rows())
+          .containsExactly(Row.of(SCHEMA, id, value), Row.of(SCHEMA, id + 1, "small"));
+    }
+    assertThat(shard.reader.cache.getSizeBytes()).isLessThanOrEqualTo(32 << 20);
+    assertThat(shard.reader.tryRead(0, TABLE, createKeys(0))).isNull();
   }
 
   @Test
@@ -277,11 +291,13 @@ class RowCacheTest {
   }
 
   @Test
-  void doesNotCacheAbsenceOfACollatedKey() {
+  void cachesAbsenceOfACollatedKeyUntilAKeyThatMayEqualItIsWritten() {
     TestShard shard = new TestShard(ReadSettings.DEFAULTS, COLLATED_POLICY);
     shard.commitChange("a", 1);
     assertThat(shard.reader.tryRead(1, TABLE, createKeys(1))).isNotNull();
     shard.commitChange(null, 1);
+    assertThat(shard.reader.tryRead(1, TABLE, createKeys(1)).rows()).containsOnlyNulls();
+    shard.commitChange("b", 2);
     assertThat(shard.reader.tryRead(1, TABLE, createKeys(1))).isNull();
   }
 
@@ -299,7 +315,7 @@ class RowCacheTest {
   void rowTooLargeToCacheRemovesItsOlderVersion() {
     TestShard shard = new TestShard(TestShard.createSettings(64_000, 1, 1), TestShard.POLICY);
     shard.commitChange("small", 1);
-    shard.commitChange("x".repeat(5_000), 1);
+    shard.commitChange("x".repeat(9_000), 1);
     assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
   }
 

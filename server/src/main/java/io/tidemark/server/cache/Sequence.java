@@ -1,0 +1,19 @@
+package io.tidemark.server.cache;
+
+/** Numbers the effects of the log in their order. Stateless. */
+final class Sequence {
+  private static final int INDEX_BITS = 16;
+  private static final int END_INDEX = (1 << INDEX_BITS) - 1;
+
+  private Sequence() {}
+
+  /** Returns the number of an effect. The last effects of a very large transaction share one. */
+  static long ofEffect(long position, int effectIndex) {
+    return (position << INDEX_BITS) | Math.min(effectIndex, END_INDEX - 1);
+  }
+
+  /** Returns a number above those of all effects through {@code position}. */
+  static long endOf(long position) {
+    return (position << INDEX_BITS) | END_INDEX;
+  }
+}
