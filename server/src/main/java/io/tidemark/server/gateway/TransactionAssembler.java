@@ -8,6 +8,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.change.CacheEffect;
+import io.tidemark.server.change.CacheEffect.InvalidateAll;
 import io.tidemark.server.change.CacheEffect.InvalidateTable;
 import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds transactions from a stream of all of a shard's events, and publishes each one as visible
- * once it is complete, which applies it to the gateway's row cache. Not thread-safe; the cache
- * calls {@link #getDecoded} on the publishing thread.
+ * once it is complete, which applies it to the gateway's row cache. Only {@link #getDecoded} is
+ * thread-safe.
  */
 final class TransactionAssembler implements DecodedTransactionSource {
   /** A larger transaction clears the cache. */
@@ -35,6 +36,7 @@ final class TransactionAssembler implements DecodedTransactionSource {
   private final Watermarks watermarks;
   private final Function<TableName, CachePolicy> policies;
   private final Map<Long, List<ChangeEvent>> eventsByPosition = new HashMap<>();
+  private final RecentEffects recentEffects = new RecentEffects(4L * MAX_TRANSACTION_BYTES);
   private long lastClearingPosition = Watermark.VOID;
   private long currentPosition = Watermark.VOID;
   private long currentBytes;
@@ -55,6 +57,16 @@ final class TransactionAssembler implements DecodedTransactionSource {
     Token end = batch.resumeToken();
     long completePosition = end.isEndOfPosition() ? end.position() : end.position() - 1;
     watermarks.fed().advance(completePosition);
+    long visiblePosition = watermarks.visible().get();
+    for (long position = visiblePosition + 1;
+        visiblePosition != Watermark.VOID && position <= completePosition;
+        position++) {
+      List<ChangeEvent> events = eventsByPosition.getOrDefault(position, List.of());
+      recentEffects.addTransaction(
+          decodeTransaction(position),
+          events.stream().mapToLong(TransactionAssembler::estimateBytes).sum());
+      watermarks.publishVisible(position);
+    }
     watermarks.publishVisible(completePosition);
     eventsByPosition.keySet().removeIf(position -> position <= completePosition);
   }
@@ -62,13 +74,18 @@ final class TransactionAssembler implements DecodedTransactionSource {
   /** Closes the read gate and clears the cache, because the stream will continue after a gap. */
   void reset() {
     watermarks.voidVisible();
+    recentEffects.clear();
     eventsByPosition.clear();
   }
 
   @Override
   public @Nullable DecodedTransaction getDecoded(long position) {
+    return recentEffects.getDecoded(position);
+  }
+
+  private DecodedTransaction decodeTransaction(long position) {
     if (position <= lastClearingPosition) {
-      return null;
+      return new DecodedTransaction(position, List.of(new InvalidateAll()));
     }
     // Policies are looked up only now, after any preceding DDL has cleared them.
     List<CacheEffect> effects = new ArrayList<>();
@@ -89,7 +106,7 @@ final class TransactionAssembler implements DecodedTransactionSource {
       currentPosition = event.token().position();
       currentBytes = 0;
     }
-    currentBytes += EVENT_OVERHEAD_BYTES + getLength(event.before()) + getLength(event.after());
+    currentBytes += estimateBytes(event);
     Operation operation = event.operation();
     if (operation == Operation.DDL
         || operation == Operation.TRUNCATE
@@ -99,6 +116,10 @@ final class TransactionAssembler implements DecodedTransactionSource {
     } else {
       eventsByPosition.computeIfAbsent(currentPosition, position -> new ArrayList<>()).add(event);
     }
+  }
+
+  private static long estimateBytes(ChangeEvent event) {
+    return (long) EVENT_OVERHEAD_BYTES + getLength(event.before()) + getLength(event.after());
   }
 
   private static int getLength(@Nullable Row row) {
