@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Alternates single-row inserts into a table without expressions, one whose generated column needs
-# no verification, one that needs only a test of its dates, and one that needs a query. Prints commits
+# Alternates single-row inserts into a table without expressions, one with a stored column, and one
+# for which the capture looks up the writer's time zone. Prints commits
 # per second, and the rows per second of one large transaction.
 #
 #   generated-columns.sh MYSQL_HOME WRITER_COUNT...
@@ -31,16 +31,15 @@ measure_rate() {
 
 columns="id BIGINT AUTO_INCREMENT PRIMARY KEY, n INT, at DATETIME"
 "$tidemark" sql "CREATE DATABASE shop; CREATE TABLE shop.plain ($columns, g DATE);
-  CREATE TABLE shop.exempt ($columns, g INT AS (n * 2) STORED);
-  CREATE TABLE shop.date_only ($columns, g DATE AS (DATE(at)) STORED);
-  CREATE TABLE shop.verified ($columns, g DATE AS (LAST_DAY(at)) STORED)" >&2
+  CREATE TABLE shop.doubled ($columns, g INT AS (n * 2) STORED);
+  CREATE TABLE shop.zoned ($columns, s CHAR(10), g DATE AS (DATE(s)), KEY (g))" >&2
 sequence="WITH RECURSIVE s (n) AS (SELECT 1 UNION SELECT n + 1 FROM s WHERE n < 300)"
 for round in warmup 1 2 3; do
-  for table in plain exempt date_only verified; do
+  for table in plain doubled zoned; do
     for writer_count in "$@"; do
       commit_count=$((500 + 250 * writer_count))
       echo "round=$round table=$table writers=$writer_count commits_per_s=$(measure_rate \
-        "INSERT INTO $table SET n = 1, at = NOW()" "$writer_count" "$commit_count" "$commit_count")"
+        "INSERT INTO $table SET n = 1, at = '2027-01-02'" "$writer_count" "$commit_count" "$commit_count")"
     done
     echo "round=$round table=$table rows_per_s=$(measure_rate \
       "INSERT INTO $table (n, at) $sequence SELECT s.n, NOW() FROM s, s other" 1 1 90000)"

@@ -52,6 +52,12 @@
       <version>${kafka.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.flywaydb</groupId>
+      <artifactId>flyway-mysql</artifactId>
+      <version>11.8.2</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,5 +1,7 @@
 # State that row events do not carry
 
+The guards and the verifier described here have been replaced: see [accepting-every-statement.md](accepting-every-statement.md).
+
 ## Scheduled events
 
 An applier stores every created or altered event as `REPLICA_SIDE_DISABLED`, whether the user enabled or disabled it. Events therefore

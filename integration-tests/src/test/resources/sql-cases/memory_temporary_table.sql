@@ -1,4 +1,5 @@
--- Expected: InnoDB replaces the disabled engines, and all three copies have the committed rows.
+-- Expected: all three copies have the committed rows in InnoDB tables.
+-- CREATE TEMPORARY TABLE ... SELECT keeps a disabled engine, and the other forms replace it.
 -- Query: SELECT id FROM orders
 -- Row: 1
 -- Row: 3
@@ -14,7 +15,10 @@ CREATE TEMPORARY TABLE copy ENGINE = HEAP TABLE orders;
 ROLLBACK TO staged;
 INSERT INTO orders VALUES (3);
 COMMIT;
-ALTER TABLE staging ADD note TEXT, RENAME renamed;
+CREATE TEMPORARY TABLE replaced (id INT) ENGINE = MEMORY;
+CREATE TABLE archive LIKE staging;
+INSERT INTO archive TABLE staging;
+ALTER TABLE staging ADD note INT, RENAME renamed;
 OPTIMIZE TABLE renamed;
 ANALYZE TABLE renamed;
 TRUNCATE renamed;

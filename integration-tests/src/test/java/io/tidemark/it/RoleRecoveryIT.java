@@ -340,7 +340,7 @@ class RoleRecoveryIT {
   }
 
   @Test
-  void discardsGtidsOfRefusedStatementsWithoutClone() throws Exception {
+  void keepsServingAfterMaintenanceStatementsOnAReplica() throws Exception {
     NodeStatus replica = cluster.getReplicas(0).get(0);
     int logOffset = readLog(replica).length();
     cluster.signalNode(replica.id(), "STOP");
@@ -351,9 +351,12 @@ class RoleRecoveryIT {
       cluster.signalNode(replica.id(), "CONT");
     }
 
-    waitUntilRestarted(replica);
+    String gtids = cluster.queryRows(replica, "SELECT @@gtid_executed").get(0);
+    String sql = "SELECT WAIT_FOR_EXECUTED_GTID_SET('" + gtids + "', 60)";
+    assertThat(cluster.queryRows(cluster.waitForPrimary(0), sql)).containsExactly("0");
     compareCopies();
 
+    assertThat(cluster.getStatus(replica.id()).mysqlPid()).isEqualTo(replica.mysqlPid());
     assertThat(readLog(replica).substring(logOffset)).doesNotContain("cloning");
   }
 

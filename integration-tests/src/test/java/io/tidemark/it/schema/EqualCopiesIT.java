@@ -1,19 +1,27 @@
 package io.tidemark.it.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.config.Credentials;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.supervisor.MysqlConfigs;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
+import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs statements that replicas or a new primary cannot simply repeat, with a heap of 256 MiB. */
 @Timeout(600)
@@ -39,7 +47,9 @@ class EqualCopiesIT {
     Path file =
         Path.of(cluster.queryRows(primary, "SELECT @@datadir").get(0), "shop", "archive.ibd");
     byte[] tablespace;
-    try (Connection connection = cluster.openConnection(primary.mysqlAddress());
+    NodeConfig config =
+        NodeConfig.load(cluster.getLocalCluster().getDirectory().getConfigFile(), primary.id());
+    try (Connection connection = MysqlConfigs.createNodeEndpoint(config).openConnection();
         Statement statement = connection.createStatement()) {
       statement.execute("FLUSH TABLES shop.archive FOR EXPORT");
       tablespace = Files.readAllBytes(file);
@@ -51,18 +61,63 @@ class EqualCopiesIT {
     cluster.executeSql(
         0, "ALTER TABLE shop.archive IMPORT TABLESPACE", "INSERT INTO shop.archive VALUES (9)");
 
-    cluster.waitUntil(
-        "every copy has the imported rows",
-        () -> {
-          for (NodeStatus node : cluster.getStatuses()) {
-            if (!cluster.queryRows(node, "TABLE shop.archive").equals(List.of("7", "9"))) {
-              return false;
-            }
-          }
-          return true;
-        });
+    for (NodeStatus node : cluster.getStatuses()) {
+      cluster.waitUntil(node.id() + " has the imported rows", () -> hasImportedRows(node));
+    }
     cluster.waitUntilHealthy();
     assertThat(cluster.waitForPrimary(0).mysqlPid()).isEqualTo(primary.mysqlPid());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RESET BINARY LOGS AND GTIDS",
+        "CREATE TEMPORARY TABLE shop.staging (id INT) ENGINE = MEMORY"
+      })
+  void returnsAnSqlErrorOnAnOpenConnection(String sql) throws Exception {
+    try (Connection connection = cluster.openPrimaryConnection(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET sql_mode = NO_ENGINE_SUBSTITUTION");
+
+      assertThatThrownBy(() -> statement.execute(sql)).hasMessageMatching(".*(RELOAD|disabled).*");
+      assertThat(connection.isValid(10)).isTrue();
+    }
+  }
+
+  @Test
+  void installsAWorkflowVisibilitySchemaThroughFlyway() throws Exception {
+    cluster.waitUntilHealthy();
+    List<String> nodes = cluster.describeNodes();
+    Credentials credentials = Credentials.load(cluster.getConfig().credentialsDirectory());
+    Flyway flyway =
+        Flyway.configure()
+            .dataSource(
+                "jdbc:mysql://" + cluster.waitForPrimary(0).mysqlAddress() + "/",
+                credentials.applicationUser(),
+                credentials.applicationPassword())
+            .schemas("visibility")
+            .locations("visibility-migrations")
+            .load();
+
+    assertThat(flyway.migrate().migrationsExecuted).isEqualTo(2);
+    cluster.executeSql(
+        0,
+        "SET time_zone = '+09:00'",
+        """
+        INSERT INTO visibility.runs (tenant_id, run_id, started_at, attributes) VALUES ('t', 'b', NOW(),
+          '{"Tags": ["urgent"], "DueAt": "2027-03-04T10:00:00+02:00", "Summary": "late parcel"}')
+        """);
+
+    for (String condition :
+        List.of(
+            "FORCE INDEX (by_due_at) WHERE tenant_id = 't' AND due_at = '2027-03-04 08:00:00'",
+            "WHERE tenant_id = 't' AND 'urgent' MEMBER OF (tags)",
+            "WHERE MATCH (summary) AGAINST ('parcel' IN BOOLEAN MODE)")) {
+      cluster.assertAllCopiesReturn(
+          "SELECT run_id FROM visibility.runs " + condition + " ORDER BY 1", "a", "b");
+    }
+    cluster.assertAllCopiesReturn("CHECK TABLE visibility.runs", "visibility.runs check status OK");
+    assertThat(cluster.describeNodes()).as("no failover, restart or clone").isEqualTo(nodes);
   }
 
   @Test
@@ -85,6 +140,14 @@ class EqualCopiesIT {
         """);
     cluster.assertAllCopiesReturn(
         "SELECT SUM(data = REPEAT(MD5(id), 32)) FROM shop.bulk", "1048576");
+  }
+
+  private static boolean hasImportedRows(NodeStatus node) {
+    try {
+      return cluster.queryRows(node, "TABLE shop.archive").equals(List.of("7", "9"));
+    } catch (IOException e) {
+      return false; // The replica lacks the tablespace, or is being cloned.
+    }
   }
 
   private static void commitAfterFailover(String statement) throws Exception {

@@ -1,7 +1,6 @@
 package io.tidemark.it.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
@@ -21,12 +20,10 @@ import io.tidemark.protocol.row.TableName;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -153,8 +150,7 @@ class SchemaVarietyIT {
   @ParameterizedTest
   @ValueSource(
       strings = {" ADD id INT AUTO_INCREMENT UNIQUE", " MODIFY n BIGINT AUTO_INCREMENT UNIQUE"})
-  void addsAutoIncrementColumnOnlyIfAllCopiesNumberRowsEqually(String alterClause)
-      throws Exception {
+  void allCopiesGetTheRowNumbersOfThePrimary(String alterClause) throws Exception {
     createEndMarkerTable();
     cluster.executeSql(
         0,
@@ -179,13 +175,13 @@ class SchemaVarietyIT {
         "ALTER TABLE mixed.keyed" + alterClause,
         "ALTER TABLE mixed.sequential" + alterClause,
         "ALTER TABLE mixed.numbered CHANGE n id BIGINT AUTO_INCREMENT");
-    Path logFile = cluster.getLogFile(cluster.waitForPrimary(0).id());
-    assertThatThrownBy(() -> cluster.executeSql(0, "ALTER TABLE mixed.keyless" + alterClause))
-        .isInstanceOf(SQLException.class);
+    List<String> nodes = cluster.describeNodes();
+    cluster.executeSql(0, "ALTER TABLE mixed.keyless" + alterClause);
+    cluster.assertAllCopiesReturn("SELECT 1", "1");
     cluster.waitUntil(
-        "the former primary logs the cause",
-        () -> Files.readString(logFile).contains("adds an AUTO_INCREMENT column to mixed.keyless"));
-    cluster.waitUntilHealthy();
+        "no table is quarantined",
+        () -> cluster.getStatuses().stream().allMatch(node -> node.quarantinedTables().isEmpty()));
+    assertThat(cluster.describeNodes()).as("no failover, restart or clone").isEqualTo(nodes);
     try (Subscription subscription = subscribeFrom(StartPosition.snapshot())) {
       EventBatch batch;
       do {
@@ -193,8 +189,9 @@ class SchemaVarietyIT {
       } while (batch.snapshot() != null);
       assertCopiesEqualMirror(consumeToEnd(subscription));
     }
-    assertThat(mirror.getTable(TableName.parse("mixed.keyless")).getRows())
-        .containsExactlyInAnyOrder(Map.of("v", 1L, "n", 0L), Map.of("v", 2L, "n", 0L));
+    String column = alterClause.contains("ADD") ? "id" : "n";
+    cluster.assertAllCopiesReturn(
+        "SELECT v, " + column + " FROM mixed.keyless ORDER BY v", "1 1", "2 2");
   }
 
   @Test

@@ -131,7 +131,7 @@ record AccountCheck(SqlRunner source, SqlRunner target, Findings findings) {
       } else {
         findings.addObstacle(
             "Account " + grant.account() + " has privileges that only a node may hold",
-            grant.toRevokeStatement()
+            String.join("; ", grant.toRevokeStatements())
                 + ", or pass --revoke-privileges to do that in the copy only");
       }
     }

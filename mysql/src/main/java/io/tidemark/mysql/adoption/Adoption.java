@@ -219,8 +219,10 @@ public final class Adoption implements AutoCloseable {
     copy.execute("SET sql_log_bin = OFF");
     PluginCheck.removeSemiSyncPlugins(copy);
     for (ReservedPrivileges.Grant grant : ReservedPrivileges.findGrants(copy)) {
-      progress.accept("In the copy: " + grant.toRevokeStatement());
-      copy.execute(grant.toRevokeStatement());
+      for (String sql : grant.toRevokeStatements()) {
+        progress.accept("In the copy: " + sql);
+        copy.execute(sql);
+      }
     }
     // Replication has disabled the events that were created or altered since the clone.
     new ScheduledEvents(source.session()).enableEventsOn(staging.getEndpoint());

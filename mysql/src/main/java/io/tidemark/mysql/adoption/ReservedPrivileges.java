@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Finds the privileges that only a node's account may hold. With them an account could acknowledge
- * commits, stay connected to a fenced server, or write outside the binlog. Stateless.
+ * commits, stay connected to a fenced server, reset the binlog, or write outside it. Stateless.
  */
 final class ReservedPrivileges {
   /**
@@ -21,6 +21,7 @@ final class ReservedPrivileges {
         SELECT user, host, 'REPLICATION SLAVE' AS privilege
           FROM mysql.user WHERE Repl_slave_priv = 'Y'
         UNION SELECT user, host, 'SUPER' FROM mysql.user WHERE Super_priv = 'Y'
+        UNION SELECT user, host, 'RELOAD' FROM mysql.user WHERE Reload_priv = 'Y'
         UNION SELECT user, host, 'SHUTDOWN' FROM mysql.user WHERE Shutdown_priv = 'Y'
         UNION SELECT user, host, priv FROM mysql.global_grants WHERE priv IN (
           'BINLOG_ADMIN', 'CLONE_ADMIN', 'CONNECTION_ADMIN', 'GROUP_REPLICATION_ADMIN',
@@ -32,10 +33,17 @@ final class ReservedPrivileges {
       GROUP BY user, host ORDER BY user, host
       """;
 
+  private static final String FLUSH_PRIVILEGES =
+      "FLUSH_OPTIMIZER_COSTS, FLUSH_PRIVILEGES, FLUSH_STATUS, FLUSH_TABLES, FLUSH_USER_RESOURCES";
+
   /** The reserved privileges of one account or role, as SQL text. */
   record Grant(String account, String privileges, boolean isCurrentUser) {
-    String toRevokeStatement() {
-      return "REVOKE " + privileges + " ON *.* FROM " + account;
+    /** The account keeps the harmless parts of RELOAD. */
+    List<String> toRevokeStatements() {
+      String revoke = "REVOKE " + privileges + " ON *.* FROM " + account;
+      return privileges.contains("RELOAD")
+          ? List.of("GRANT " + FLUSH_PRIVILEGES + " ON *.* TO " + account, revoke)
+          : List.of(revoke);
     }
   }
 

@@ -71,9 +71,7 @@ record VariableCheck(
     targetValues.put("event_scheduler", nodeConfig.runsScheduledEvents() ? "ON" : "OFF");
     Set<String> optionNames = listOptionNames();
     Map<String, String> sourceValues = readVariables(source);
-    if ("OFF".equals(targetValues.get("performance_schema"))) {
-      sourceValues.keySet().removeIf(name -> name.startsWith("performance_schema_"));
-    }
+    sourceValues.keySet().removeIf(name -> name.startsWith("performance_schema_"));
     sourceValues.forEach(
         (name, value) -> {
           if (!value.equals(targetValues.get(name)) && !NOT_SETTINGS.matcher(name).matches()) {
@@ -109,6 +107,7 @@ record VariableCheck(
         || ACCOUNT_VARIABLES.contains(name)
         || HANDSHAKE_VARIABLES.contains(name)
         || (name.equals("max_user_connections") && sourceValue.equals("0"))
+        || (name.equals("sql_mode") && sourceValue.equals(targetValue + ",NO_ENGINE_SUBSTITUTION"))
         || (LIMITS.contains(name) && Long.parseLong(targetValue) >= Long.parseLong(sourceValue));
   }
 

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Predicate;
 
 /**
  * Publishes the {@code visible} watermark of one MySQL process, in any role. It voids the watermark
@@ -42,6 +43,7 @@ public final class VisibilityTracker extends ReplicationTask {
   private final ExecutedGtidReader gtidReader;
   private final ReplicationPacer pacer;
   private final Duration primaryInterval;
+  private final Predicate<GtidSet> errantGtidHandler;
   private final Object publicationLock = new Object();
 
   /** The first committed transactions that are not known to be visible, at most one batch. */
@@ -54,10 +56,12 @@ public final class VisibilityTracker extends ReplicationTask {
       CommittedLog log,
       Watermarks watermarks,
       Duration primaryInterval,
+      Predicate<GtidSet> errantGtidHandler,
       Runnable failureListener)
       throws SQLException {
     super("visibility-tracker", failureListener);
     this.log = log;
+    this.errantGtidHandler = errantGtidHandler;
     this.primaryInterval = primaryInterval;
     this.watermarks = watermarks;
     gtidReader = new ExecutedGtidReader(openConnection(endpoint));
@@ -70,16 +74,19 @@ public final class VisibilityTracker extends ReplicationTask {
    * first publication of {@code visible} follows asynchronously.
    *
    * @param primaryInterval the minimum time between two queries while the server is the primary
+   * @param errantGtidHandler returns whether to continue although the log lacks these GTIDs
    */
   public static VisibilityTracker start(
       MysqlEndpoint endpoint,
       CommittedLog log,
       Watermarks watermarks,
       Duration primaryInterval,
+      Predicate<GtidSet> errantGtidHandler,
       Runnable failureListener)
       throws SQLException {
     VisibilityTracker tracker =
-        new VisibilityTracker(endpoint, log, watermarks, primaryInterval, failureListener);
+        new VisibilityTracker(
+            endpoint, log, watermarks, primaryInterval, errantGtidHandler, failureListener);
     tracker.startThread();
     return tracker;
   }
@@ -163,7 +170,7 @@ public final class VisibilityTracker extends ReplicationTask {
     while (true) {
       LogPrefix end = log.getEnd();
       GtidSet errant = executed.subtract(end.gtidSet());
-      if (errant.isEmpty()) {
+      if (errant.isEmpty() || errantGtidHandler.test(errant)) {
         return end;
       }
       if (!isRunning() || System.nanoTime() - deadlineNs >= 0) {

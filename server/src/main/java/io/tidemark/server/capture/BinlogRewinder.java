@@ -1,9 +1,5 @@
 package io.tidemark.server.capture;
 
-import io.tidemark.mysql.binlog.BinlogEvent;
-import io.tidemark.mysql.binlog.BinlogFormatException;
-import io.tidemark.mysql.binlog.EventStream;
-import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.StreamEventReader;
 import io.tidemark.mysql.control.DurableFiles;
@@ -14,18 +10,13 @@ import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,13 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BinlogRewinder {
   private static final Logger LOGGER = LoggerFactory.getLogger(BinlogRewinder.class);
-  private static final int BINLOG_MAGIC_BYTES = 4;
-  private static final Set<Integer> METADATA_EVENT_TYPES =
-      Set.of(EventType.FORMAT_DESCRIPTION, EventType.PREVIOUS_GTIDS, EventType.GTID);
-  private static final Pattern MAINTENANCE_STATEMENT =
-      Pattern.compile(
-          "\\s*+(?>/\\*(?!!).*?\\*/\\s*+)*+(REPAIR|ANALYZE)\\b",
-          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
   private BinlogRewinder() {}
 
@@ -62,51 +46,17 @@ public final class BinlogRewinder {
   /** Calls {@link #discardBinlog} if {@link #hasOnlyRefusedStatements} holds. */
   public static void discardRefusedStatements(Path dataDirectory) throws IOException {
     if (hasOnlyRefusedStatements(dataDirectory)) {
-      LOGGER.info("Discarding the GTIDs of REPAIR or ANALYZE statements that this replica refused");
+      LOGGER.info("Discarding the GTIDs of maintenance statements that ran on this replica");
       discardBinlog(dataDirectory);
     }
   }
 
   /**
-   * Returns whether a replica's last binlog file has transactions, and each is a {@code REPAIR} or
-   * an {@code ANALYZE}. A read-only server refuses these but still logs them under a GTID of its
-   * own. They change no row, and only that file has their GTIDs, so no clone is needed.
+   * Returns whether a replica's last binlog file has transactions, and only {@link
+   * MaintenanceStatements}. Only that file has their GTIDs, so no clone is needed.
    */
   public static boolean hasOnlyRefusedStatements(Path dataDirectory) {
-    try {
-      List<String> fileNames = Files.readAllLines(dataDirectory.resolve("binlog.index"));
-      return !fileNames.isEmpty()
-          && hasOnlyMaintenanceStatements(
-              dataDirectory.resolve(fileNames.get(fileNames.size() - 1)));
-    } catch (IOException | BinlogFormatException e) {
-      LOGGER.warn("Cannot read the binlog in {}: {}", dataDirectory, e.toString());
-      return false;
-    }
-  }
-
-  private static boolean hasOnlyMaintenanceStatements(Path binlogFile) throws IOException {
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(binlogFile));
-        EventStream events = new EventStream(input)) {
-      input.skipNBytes(BINLOG_MAGIC_BYTES);
-      boolean hasStatement = false;
-      while (events.readHeader()) {
-        if (METADATA_EVENT_TYPES.contains(events.getType())) {
-          events.finishEvent();
-        } else if (events.getType() == EventType.QUERY
-            && isMaintenanceStatement(events.readEvent())) {
-          hasStatement = true;
-        } else {
-          return false;
-        }
-      }
-      return hasStatement;
-    }
-  }
-
-  private static boolean isMaintenanceStatement(BinlogEvent event) {
-    return MAINTENANCE_STATEMENT
-        .matcher(QueryEvent.parse(event).getStatement(StandardCharsets.ISO_8859_1))
-        .lookingAt();
+    return !MaintenanceStatements.readGtids(dataDirectory).isEmpty();
   }
 
   /**
@@ -157,7 +107,8 @@ public final class BinlogRewinder {
   /** Returns whether {@code transaction} commits changes in InnoDB on every copy. */
   private static boolean hasInnodbCommit(LoggedTransaction transaction) {
     return switch (transaction.getKind()) {
-      case ROWS, XA_COMMIT -> true;
+      case ROWS -> !Objects.equals(transaction.getTables(), List.of());
+      case XA_COMMIT -> true;
       case XA_PREPARE, XA_ROLLBACK -> false;
       case DDL -> hasXid(transaction);
     };

@@ -26,6 +26,7 @@ import io.tidemark.server.apply.VisibilityTracker;
 import io.tidemark.server.apply.XaRestorer;
 import io.tidemark.server.capture.BinlogCapture;
 import io.tidemark.server.capture.BinlogRewinder;
+import io.tidemark.server.capture.ErrantGtidReconciler;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.flow.CommitThrottle;
@@ -77,6 +78,7 @@ public final class SupervisedMysql implements Database {
   private final XaRestorer xaRestorer;
   private final Counter quarantinedPromotions;
   private final ScheduledEvents scheduledEvents;
+  private final ErrantGtidReconciler reconciler;
   private final HealthCheck healthCheck;
   private final MysqlLauncher launcher;
   private final PeerClone peerClone;
@@ -121,6 +123,7 @@ public final class SupervisedMysql implements Database {
     launcher = new MysqlLauncher(directory, started -> process = started);
     peerClone = new PeerClone(node, storage, installation, launcher, directory, quarantineFile);
     binlogPurger = new BinlogPurger(endpoint, directory.getPath(), storage.maxBinlogBytes());
+    reconciler = new ErrantGtidReconciler(consensus, endpoint, directory.getPath());
     healthCheck = new HealthCheck(session, applier, directory, watermarks, timeout);
   }
 
@@ -331,7 +334,12 @@ public final class SupervisedMysql implements Database {
             "starting the visibility tracker",
             () ->
                 VisibilityTracker.start(
-                    getEndpoint(), log, watermarks, visibilityInterval, changeListener));
+                    getEndpoint(),
+                    log,
+                    watermarks,
+                    visibilityInterval,
+                    reconciler::tryReconcile,
+                    changeListener));
   }
 
   @Override

@@ -86,28 +86,6 @@ class BinlogRewinderIT extends ReplicationFixture {
   }
 
   @Test
-  void rewindsAStatementThatNumbersRowsFromTheLocalCounter() throws Exception {
-    write(
-        "USE shop",
-        "CREATE TABLE renumbered (id INT AUTO_INCREMENT PRIMARY KEY)",
-        "INSERT INTO renumbered VALUES (), ()",
-        "BEGIN",
-        "INSERT INTO renumbered VALUES (), (), ()",
-        "ROLLBACK");
-    String alterSql = "ALTER TABLE shop.renumbered MODIFY id INT, ADD wide_id SERIAL";
-    Future<?> alteration = startWrite(alterSql);
-    waitUntil(() -> alteration.isDone() || primary.getCapture().getFailure() != null);
-    Throwable failure = primary.getCapture().getFailure();
-    failOver();
-    assertCopiesEqual();
-    assertThat(failure).hasMessageContaining("AUTO_INCREMENT = n");
-
-    write(alterSql + ", AUTO_INCREMENT = 1");
-    write("ALTER TABLE shop.renumbered CHANGE wide_id new_id BIGINT AUTO_INCREMENT");
-    assertCopiesEqual();
-  }
-
-  @Test
   void doesNotRepeatAStatementWhoseGtidWasOnlyInTheBinlog() throws Exception {
     write(
         "DROP TABLE IF EXISTS shop.recreated",

@@ -159,6 +159,7 @@ final class ReplicatedServer implements AutoCloseable {
             log.getCommitted(),
             watermarks,
             RoleSettings.DEFAULTS.visibilityInterval(),
+            errantGtids -> false,
             () -> {});
   }
 

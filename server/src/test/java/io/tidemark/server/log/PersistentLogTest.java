@@ -10,10 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.DivergenceRisk;
+import io.tidemark.mysql.binlog.TransactionAttributes;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.store.StoredEntry;
 import io.tidemark.server.log.store.TestFiles;
 import java.io.IOException;
@@ -187,6 +190,45 @@ class PersistentLogTest {
   }
 
   @Test
+  void keepsTheAttributesOfAPrepareInCheckpoints() throws IOException {
+    TransactionAttributes attributes =
+        new TransactionAttributes(
+            List.of(new TableName("shop", "größe")),
+            "Asia/Tokyo",
+            DivergenceRisk.UNLOGGED_STATE,
+            false);
+    log.appendTransaction(
+        addAttributes(createTransaction(1, 500, TransactionKind.XA_PREPARE, XID), attributes));
+    appendSegments(12);
+    log.runMaintenance(Long.MAX_VALUE);
+    long commitPosition = getNextNumber();
+    log.appendTransaction(createTransaction(commitPosition, 10, TransactionKind.XA_COMMIT, XID));
+    reopenLog();
+
+    LoggedTransaction commit = readTransaction(commitPosition);
+    assertThat(commit.getTables()).isEqualTo(attributes.tables());
+    assertThat(requireNonNull(commit.getPreparedTransaction()).getInfo().attributes())
+        .isEqualTo(attributes);
+  }
+
+  @Test
+  void correctionIsPendingUntilItsEntryOrANewTerm() throws IOException {
+    TransactionAttributes attributes = new TransactionAttributes(null, null, null, true);
+    log.appendTransaction(addAttributes(createTransaction(1, 10), attributes));
+    log.appendInChunks(addAttributes(createTransaction(2, 900), attributes), 400);
+    appendSegments(2);
+    assertThat(readTransaction(2).pollCorrection()).isNull();
+
+    log.appendPayload(EntryCodec.encodeCorrection(readTransaction(2).getGtid(), new byte[] {7}));
+    assertThat(readTransaction(1).pollCorrection()).isNull();
+    log.startTerm();
+    reopenLog();
+
+    assertThat(readTransaction(1).pollCorrection()).isEmpty();
+    assertThat(readTransaction(2).pollCorrection()).containsExactly(7);
+  }
+
+  @Test
   void keepsNewestEntriesWhenOldSegmentIsCorrupt() throws IOException {
     appendSegments(6);
     log.runMaintenance(0);
@@ -256,6 +298,12 @@ class PersistentLogTest {
       }
       log.storeEntries();
     }
+  }
+
+  private static BinlogTransaction addAttributes(
+      BinlogTransaction transaction, TransactionAttributes attributes) {
+    return new BinlogTransaction(
+        transaction.info().withAttributes(attributes), transaction.bytes());
   }
 
   private void reopenLog() throws IOException {
