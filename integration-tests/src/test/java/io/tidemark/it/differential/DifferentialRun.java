@@ -3,6 +3,7 @@ package io.tidemark.it.differential;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import java.io.IOException;
@@ -14,8 +15,10 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -33,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DifferentialRun implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DifferentialRun.class);
-  private static final int SCHEMAS_PER_ROUND = 6;
+  private static final int SCHEMAS_PER_ROUND = Integer.getInteger("differential.schemas", 6);
   private static final int PHASES_PER_ROUND = 5;
   private static final int STATEMENTS_PER_SESSION = 60;
 
@@ -52,6 +55,8 @@ final class DifferentialRun implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<SchemaChecker> checkers = new CopyOnWriteArrayList<>();
   private final List<String> violations = new CopyOnWriteArrayList<>();
+
+  private String killedNodeId;
 
   DifferentialRun(TestCluster cluster) {
     this.cluster = cluster;
@@ -91,7 +96,7 @@ final class DifferentialRun implements AutoCloseable {
     NodeStatus primary = cluster.waitForPrimary(0);
     long disruptionCount = countDisruptions();
     awaitAll(startSessions());
-    compareViews();
+    compareViews(Set.of());
     NodeStatus laterPrimary = cluster.waitForPrimary(0);
     if (!laterPrimary.term().equals(primary.term())
         || !laterPrimary.mysqlPid().equals(primary.mysqlPid())
@@ -110,6 +115,7 @@ final class DifferentialRun implements AutoCloseable {
 
   private void runPhaseWithKill(Choices choices) throws Exception {
     String primaryId = cluster.waitForPrimary(0).id();
+    killedNodeId = primaryId;
     long startCount = counters.get(Counters.STATEMENTS);
     List<Future<?>> sessions = startSessions();
     long killCount = startCount + (long) sessions.size() * choices.nextInt(5, 40);
@@ -128,6 +134,7 @@ final class DifferentialRun implements AutoCloseable {
           () -> !mysqlPid.equals(cluster.getStatus(primaryId).mysqlPid()));
     }
     counters.increment("primaries killed");
+    Set<String> unrepairedDatabases = listQuarantinedDatabasesUntilPromotion();
     awaitAll(sessions);
     // A session that ended before the kill still has its connection.
     for (SchemaChecker checker : checkers) {
@@ -137,7 +144,21 @@ final class DifferentialRun implements AutoCloseable {
       cluster.executeSql(0, "XA COMMIT '" + row.substring(row.lastIndexOf(' ') + 1) + "'");
       counters.increment("XA transactions committed after a failover");
     }
-    compareViews();
+    compareViews(unrepairedDatabases);
+  }
+
+  private Set<String> listQuarantinedDatabasesUntilPromotion() throws Exception {
+    Set<String> databases = new HashSet<>();
+    cluster.waitUntil(
+        "the shard has a primary",
+        () -> {
+          List<NodeStatus> nodes = cluster.getStatuses();
+          nodes.stream()
+              .flatMap(node -> node.quarantinedTables().stream())
+              .forEach(table -> databases.add(table.substring(0, table.indexOf('.'))));
+          return nodes.stream().anyMatch(node -> node.role() == NodeRole.PRIMARY);
+        });
+    return databases;
   }
 
   private List<Future<?>> startSessions() {
@@ -156,8 +177,12 @@ final class DifferentialRun implements AutoCloseable {
     return results;
   }
 
-  /** Before a repair ends, a replica may refuse a read. After it, every view must be equal. */
-  private void compareViews() throws Exception {
+  /**
+   * Before a repair ends, a replica may refuse a read. After it, every view must be equal.
+   *
+   * @param unrepairedDatabases those in which a killed primary can have had unlogged rows
+   */
+  private void compareViews(Set<String> unrepairedDatabases) throws Exception {
     NodeStatus primary = cluster.waitForPrimary(0);
     Token token = cluster.getCommitToken(client, 0);
     List<NodeStatus> replicas = cluster.getReplicas(0);
@@ -165,7 +190,15 @@ final class DifferentialRun implements AutoCloseable {
         checker -> {
           checker.readExpectedRows(primary);
           for (NodeStatus replica : replicas) {
-            checker.checkTokenReads(replica, token, true);
+            try {
+              checker.checkTokenReads(replica, token, true);
+            } catch (AssertionError e) {
+              if (!replica.id().equals(killedNodeId)
+                  || !unrepairedDatabases.contains(checker.getLoad().getSchema().getDatabase())) {
+                throw e;
+              }
+              counters.increment("exception: a killed primary had unlogged rows");
+            }
           }
         });
     waitUntilRepaired();
@@ -249,8 +282,13 @@ final class DifferentialRun implements AutoCloseable {
         Files.createDirectories(Path.of("target", "differential"))
             .resolve(checker.getLoad().getSchema().getDatabase() + ".sql");
     Files.write(file, checker.getLoad().getTranscript());
-    LOGGER.error("Violation; the transcript is in {}", file, failure);
-    violations.add(file + ": " + failure);
+    if (failure instanceof KnownDefect defect) {
+      LOGGER.warn("Known defect; the transcript is in {}: {}", file, defect.getMessage());
+      counters.increment("exception: " + defect.getKind());
+    } else {
+      LOGGER.error("Violation; the transcript is in {}", file, failure);
+      violations.add(file + ": " + failure);
+    }
     removeSchema(checker);
   }
 

@@ -17,6 +17,10 @@ import java.util.function.Predicate;
  * unknown, until a later event or a read gives them again. Not thread-safe.
  */
 final class EventMirror {
+  static final Set<String> STORED_COLUMNS = Set.of("g1", "g2");
+  private static final Set<String> VIRTUAL_COLUMNS =
+      Set.of("virtual1", "virtual2", "indexed_value");
+
   private final Map<Key, Map<String, Object>> rowsByKey = new HashMap<>();
   private final List<Map<String, Object>> keylessRows = new ArrayList<>();
   private final Set<Key> seenKeys = new HashSet<>();
@@ -33,10 +37,23 @@ final class EventMirror {
     return values;
   }
 
+  /**
+   * Returns whether MySQL computed a virtual column before it turned the NULL in {@code v} into 0.
+   */
+  static boolean hasNullVirtualValue(Row row) {
+    return toKnownValues(row).size() < toValues(row).size();
+  }
+
+  private static Map<String, Object> toKnownValues(Row row) {
+    Map<String, Object> values = toValues(row);
+    VIRTUAL_COLUMNS.forEach(name -> values.remove(name, null));
+    return values;
+  }
+
   void applyEvent(ChangeEvent event) {
     switch (event.operation()) {
       case TRUNCATE -> removeRows(row -> true);
-      case DDL -> removeRows(row -> event.ddl().startsWith("DROP TABLE"));
+      case DDL -> applyDdl(event.ddl());
       case CASCADE -> applyCascade(event.before(), event.after());
       default -> applyRowChange(event);
     }
@@ -46,7 +63,7 @@ final class EventMirror {
   void putRow(Key key, Row row) {
     seenKeys.add(key);
     unknownKeys.remove(key);
-    rowsByKey.compute(key, (unused, previous) -> row == null ? null : toValues(row));
+    rowsByKey.compute(key, (unused, previous) -> row == null ? null : toKnownValues(row));
   }
 
   /** Returns every key that the table has had. */
@@ -75,16 +92,45 @@ final class EventMirror {
     return rows;
   }
 
+  /** Takes only the generated values that a rebuild has computed again from {@code snapshot}. */
+  void reloadGeneratedValues(EventMirror snapshot) {
+    List<Map<String, Object>> unmatchedRows = snapshot.getRows();
+    List<Map<String, Object>> incompleteRows = getRows();
+    incompleteRows.removeIf(unmatchedRows::remove);
+    for (Map<String, Object> row : incompleteRows) {
+      unmatchedRows.stream().filter(full -> isPartOf(row, full)).findFirst().ifPresent(row::putAll);
+      unmatchedRows.remove(row);
+    }
+  }
+
+  /** A rebuild computes stored columns under the settings of its own session, without events. */
+  private void applyDdl(String sql) {
+    removeRows(row -> sql.startsWith("DROP TABLE"));
+    if (sql.startsWith("ALTER TABLE") || sql.startsWith("OPTIMIZE TABLE")) {
+      getRows().forEach(row -> row.keySet().removeAll(STORED_COLUMNS));
+    }
+  }
+
+  private static boolean isPartOf(Map<String, Object> row, Map<String, Object> fullRow) {
+    return fullRow.entrySet().containsAll(row.entrySet());
+  }
+
   private void applyRowChange(ChangeEvent event) {
     if (event.key() != null) {
       putRow(event.key(), event.after());
       return;
     }
     if (event.before() != null) {
-      keylessRows.remove(toValues(event.before()));
+      Map<String, Object> before = toKnownValues(event.before());
+      if (!keylessRows.remove(before)) {
+        keylessRows.stream()
+            .filter(row -> isPartOf(row, before))
+            .findFirst()
+            .ifPresent(keylessRows::remove);
+      }
     }
     if (event.after() != null) {
-      keylessRows.add(toValues(event.after()));
+      keylessRows.add(toKnownValues(event.after()));
     }
   }
 

@@ -17,12 +17,18 @@ final class RandomSchema {
       List.of(
           "INT AS (v * 2) VIRTUAL",
           "INT AS (v * 2) STORED",
+          "VARCHAR(60) AS (CONCAT(s, v)) STORED",
           "DATE AS (DATE(ts)) STORED",
           "INT AS (HOUR(ts)) STORED",
           "INT AS (WEEK(ts)) STORED",
           "DECIMAL(20, 10) AS (v / 7) STORED",
-          "VARCHAR(40) AS (MONTHNAME(ts)) STORED",
-          "VARCHAR(60) AS (CONCAT(s, v)) STORED");
+          "VARCHAR(40) AS (MONTHNAME(ts)) STORED");
+
+  /**
+   * The leading generated columns depend on no setting. Only they are used beside duplicate rows,
+   * whose differing stored values an applier cannot reproduce: see docs/mysql-defects.md.
+   */
+  private static final int INDEPENDENT_COLUMN_COUNT = 3;
 
   /** How the rows of a table are identified. */
   enum KeyKind {
@@ -36,6 +42,10 @@ final class RandomSchema {
 
     KeyKind(String definition) {
       this.definition = definition;
+    }
+
+    boolean isUnique() {
+      return this != NON_UNIQUE && this != NONE;
     }
 
     boolean isReferenceable() {
@@ -116,7 +126,12 @@ final class RandomSchema {
     parts.add("s " + choices.selectOne("VARCHAR(20)", "TEXT", "CHAR(20) CHARACTER SET latin1"));
     parts.add("ts TIMESTAMP NULL");
     for (int index = choices.nextInt(-1, 2); index > 0; index--) {
-      parts.add("g" + index + " " + choices.selectOne(GENERATED_COLUMNS));
+      String definition =
+          choices.selectOne(
+              table.keyKind.isUnique()
+                  ? GENERATED_COLUMNS
+                  : GENERATED_COLUMNS.subList(0, INDEPENDENT_COLUMN_COUNT));
+      parts.add((definition.endsWith("VIRTUAL") ? "virtual" : "g") + index + " " + definition);
     }
     if (table.keyKind != KeyKind.NONE) {
       parts.add(table.keyKind.definition);

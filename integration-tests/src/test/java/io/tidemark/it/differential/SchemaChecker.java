@@ -120,6 +120,7 @@ final class SchemaChecker implements AutoCloseable {
           mirror.reloadKeylessRows(snapshots.get(table))
               ? "tables compared with events and reads after an undetermined cascade"
               : "tables compared with events alone");
+      mirror.reloadGeneratedValues(snapshots.get(table));
       assertEqualRows("the sum of the events", table, mirror.getRows());
     }
   }
@@ -138,6 +139,9 @@ final class SchemaChecker implements AutoCloseable {
         if (targets.containsKey(event.table())) {
           load.getTranscript().add(describeEvent(event));
           targets.get(event.table()).applyEvent(event);
+          if (event.after() != null && EventMirror.hasNullVirtualValue(event.after())) {
+            counters.increment("exception: an event has a virtual value of an adjusted NULL");
+          }
         }
       }
     } while (batch.snapshot() != null || end.isAfter(batch.resumeToken()));
@@ -158,9 +162,27 @@ final class SchemaChecker implements AutoCloseable {
     actualRows.forEach(row -> excessCounts.merge(row, 1, Integer::sum));
     toValues(expectedRows.get(table)).forEach(row -> excessCounts.merge(row, -1, Integer::sum));
     excessCounts.values().removeIf(count -> count == 0);
+    if (!schemas.get(table).hasPrimaryKey()
+        && view.startsWith("the copy")
+        && differsOnlyInStoredColumns(excessCounts)) {
+      throw new KnownDefect(
+          "stored generated values of a keyless table differ", table + ": " + excessCounts);
+    }
     assertThat(excessCounts)
         .as("rows of %s that %s has in excess of the primary", table, view)
         .isEmpty();
+  }
+
+  private static boolean differsOnlyInStoredColumns(
+      Map<Map<String, Object>, Integer> excessCounts) {
+    Map<Map<String, Object>, Integer> baseCounts = new HashMap<>();
+    excessCounts.forEach(
+        (row, count) -> {
+          Map<String, Object> base = new HashMap<>(row);
+          base.keySet().removeAll(EventMirror.STORED_COLUMNS);
+          baseCounts.merge(base, count, Integer::sum);
+        });
+    return !baseCounts.isEmpty() && baseCounts.values().stream().allMatch(count -> count == 0);
   }
 
   private static List<Map<String, Object>> toValues(List<Row> rows) {

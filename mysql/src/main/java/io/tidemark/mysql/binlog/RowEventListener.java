@@ -1,5 +1,7 @@
 package io.tidemark.mysql.binlog;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Receives the table map and rows events of a transaction that has no DDL, while it is scanned.
  * Called only on the scanning thread.
@@ -11,8 +13,9 @@ public interface RowEventListener {
   /**
    * Handles one event, whose checksum is not verified yet.
    *
-   * @param begin the transaction's BEGIN or XA START, of which only the variables are still valid
+   * @param begin the transaction's BEGIN or XA START, of which only the variables are still valid.
+   *     MySQL omits it after a transaction that ended with a savepoint under LOCK TABLES
    * @param prefix the start of the event, valid during the call
    */
-  void handleEvent(QueryEvent begin, BinlogEvent prefix);
+  void handleEvent(@Nullable QueryEvent begin, BinlogEvent prefix);
 }

@@ -109,7 +109,7 @@ public final class TransactionScanner {
     }
     boolean isRowEvent =
         event.getType() == EventType.TABLE_MAP || EventType.isRows(event.getType());
-    if (isRowEvent && begin != null && kind != TransactionKind.DDL) {
+    if (isRowEvent && kind != TransactionKind.DDL) {
       listener.handleEvent(begin, event);
     }
   }
@@ -121,10 +121,11 @@ public final class TransactionScanner {
         begin = query;
         xid = query.getControlArgument();
       }
-      case SAVEPOINT, XA_END -> {}
+      case SAVEPOINT -> {}
+      case XA_END -> xid = query.getControlArgument();
       case COMMIT -> {
-        // InnoDB changes end with an XID event instead.
-        checkSupported(!hasRows, NON_TRANSACTIONAL);
+        // InnoDB changes end with an XID event instead, unless MySQL has omitted their BEGIN.
+        checkSupported(!hasRows || begin == null, NON_TRANSACTIONAL);
         isComplete = true;
       }
       case ROLLBACK, ROLLBACK_TO -> throw createUnsupportedError(NON_TRANSACTIONAL);

@@ -38,6 +38,11 @@ public record TableDefinition(
     sessionDependentColumns = List.copyOf(sessionDependentColumns);
   }
 
+  /** Returns whether a rebuild, which computes generated columns again, can change its rows. */
+  public boolean canChangeInRebuild() {
+    return !unindexedStoredColumns.isEmpty() || !sessionDependentColumns.isEmpty();
+  }
+
   /** A later release may append fields, which {@link #fromByteArray} ignores. */
   byte[] toByteArray() {
     RowWriter writer = new RowWriter();

@@ -40,7 +40,9 @@ public final class DefinitionQueries {
       String checksums =
           names.stream()
               .skip(2)
-              .map(column -> "IFNULL(CRC32(REPLACE(`" + column + "`, '`', '')), '')")
+              .map(
+                  column ->
+                      "IFNULL(CRC32(REPLACE(REPLACE(`" + column + "`, '`', ''), '\"', '')), '')")
               .collect(Collectors.joining(", "));
       return "SELECT %s, %s, COUNT(*), SUM(CRC32(CONCAT_WS(',', %s))) FROM information_schema.%s WHERE %s GROUP BY 1, 2"
           .formatted(

@@ -31,11 +31,7 @@ public final class DdlStatement {
         Set.of("GRANT", "REVOKE", "SET").contains(verb)
             || Set.of("USER", "ROLE").contains(objectType);
     tables = new ArrayList<>(StatementDecoder.findTables(query, catalog));
-    if (verb.equals("OPTIMIZE")) {
-      do {
-        tables.add(catalog.normalizeName(tokens.readQualifiedName(query.getDatabase())));
-      } while (tokens.acceptKeyword(","));
-    }
+
     boolean hasComma = false;
     while (!tables.isEmpty() && !tokens.isAtEnd()) {
       String keyword = tokens.readKeyword();

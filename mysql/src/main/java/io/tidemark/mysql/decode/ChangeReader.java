@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -188,7 +189,11 @@ public final class ChangeReader implements AutoCloseable {
       case EventType.XID, EventType.XA_PREPARE -> reportMissingRows();
       case EventType.QUERY -> {
         if (!QueryEvent.isBegin(event)) {
-          StatementDecoder.decodeChanges(QueryEvent.parse(event), catalog, pendingChanges);
+          QueryEvent query = QueryEvent.parse(event);
+          StatementDecoder.decodeChanges(query, catalog, pendingChanges);
+          if (query.getControl() == QueryEvent.Control.COMMIT) {
+            reportMissingRows();
+          }
         }
       }
       case EventType.GTID,
@@ -221,7 +226,9 @@ public final class ChangeReader implements AutoCloseable {
     }
     for (TableName table : statements.endTransaction()) {
       addUndeterminedChanges(
-          table.equals(TransactionAnalysis.UNKNOWN_TABLE) ? UNKNOWN_TABLES : List.of(table));
+          table.equals(TransactionAnalysis.UNKNOWN_TABLE)
+              ? Objects.requireNonNullElse(fallbackTables, UNKNOWN_TABLES)
+              : List.of(table));
     }
   }
 

@@ -45,9 +45,17 @@ public final class StatementDecoder {
     }
     SqlTokenizer tokens = event.createTokenizer();
     boolean isTruncate = tokens.peekKeyword().equals("TRUNCATE");
+    boolean isOptimize = tokens.peekKeyword().equals("OPTIMIZE");
     StatementDecoder decoder = new StatementDecoder(tokens, event.getDatabase(), catalog);
     List<TableName> tables = decoder.parseTargets();
     String sql = decoder.isRecognized ? tokens.getSql() : UNRECOGNIZED_STATEMENT;
+    if (isOptimize) {
+      tables.stream()
+          .filter(table -> catalog.getTableDefinition(table).canChangeInRebuild())
+          .map(table -> new TableSchema(table, List.of(), List.of()))
+          .forEach(schema -> changes.add(RowsEventReader.createUndeterminedCascade(schema)));
+      return;
+    }
     tables.stream()
         .map(
             table ->
@@ -90,7 +98,13 @@ public final class StatementDecoder {
         tokens.acceptKeyword("TABLE");
         addTarget(readQualifiedName());
       }
-      case "GRANT", "REVOKE", "SET", "FLUSH", "ANALYZE", "OPTIMIZE", "REPAIR" -> {}
+      case "OPTIMIZE" -> {
+        tokens.skipToken(); // TABLE or TABLES.
+        do {
+          addTarget(readQualifiedName());
+        } while (tokens.acceptKeyword(","));
+      }
+      case "GRANT", "REVOKE", "SET", "FLUSH", "ANALYZE", "REPAIR" -> {}
       case "INSERT", "UPDATE", "DELETE", "REPLACE" ->
           throw new IllegalArgumentException(
               "statement type '" + verb + "' is not supported; binlog_format must be ROW");

@@ -1,13 +1,11 @@
 package io.tidemark.mysql.protocol;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
-import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.GtidEvent;
 import io.tidemark.mysql.binlog.rewrite.EventSink;
 import io.tidemark.mysql.gtid.GtidSet;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 
 /**
  * Acts as the replication source of an unmodified MySQL replica on one accepted connection. Not
@@ -21,9 +19,6 @@ public final class SourceSession implements AutoCloseable {
   public static final int SERVER_ID = 0xFFFF_FFFE;
 
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
-
-  /** The zeros before the statement of a query event without a database or status variables. */
-  private static final int QUERY_PREFIX_BYTES = 14;
 
   private final Socket socket;
   private final PacketWriter packets;
@@ -92,8 +87,8 @@ public final class SourceSession implements AutoCloseable {
   /** Sends a transaction without changes. */
   public void sendEmptyTransaction(long position, BinlogEvent gtidEvent) throws IOException {
     beginTransaction(position, gtidEvent, SERVER_ID, /* isBarrier= */ false);
-    sendQuery(gtidEvent.copyHeader(), "BEGIN");
-    sendQuery(gtidEvent.copyHeader(), "COMMIT");
+    writer.writeQuery(gtidEvent.copyHeader(), "BEGIN");
+    writer.writeQuery(gtidEvent.copyHeader(), "COMMIT");
   }
 
   /** Prevents an idle replica from reconnecting, and detects a closed connection. */
@@ -112,11 +107,5 @@ public final class SourceSession implements AutoCloseable {
   @Override
   public void close() throws IOException {
     socket.close();
-  }
-
-  private void sendQuery(byte[] header, String statement) throws IOException {
-    header[BinlogEvent.TYPE_OFFSET] = EventType.QUERY;
-    writer.writeEvent(
-        header, ("\0".repeat(QUERY_PREFIX_BYTES) + statement).getBytes(StandardCharsets.US_ASCII));
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.protocol.ExecutedGtidReader;
 import io.tidemark.mysql.protocol.SourceSession;
+import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -52,6 +53,23 @@ final class ApplierControl {
         ResultSet result = statement.executeQuery("SELECT @@global." + name)) {
       result.next();
       return result.getString(1);
+    }
+  }
+
+  /** Returns the row count after all received transactions, or {@code limit} if that is less. */
+  long countRows(TableName table, int limit) throws IOException, SQLException {
+    awaitApplied();
+    String sql = "SELECT COUNT(*) FROM (SELECT 1 FROM " + table.toSql() + " LIMIT " + limit + ") t";
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      ResultSet result = statement.executeQuery(sql);
+      result.next();
+      return result.getLong(1);
+    } catch (SQLException e) {
+      if (connection.isClosed()) {
+        throw e;
+      }
+      return limit; // The applier reports a table that is missing or unreadable.
     }
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.protocol.SourceSession;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.change.QuarantineCauseFinder;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LoggedTransaction;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the transactions of one feed session, in their rewritten form. Not thread-safe. */
@@ -38,6 +40,7 @@ final class TransactionSender {
   private final ScheduledEventMarker eventMarker;
   private final QuarantineCauseFinder causeFinder;
   private final TransactionRewriter rewriter = new TransactionRewriter();
+  private final KeylessTableSizes tableSizes;
   private final String defaultTimeZone;
 
   /** The caller owns {@code connection}, which is to the replica at {@code endpoint}. */
@@ -53,6 +56,7 @@ final class TransactionSender {
     applier = new ApplierControl(session, connection);
     eventMarker = new ScheduledEventMarker(endpoint, applier);
     causeFinder = new QuarantineCauseFinder(log);
+    tableSizes = new KeylessTableSizes(applier);
     defaultTimeZone = applier.readGlobalVariable("time_zone");
   }
 
@@ -94,6 +98,10 @@ final class TransactionSender {
 
   private void sendContent(Plan plan, LoggedTransaction content) throws IOException, SQLException {
     LoggedTransaction transaction = plan.transaction;
+    if (transaction.getKind() == TransactionKind.DDL) {
+      tableSizes.clearCounts();
+    }
+    Set<TableName> smallTables = tableSizes.selectSmallTables(plan.analysis.keylessInsertCounts());
     applier.setIdempotent(
         plan.analysis.needsIdempotent() || !plan.mode.quarantinedTables().isEmpty());
     int serverId =
@@ -109,7 +117,8 @@ final class TransactionSender {
         new RewriteOptions(
             Objects.requireNonNullElse(content.getInfo().attributes().timeZone(), defaultTimeZone),
             plan.mode.quarantinedTables(),
-            plan.mode.omittedTables());
+            plan.mode.omittedTables(),
+            smallTables);
     byte[] correction = Objects.requireNonNull(content.pollCorrection(), "correction");
     rewriter.rewriteTransaction(
         () -> CorrectedEventReader.wrap(content.openEvents(), correction),

@@ -62,7 +62,10 @@ public final class XaTranslator {
         if (quarantinedTables != null) {
           RewriteOptions options =
               new RewriteOptions(
-                  transaction.getInfo().attributes().timeZone(), quarantinedTables, Set.of());
+                  transaction.getInfo().attributes().timeZone(),
+                  quarantinedTables,
+                  Set.of(),
+                  Set.of());
           PreparedXaTransactions.prepareTransaction(
               connection, xid, transaction::openEvents, transaction.getCatalog(), options);
         }

@@ -20,6 +20,7 @@ import io.tidemark.mysql.protocol.BinlogOffset;
 import io.tidemark.mysql.protocol.DumpClient;
 import io.tidemark.mysql.protocol.SourceSession;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.log.CommittedLog;
@@ -31,7 +32,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -67,6 +70,7 @@ public final class BinlogCapture extends ReplicationTask {
       new ChunkBuffer(LogWriter.TARGET_ENTRY_BYTES, this::proposeChunk);
 
   private final List<CapturedTransaction> batch = new ArrayList<>();
+  private final Map<Long, TableName> recentTablesById = new HashMap<>();
   private int batchBytes;
   private BinlogOffset batchEnd;
   private Catalog loggedCatalog;
@@ -148,7 +152,7 @@ public final class BinlogCapture extends ReplicationTask {
         proposeBatch();
         refreshCatalogWhileIdle();
       }
-      CapturedTransaction captured = new CapturedTransaction();
+      CapturedTransaction captured = new CapturedTransaction(recentTablesById);
       TransactionInfo info = dump.readTransaction(buffer, captured);
       if (info != null) {
         addTransaction(captured, new BinlogTransaction(info, buffer.takeRemainder()));

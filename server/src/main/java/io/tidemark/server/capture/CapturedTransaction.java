@@ -8,6 +8,8 @@ import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.PackedInteger;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.RowEventListener;
+import io.tidemark.mysql.binlog.row.RowCursor;
+import io.tidemark.mysql.binlog.row.TableMap;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.mysql.ddl.DdlStatement;
@@ -22,29 +24,48 @@ import org.jspecify.annotations.Nullable;
 /** What the capture learns about one transaction before it logs it. Not thread-safe. */
 final class CapturedTransaction implements RowEventListener {
   private static final long TABLE_ID_MASK = (1L << 48) - 1;
+  private static final int MAX_RECENT_TABLE_COUNT = 16_384;
 
   private final Map<Long, TableName> tablesById = new LinkedHashMap<>(4);
   private boolean hasUnknownTables;
+  private final Map<Long, TableName> recentTablesById;
+  private boolean hasUnmappedRows;
+  private boolean hasUnresolvedId;
+  private boolean isStatementEnded;
   private @Nullable QueryEvent begin;
   private @Nullable BinlogTransaction transaction;
   private @Nullable DdlStatement statement;
 
+  /** Reads and extends {@code recentTablesById}, which earlier transactions have mapped. */
+  CapturedTransaction(Map<Long, TableName> recentTablesById) {
+    this.recentTablesById = recentTablesById;
+  }
+
   @Override
-  public void handleEvent(QueryEvent beginEvent, BinlogEvent prefix) {
+  public void handleEvent(@Nullable QueryEvent beginEvent, BinlogEvent prefix) {
     begin = beginEvent;
     ByteBuffer body = prefix.getBody();
     long tableId = body.getLong() & TABLE_ID_MASK;
+    boolean isTableMap = prefix.getType() == EventType.TABLE_MAP;
+    isStatementEnded =
+        !isTableMap && (body.get(TableMap.ID_BYTES) & RowCursor.STATEMENT_END_FLAG) != 0;
     if (tablesById.containsKey(tableId)) {
       return;
     }
-    if (prefix.getType() == EventType.TABLE_MAP) {
-      TableName table = new TableName(readName(body), readName(body));
-      tablesById.put(tableId, table);
-      // A repair writes system tables, and has events for the tables that their rows name.
-      hasUnknownTables |= SystemDatabases.contains(table.database());
-    } else {
-      hasUnknownTables = true;
+    TableName table =
+        isTableMap ? new TableName(readName(body), readName(body)) : recentTablesById.get(tableId);
+    hasUnmappedRows |= !isTableMap;
+    if (table == null) {
+      hasUnresolvedId = true;
+      return;
     }
+    tablesById.put(tableId, table);
+    if (recentTablesById.size() >= MAX_RECENT_TABLE_COUNT) {
+      recentTablesById.clear();
+    }
+    recentTablesById.put(tableId, table);
+    // A repair writes system tables, and has events for the tables that their rows name.
+    hasUnknownTables |= SystemDatabases.contains(table.database());
   }
 
   /** Sets the scanned transaction, whose bytes are only the last chunk of a large one. */
@@ -68,7 +89,12 @@ final class CapturedTransaction implements RowEventListener {
 
   /** Returns whether it can change a table beyond {@link #getTables()} and their cascades. */
   boolean hasUnknownTables() {
-    return hasUnknownTables;
+    return hasUnknownTables || hasUnnamedTables();
+  }
+
+  /** Returns whether it has, or can have lost, rows of a table that no table map has named. */
+  boolean hasUnnamedTables() {
+    return hasUnresolvedId || (hasUnmappedRows && !isStatementEnded);
   }
 
   /** Returns whether appliers need the writer's time zone for its rows, and the events lack it. */

@@ -86,17 +86,20 @@ final class TransactionAnnotator {
   }
 
   private TransactionAttributes describeRows(
-      CapturedTransaction captured, Catalog catalog, @Nullable Map<Long, String> timeZones) {
+      CapturedTransaction captured, Catalog catalog, @Nullable Map<Long, String> timeZones)
+      throws SQLException {
     boolean isUncertain = catalogTracker.isStaleFor(captured.getTables());
     String timeZone = null;
     if (captured.lacksTimeZone(catalog)) {
       isUncertain |= timeZones == null;
       timeZone = timeZones == null ? null : timeZones.get(captured.getConnectionId());
     }
+    Collection<TableName> tables = captured.hasUnknownTables() ? null : captured.getTables();
+    if (captured.hasUnnamedTables()) {
+      tables = inspector.listOpenTables();
+    }
     return new TransactionAttributes(
-        captured.hasUnknownTables()
-            ? null
-            : limitTables(catalog.findCascadeTargets(captured.getTables())),
+        tables == null ? null : limitTables(catalog.findCascadeTargets(tables)),
         timeZone,
         isUncertain ? DivergenceRisk.UNLOGGED_STATE : null,
         false);

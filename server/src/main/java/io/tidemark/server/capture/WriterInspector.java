@@ -2,6 +2,7 @@ package io.tidemark.server.capture;
 
 import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.ddl.TableAlteration;
@@ -11,8 +12,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +67,22 @@ final class WriterInspector {
         });
   }
 
+  /** Returns the user tables in MySQL's table cache, which include a writer's, or null. */
+  @Nullable List<TableName> listOpenTables() throws SQLException {
+    return tryQuery(
+        connection -> {
+          List<TableName> tables = new ArrayList<>();
+          try (Statement statement = connection.createStatement();
+              ResultSet result = statement.executeQuery("SHOW OPEN TABLES")) {
+            while (result.next()) {
+              tables.add(new TableName(result.getString("Database"), result.getString("Table")));
+            }
+          }
+          tables.removeIf(table -> SystemDatabases.contains(table.database()));
+          return tables;
+        });
+  }
+
   /**
    * Returns why an applier can get another result from the unacknowledged {@code statement}, or
    * null. A fact that cannot be read counts as a risk.
@@ -88,7 +107,10 @@ final class WriterInspector {
     // Row numbers depend on the physical order, on the table's counter and on insert_id.
     String column = alteration.getAutoIncrementColumn();
     boolean numbersRows = column != null && !isAutoIncrement(statement.getTables().get(0), column);
+    // MySQL logs OPTIMIZE after it releases the table, so later writes can precede it in the log.
+    boolean isReordered = hasExpressions && DdlStatement.isMaintenance(statement.getQuery());
     return numbersRows
+            || isReordered
             || ((hasExpressions || alteration.hasExpression()) && !hasDefaultVariables(writerId))
         ? DivergenceRisk.UNLOGGED_STATE
         : null;

@@ -9,6 +9,7 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.log.PositionExpiredException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +46,8 @@ public final class QuarantineCauseFinder {
       uncheckedPositions.clear();
     }
     lastPosition = transaction.getPosition();
-    Map<TableName, QuarantineCause> causes = analysis.quarantineCauses();
+    Map<TableName, QuarantineCause> causes =
+        resolveUnknownTable(transaction, analysis.quarantineCauses());
     LoggedTransaction prepared = transaction.getPreparedTransaction();
     if (prepared != null && !analysis.cascadeTables().isEmpty()) {
       causes = new HashMap<>(causes);
@@ -58,6 +60,19 @@ public final class QuarantineCauseFinder {
     }
     recordWrites(analysis, lastPosition);
     return causes;
+  }
+
+  private static Map<TableName, QuarantineCause> resolveUnknownTable(
+      LoggedTransaction transaction, Map<TableName, QuarantineCause> causes) {
+    QuarantineCause cause = causes.get(TransactionAnalysis.UNKNOWN_TABLE);
+    Collection<TableName> tables = transaction.getTables();
+    if (cause == null || tables == null) {
+      return causes;
+    }
+    Map<TableName, QuarantineCause> resolved = new HashMap<>(causes);
+    resolved.remove(TransactionAnalysis.UNKNOWN_TABLE);
+    tables.forEach(table -> resolved.put(table, cause));
+    return resolved;
   }
 
   /** Moves {@link #startPosition} back to {@code position}. Returns false if that has expired. */

@@ -88,10 +88,14 @@ record KeyDifference(
    * Returns the replica whose rows are the old rows of the repair's events, or null for no events.
    * If a replica equals the primary, consumers already have the primary's rows. An event of a key
    * is then redundant and corrects the caches, but one of a keyless row would change its count.
+   * They also have the primary's generated values, which no replica's row can name.
    */
   @Nullable String findEventSourceId(boolean isKeyless) {
     List<String> nodeIds = listDifferingNodeIds();
-    return isKeyless && nodeIds.size() < rowsByReplica.size() ? null : nodeIds.get(0);
+    boolean hasEqualCount = countRows(getRows(nodeIds.get(0))) == countRows(primaryRows);
+    return isKeyless && (hasEqualCount || nodeIds.size() < rowsByReplica.size())
+        ? null
+        : nodeIds.get(0);
   }
 
   List<RowVersion> getRows(String replicaId) {
@@ -106,6 +110,10 @@ record KeyDifference(
   /** Returns by digest how many more rows the primary has than the replica. */
   Map<String, Long> countMissingRows(String replicaId) {
     return subtractRows(primaryRows, getRows(replicaId), RowVersion::digest);
+  }
+
+  private static long countRows(List<RowVersion> rows) {
+    return rows.stream().mapToLong(RowVersion::count).sum();
   }
 
   private static Map<String, Long> subtractRows(

@@ -13,6 +13,7 @@ import java.util.Set;
 final class RepairProgress {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(10);
+  private static final Duration MAX_CLONE_DELAY = Duration.ofMinutes(1);
   private static final int MAX_REPETITIONS = 3;
   private static final int MAX_REMEMBERED_KEYS = 4000;
 
@@ -27,6 +28,8 @@ final class RepairProgress {
   private long lastOutcome;
   private int repetitionCount;
   private boolean isEscalated;
+  private boolean hasUnrepairedKeys = true;
+  private long escalationNs;
   private String detail = "the repair has not started";
 
   /**
@@ -41,6 +44,7 @@ final class RepairProgress {
       inputs = newInputs;
       repetitionCount = 0;
       repairedDifferences.clear();
+      hasUnrepairedKeys = true;
       nextRoundNs = failureCount == 0 ? System.nanoTime() : nextRoundNs;
     }
     return System.nanoTime() - nextRoundNs >= 0;
@@ -67,6 +71,7 @@ final class RepairProgress {
   boolean recordOutcome(long outcome) {
     repetitionCount = outcome == lastOutcome ? repetitionCount + 1 : 0;
     lastOutcome = outcome;
+    hasUnrepairedKeys = outcome != 0;
     return repetitionCount >= MAX_REPETITIONS;
   }
 
@@ -91,7 +96,18 @@ final class RepairProgress {
     return isEscalated;
   }
 
+  /** Returns whether a further round can repair keys, and give their events. */
+  boolean awaitsKeyRepair() {
+    return hasUnrepairedKeys && !isEscalated && undecidedNodeIds.isEmpty();
+  }
+
+  /** Returns whether this table's clone may still wait for the repairs of other tables. */
+  boolean mayDelayClone() {
+    return System.nanoTime() - escalationNs < MAX_CLONE_DELAY.toNanos();
+  }
+
   void setEscalated(boolean needsClone) {
+    escalationNs = isEscalated ? escalationNs : System.nanoTime();
     isEscalated = needsClone;
   }
 

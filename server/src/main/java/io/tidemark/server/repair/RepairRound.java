@@ -144,6 +144,10 @@ record RepairRound(
           .anyMatch(other -> other.getUndecidedNodeIds().contains(nodeId))) {
         progress.setDetail(
             "the clone of node " + nodeId + " waits for the repair of the undecided tables");
+      } else if (progress.mayDelayClone()
+          && progressByTable.values().stream().anyMatch(RepairProgress::awaitsKeyRepair)) {
+        // A clone would copy their unlogged rows without events.
+        progress.setDetail("the clone of node " + nodeId + " waits for the other repairs");
       } else {
         shard.sendMarkRequest(
             nodeId,

@@ -27,7 +27,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks each rule of the rewriter against a stock applier. */
 class RewrittenFeedIT extends ReplicationFixture {
-  private static final Set<TableName> ALL_TABLES = Set.of(TransactionAnalysis.UNKNOWN_TABLE);
   private static final TableName ORDERS = new TableName("shop", "orders");
   private static final TableName ITEMS = new TableName("shop", "items");
   private static final String JOINED_DELETE =
@@ -172,13 +171,15 @@ class RewrittenFeedIT extends ReplicationFixture {
   }
 
   /** With a BEFORE trigger, the primary computes the column before it turns NULL into 0. */
-  @Test
-  void forcesTheLoggedValuesOfStoredColumns() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"PRIMARY KEY", "UNIQUE", ""})
+  void forcesTheLoggedValuesOfStoredColumns(String key) throws SQLException {
     runScript(
         """
-        CREATE TABLE totals (id INT PRIMARY KEY, quantity INT NOT NULL, doubled INT AS (quantity * 2) STORED, note INT);
+        CREATE TABLE totals (id INT %s, quantity INT NOT NULL, doubled INT AS (quantity * 2) STORED, note INT);
         CREATE TRIGGER on_insert BEFORE INSERT ON totals FOR EACH ROW SET NEW.id = ABS(NEW.id);
-        INSERT IGNORE INTO totals (id, quantity) VALUES (1, NULL), (2, 5), (3, NULL), (4, NULL)""");
+        INSERT IGNORE INTO totals (id, quantity) VALUES (1, NULL), (2, 5), (3, NULL), (4, NULL)"""
+            .formatted(key));
     assertThat(replica.queryValue("SELECT COUNT(doubled) FROM shop.totals")).isEqualTo("1");
     assertEqualWithoutCause();
     runScript(
@@ -203,12 +204,19 @@ class RewrittenFeedIT extends ReplicationFixture {
     assertCopiesEqual();
   }
 
-  @Test
-  void reportsRowsWithoutAnyTableMap() throws SQLException {
-    runLocked(
-        "CALL fail(); SAVEPOINT a; INSERT INTO orders (id) VALUES (4); ROLLBACK TO a; INSERT INTO orders (id) VALUES (5)");
-    assertThat(replica.policy.causes).containsOnlyKeys(ALL_TABLES);
-    assertThat(describeLastChanges()).containsExactly("DDL  undetermined");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CALL fail(); SAVEPOINT a; DELETE FROM orders; ROLLBACK TO a; %s",
+        "UPDATE orders SET note = 1; SAVEPOINT a; COMMIT; UNLOCK TABLES; SET autocommit = 1; %s",
+        "UPDATE orders SET note = 1; SAVEPOINT a; COMMIT; UNLOCK TABLES; %s; UPDATE items SET quantity = 2",
+        "UPDATE orders SET note = 1; SAVEPOINT a; COMMIT; UNLOCK TABLES; XA START 'x'; %s; XA END 'x'; XA PREPARE 'x'; XA COMMIT 'x'"
+      })
+  void reportsRowsWithoutAnyTableMap(String script) throws SQLException {
+    runScript("ALTER TABLE orders FORCE"); // Gives the table an id that no table map has had.
+    runLocked(script.formatted("INSERT INTO orders (id) VALUES (5)"));
+    assertThat(replica.policy.causes).containsOnlyKeys(ORDERS, ITEMS);
+    assertThat(readLogAfter(getLastPosition() - 1).get(0).getTables()).containsOnly(ORDERS, ITEMS);
   }
 
   @Test

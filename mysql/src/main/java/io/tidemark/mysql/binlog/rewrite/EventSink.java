@@ -1,6 +1,9 @@
 package io.tidemark.mysql.binlog.rewrite;
 
+import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.EventType;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 
 /** Receives binlog events without checksums, each body in any number of parts. */
 public interface EventSink {
@@ -12,6 +15,14 @@ public interface EventSink {
 
   /** Ends the current event, whose whole body has been written. */
   void endEvent() throws IOException;
+
+  /** Writes a query event without a database or variables, and overwrites {@code header}. */
+  default void writeQuery(byte[] header, String statement) throws IOException {
+    int emptyPrefixBytes = 14;
+    header[BinlogEvent.TYPE_OFFSET] = EventType.QUERY;
+    writeEvent(
+        header, ("\0".repeat(emptyPrefixBytes) + statement).getBytes(StandardCharsets.US_ASCII));
+  }
 
   default void writeEvent(byte[] header, byte[] body) throws IOException {
     beginEvent(header, body.length);

@@ -13,12 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param quarantinedTables the tables whose rows can differ from the primary's. Their events need
  *     {@code replica_exec_mode=IDEMPOTENT}.
  * @param omittedTables the tables whose rows are removed
+ * @param smallTables the keyless tables that the applier can afford to scan for each written row,
+ *     in order to force its stored columns
  */
 public record RewriteOptions(
-    @Nullable String timeZone, Set<TableName> quarantinedTables, Set<TableName> omittedTables) {
+    @Nullable String timeZone,
+    Set<TableName> quarantinedTables,
+    Set<TableName> omittedTables,
+    Set<TableName> smallTables) {
   /** Returns the options for a copy that equals the primary. */
   public static RewriteOptions of(@Nullable String timeZone) {
-    return new RewriteOptions(timeZone, Set.of(), Set.of());
+    return new RewriteOptions(timeZone, Set.of(), Set.of(), Set.of());
   }
 
   /** Returns whether the events rewritten with these options need the IDEMPOTENT mode. */
@@ -27,6 +32,9 @@ public record RewriteOptions(
   }
 
   boolean affectsAny(Set<TableName> tables) {
+    if (!smallTables.isEmpty()) {
+      return true;
+    }
     if (quarantinedTables.isEmpty() && omittedTables.isEmpty()) {
       return false;
     }

@@ -21,7 +21,10 @@ final class RowChangeWriter {
   private final boolean hasKey;
   private final BitSet allColumns = new BitSet();
 
-  /** The primary key, or all columns of a keyless table. */
+  /**
+   * The columns that find a row: its primary key, or else all but the unindexed stored ones. The
+   * applier recomputes those in a before image too, and would miss a row with other values.
+   */
   private final BitSet keyColumns = new BitSet();
 
   /** Whether any column can affect a unique index, and not only {@link #uniqueColumns}. */
@@ -39,18 +42,25 @@ final class RowChangeWriter {
   /** Whether the previous row can have freed a unique value, which the current one may take. */
   private boolean hasFreedUniqueValue;
 
-  RowChangeWriter(RowCursor rows, TableDefinition definition, StatementBuilder builder) {
+  RowChangeWriter(
+      RowCursor rows, TableDefinition definition, boolean isSmallTable, StatementBuilder builder) {
     this.rows = rows;
     TableSchema schema = rows.getTableMap().schema();
     hasKey = schema.hasPrimaryKey();
     uniqueColumns = findColumns(schema, definition.uniqueColumns());
     hasUnknownUniqueColumns = definition.hasUniqueIndex() && uniqueColumns.isEmpty();
     allColumns.set(0, schema.getColumnCount());
+    BitSet storedColumns = findColumns(schema, definition.unindexedStoredColumns());
     if (hasKey) {
       schema.getPrimaryKeyIndexes().forEach(keyColumns::set);
-      forcedColumns.or(findColumns(schema, definition.unindexedStoredColumns()));
     } else {
       keyColumns.or(allColumns);
+      if (!storedColumns.equals(allColumns)) {
+        keyColumns.andNot(storedColumns);
+      }
+    }
+    if (hasKey || isSmallTable) {
+      forcedColumns.or(storedColumns);
     }
     this.builder = builder;
   }
@@ -89,25 +99,36 @@ final class RowChangeWriter {
             ? findChangedColumns(before, after)
             : allColumns;
     builder.addRow(
-        new StatementBuilder.Form(rows.getType(), flags, allColumns, afterColumns), before, after);
+        new StatementBuilder.Form(
+            rows.getType(), flags, hasKey ? allColumns : keyColumns, afterColumns),
+        before,
+        after);
   }
 
   void upsertUnchecked(RowImage image) throws IOException {
-    builder.addRow(createUncheckedForm(EventType.WRITE_ROWS, allColumns), null, image);
+    builder.addRow(createUncheckedForm(EventType.WRITE_ROWS), null, image);
   }
 
   void deleteUnchecked(RowImage image) throws IOException {
-    builder.addRow(createUncheckedForm(EventType.DELETE_ROWS, allColumns), image, null);
+    builder.addRow(createUncheckedForm(EventType.DELETE_ROWS), image, null);
   }
 
   /**
    * The applier recomputes stored columns, except in the first row of an update event that lacks
-   * their base columns. A keyless table would need a scan for each row, and is not forced.
+   * their base columns. Among keyless rows that differ only in those columns, the update can reach
+   * another row.
    */
   void forceStoredColumns() throws IOException {
     RowImage after = rows.getAfterImage();
     if (after != null && !forcedColumns.isEmpty()) {
-      builder.addRow(createUncheckedForm(EventType.UPDATE_ROWS, forcedColumns), after, after);
+      builder.addRow(
+          new StatementBuilder.Form(
+              EventType.UPDATE_ROWS,
+              RowCursor.NO_FOREIGN_KEY_CHECKS_FLAG,
+              keyColumns,
+              forcedColumns),
+          after,
+          after);
       endStatement();
     }
   }
@@ -118,9 +139,9 @@ final class RowChangeWriter {
     afterImageHashes.clear();
   }
 
-  private StatementBuilder.Form createUncheckedForm(int type, BitSet afterColumns) {
+  private StatementBuilder.Form createUncheckedForm(int type) {
     return new StatementBuilder.Form(
-        type, RowCursor.NO_FOREIGN_KEY_CHECKS_FLAG, keyColumns, afterColumns);
+        type, RowCursor.NO_FOREIGN_KEY_CHECKS_FLAG, keyColumns, allColumns);
   }
 
   /**
@@ -163,7 +184,7 @@ final class RowChangeWriter {
     int hash = 0;
     for (int index = 0; index < allColumns.length(); index++) {
       hash *= 31;
-      if (!image.isNull(index)) {
+      if (keyColumns.get(index) && !image.isNull(index)) {
         ByteCursor value = image.getValue(index);
         CRC32 crc = new CRC32();
         crc.update(value.getArray(), value.getPosition(), value.getRemaining());

@@ -82,6 +82,7 @@ final class RowsRewriter implements AutoCloseable {
         new RowChangeWriter(
             rows,
             catalog.getTableDefinition(table),
+            options.smallTables().contains(table),
             new StatementBuilder(event, eventIndex, columns, tableMapBody, copier, sink));
     while (rows.nextRow(MAX_LOADED_IMAGE_BYTES)) {
       rewriteRow(rows, table, role, writer);

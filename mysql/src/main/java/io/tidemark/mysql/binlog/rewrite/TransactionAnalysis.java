@@ -12,6 +12,8 @@ import java.util.Set;
  * @param cascadeTables the tables that the transaction's cascades can change
  * @param uncheckedTables the tables written with {@code foreign_key_checks} off
  * @param repairedTables the targets of a {@linkplain RepairTables repair}
+ * @param keylessInsertCounts the number of inserted rows, for each keyless table whose stored
+ *     generated columns it writes
  * @param quarantineCauses the tables whose copies can differ, without their foreign key relatives;
  *     can include {@link #UNKNOWN_TABLE}
  * @param needsIdempotent whether the rewritten events need {@code replica_exec_mode=IDEMPOTENT}
@@ -24,6 +26,7 @@ public record TransactionAnalysis(
     Set<TableName> cascadeTables,
     Set<TableName> uncheckedTables,
     Set<TableName> repairedTables,
+    Map<TableName, Long> keylessInsertCounts,
     Map<TableName, QuarantineCause> quarantineCauses,
     boolean needsIdempotent,
     boolean hasVaryingChecks,
@@ -31,7 +34,8 @@ public record TransactionAnalysis(
   /** The analysis of a transaction without rows. */
   public static final TransactionAnalysis EMPTY =
       new TransactionAnalysis(
-          Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), Map.of(), false, false, false);
+          Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), Map.of(), Map.of(), false, false,
+          false);
 
   /** Stands for the table of rows without any table map, which can be any table. */
   public static final TableName UNKNOWN_TABLE = new TableName("", "*");

@@ -26,6 +26,7 @@ final class TransactionAnalyzer {
   private final Set<TableName> uncheckedTables = new HashSet<>();
   private final Set<TableName> repairedTables = new HashSet<>();
   private final Map<TableName, QuarantineCause> causes = new HashMap<>();
+  private final Map<TableName, Long> keylessInsertCounts = new HashMap<>();
   private boolean hasVaryingChecks;
   private boolean needsRewrite;
 
@@ -64,6 +65,7 @@ final class TransactionAnalyzer {
         Collections.unmodifiableSet(cascadeTables),
         Collections.unmodifiableSet(uncheckedTables),
         Collections.unmodifiableSet(repairedTables),
+        Collections.unmodifiableMap(keylessInsertCounts),
         Collections.unmodifiableMap(causes),
         isRepair || (hasSuspects && !needsStrictMode),
         hasVaryingChecks,
@@ -89,6 +91,7 @@ final class TransactionAnalyzer {
       tables.add(repairTarget);
     }
     needsRewrite |= RowsRewriter.isRequiredByTable(rows, catalog);
+    countKeylessInserts(rows);
     addRows(rows);
     if (rows.isChecked()) {
       hasCheckedRows = true;
@@ -97,6 +100,23 @@ final class TransactionAnalyzer {
       uncheckedTables.add(rows.getTable());
     }
     hasVaryingChecks |= hasCheckedRows && hasUncheckedRows;
+  }
+
+  private void countKeylessInserts(RowCursor rows) {
+    if (rows.getAfterImage() == null || rows.getTableMap().schema().hasPrimaryKey()) {
+      return;
+    }
+    TableName table =
+        RepairTables.getRole(rows.getTable()) == RepairTables.Role.ROWS
+            ? statements.getRepairTarget()
+            : rows.getTable();
+    if (table != null && !catalog.getTableDefinition(table).unindexedStoredColumns().isEmpty()) {
+      long insertCount = 0;
+      while (rows.getBeforeImage() == null && rows.nextRow(0)) {
+        insertCount++;
+      }
+      keylessInsertCounts.merge(table, insertCount, Long::sum);
+    }
   }
 
   /** Parses the images only in tables that a cascading foreign key references. */

@@ -70,9 +70,16 @@ public final class TransactionRewriter {
                 : null) {
       String timeZone = options.timeZone();
       long eventIndex = 0;
+      boolean hasQuery = false;
       for (BinlogEvent event = events.nextPrefix(); event != null; event = events.nextPrefix()) {
         int type = event.getType();
+        if (!hasQuery && (type == EventType.TABLE_MAP || EventType.isRows(type))) {
+          // MySQL omits BEGIN after a transaction that ended with a savepoint under LOCK TABLES.
+          sink.writeQuery(event.copyHeader(), "BEGIN");
+          hasQuery = true;
+        }
         if (type == EventType.QUERY) {
+          hasQuery = true;
           writeQuery(event, timeZone, sink);
           timeZone = null; // CREATE TABLE ... SELECT keeps the zone of its BEGIN.
         } else if (type == EventType.XA_PREPARE) {
