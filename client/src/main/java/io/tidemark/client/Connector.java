@@ -59,16 +59,15 @@ final class Connector {
 
   /** Starts a connection. {@code listener} learns the outcome after this method has returned. */
   Connection openConnection(Endpoint endpoint, int node, Connection.Listener listener) {
-    Connection connection =
-        new Connection(
-            node, endpoint.address(), hello, eventLoops.createFrameAssembler(), listener);
+    FrameAssembler assembler = eventLoops.createFrameAssembler();
+    Connection connection = new Connection(node, endpoint.address(), hello, assembler, listener);
     HostPort unresolved = ClientConfig.parseAddress(endpoint.address(), "address");
     String host = unresolved.host();
     boolean isIpAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     Executor executor = isIpAddress && !endpoint.usesTls() ? Runnable::run : RESOLVER;
     executor.execute(
         () -> {
-          Runnable task = prepareConnect(connection, unresolved, endpoint.usesTls());
+          Runnable task = prepareConnect(connection, assembler, unresolved, endpoint.usesTls());
           if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(task);
           }
@@ -77,11 +76,12 @@ final class Connector {
   }
 
   /** Runs the blocking steps on any thread, and returns the task for the event loop. */
-  private Runnable prepareConnect(Connection connection, HostPort unresolved, boolean usesTls) {
+  private Runnable prepareConnect(
+      Connection connection, FrameAssembler assembler, HostPort unresolved, boolean usesTls) {
     try {
       InetSocketAddress address = unresolved.resolve();
       SslContext context = usesTls ? loadSslContext() : null;
-      return () -> connectSocket(connection, address, context);
+      return () -> connectSocket(connection, assembler, address, context);
     } catch (RuntimeException e) {
       return () -> connection.closeAsUnavailable(e.toString());
     }
@@ -97,7 +97,10 @@ final class Connector {
   }
 
   private void connectSocket(
-      Connection connection, InetSocketAddress address, @Nullable SslContext context) {
+      Connection connection,
+      FrameAssembler assembler,
+      InetSocketAddress address,
+      @Nullable SslContext context) {
     if (address.isUnresolved()) {
       connection.closeAsUnavailable("the host name does not resolve");
       return;
@@ -119,6 +122,7 @@ final class Connector {
               channel.pipeline().addLast(handler);
             }
             channel.pipeline().addLast(connection);
+            channel.closeFuture().addListener(closed -> assembler.releaseFrame());
           }
         };
     new Bootstrap()

@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 
 /**
  * Daemon I/O threads that several clients can share. Each client runs on one of them and keeps its
@@ -12,7 +11,7 @@ import java.util.function.IntFunction;
  */
 public final class EventLoops implements AutoCloseable {
   private final EventLoopGroup group;
-  private final IntFunction<byte[]> frameAllocator;
+  private final FrameAllocator frameAllocator;
 
   /** Creates {@code threadCount} threads, which use epoll where it is available. */
   public EventLoops(int threadCount) {
@@ -21,10 +20,9 @@ public final class EventLoops implements AutoCloseable {
 
   /**
    * Creates threads whose connections take the array of each received frame from {@code
-   * frameAllocator}. If that throws a {@code TidemarkException}, the frame is discarded, and its
-   * read or subscription handles the exception like an error from the node.
+   * frameAllocator}.
    */
-  public EventLoops(int threadCount, IntFunction<byte[]> frameAllocator) {
+  public EventLoops(int threadCount, FrameAllocator frameAllocator) {
     this.frameAllocator = frameAllocator;
     group = NettyTransport.createEventLoopGroup(threadCount, "tidemark-client");
   }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Frames;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +20,12 @@ final class FrameAssembler {
   /** Holds a header that spans two inputs. */
   private final ByteBuf header = Unpooled.wrappedBuffer(new byte[Frames.HEADER_BYTES]).clear();
 
-  private final IntFunction<byte[]> frameAllocator;
+  private final FrameAllocator frameAllocator;
   private @Nullable ByteBuf partialFrame;
+  private byte @Nullable [] allocatedArray;
   private int bytesToDiscard;
 
-  FrameAssembler(IntFunction<byte[]> frameAllocator) {
+  FrameAssembler(FrameAllocator frameAllocator) {
     this.frameAllocator = frameAllocator;
   }
 
@@ -33,6 +33,7 @@ final class FrameAssembler {
   @Nullable ByteBuf readFrame(ByteBuf input, RefusalListener refusalListener) {
     ByteBuf frame = partialFrame;
     while (frame == null) {
+      releaseFrame();
       int discardedBytes = Math.min(bytesToDiscard, input.readableBytes());
       input.skipBytes(discardedBytes);
       bytesToDiscard -= discardedBytes;
@@ -50,12 +51,22 @@ final class FrameAssembler {
     return isComplete ? frame : null;
   }
 
+  /** Returns the last frame to the allocator. Call it when the connection closes. */
+  void releaseFrame() {
+    if (allocatedArray != null) {
+      frameAllocator.releaseFrame(allocatedArray);
+      allocatedArray = null;
+      partialFrame = null;
+    }
+  }
+
   /** Returns a buffer for the frame that starts in {@code source}, or null if it is refused. */
   private @Nullable ByteBuf startFrame(ByteBuf source, RefusalListener refusalListener) {
     int index = source.readerIndex();
     int frameBytes = Frames.getFrameBytes(source, index, Frames.MAX_RESPONSE_BYTES);
     try {
-      ByteBuf frame = Unpooled.wrappedBuffer(frameAllocator.apply(frameBytes)).clear();
+      allocatedArray = frameAllocator.allocateFrame(frameBytes);
+      ByteBuf frame = Unpooled.wrappedBuffer(allocatedArray).clear();
       return header.isReadable() ? frame.writeBytes(header) : frame;
     } catch (TidemarkException e) {
       bytesToDiscard = frameBytes - header.readableBytes();

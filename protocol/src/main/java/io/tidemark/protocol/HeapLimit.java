@@ -19,7 +19,6 @@ public enum HeapLimit {
   public static final long LARGE_BUFFER_BYTES = Math.min(HEAP_BYTES / 64, 256 << 20);
 
   private static final long MAX_BUFFER_BYTES = 1 << 30;
-  private static final long RESERVED_BYTES = HEAP_BYTES / 8;
 
   private final String description;
   private final int heapDivisor;
@@ -29,27 +28,10 @@ public enum HeapLimit {
     this.heapDivisor = heapDivisor;
   }
 
-  /**
-   * Returns if {@code copyCount} more buffers of {@code byteCount} bytes fit in the heap.
-   *
-   * @throws TidemarkException {@code REQUEST_TOO_LARGE} if {@code byteCount} exceeds this limit, or
-   *     {@code OVERLOADED} if other requests hold the memory now
-   */
-  public void checkAllocation(long byteCount, int copyCount) {
-    if (byteCount < LARGE_BUFFER_BYTES) {
-      return;
-    }
+  /** Throws {@code REQUEST_TOO_LARGE} if {@code byteCount} exceeds this limit. */
+  public void checkSize(long byteCount) {
     if (byteCount > getMaxBytes()) {
       throw createSizeError(byteCount);
-    }
-    long requiredBytes = byteCount * copyCount + RESERVED_BYTES;
-    if (getFreeBytes() < requiredBytes) {
-      System.gc(); // Only a collection shows how much of the used heap is garbage.
-      if (getFreeBytes() < requiredBytes) {
-        throw TidemarkException.of(
-            ErrorCode.OVERLOADED,
-            "the node's heap has no room for %s of %d bytes now".formatted(description, byteCount));
-      }
     }
   }
 
@@ -64,10 +46,5 @@ public enum HeapLimit {
         ErrorCode.REQUEST_TOO_LARGE,
         "%s of at least %d bytes exceeds the limit of %d bytes, which is 1/%d of the node's heap (-Xmx) and at most 1 GiB"
             .formatted(description, byteCount, getMaxBytes(), heapDivisor));
-  }
-
-  private static long getFreeBytes() {
-    Runtime runtime = Runtime.getRuntime();
-    return HEAP_BYTES - runtime.totalMemory() + runtime.freeMemory();
   }
 }

@@ -183,7 +183,7 @@ final class ValueDecoder {
   /** Applies {@link HeapLimit#ROW} if a value of {@code byteCount} bytes needs a larger buffer. */
   private void checkGrowth(long byteCount) {
     if (!writer.hasCapacity(byteCount)) {
-      HeapLimit.ROW.checkAllocation(writer.getLength() + byteCount, 1);
+      HeapLimit.ROW.checkSize(writer.getLength() + byteCount);
     }
   }
 }

@@ -18,7 +18,7 @@ public final class RowSizeStream extends BulkInputStream {
   /** Receives a growing lower bound of the current message's size. */
   public interface Listener {
     /** Throws {@link TidemarkException} to refuse the message, which closes the stream. */
-    void handleSize(long previousByteCount, long byteCount);
+    void handleSize(long byteCount);
   }
 
   private final InputStream input;
@@ -124,7 +124,7 @@ public final class RowSizeStream extends BulkInputStream {
 
   private void reportSize(long byteCount) {
     if (byteCount > reportedBytes) {
-      listener.handleSize(reportedBytes, byteCount);
+      listener.handleSize(byteCount);
       reportedBytes = byteCount;
     }
   }

@@ -32,8 +32,7 @@ class RowSizeStreamTest {
 
     try (InputStream stream =
         new RowSizeStream(
-            new ByteArrayInputStream(packets.array(), 0, packets.position()),
-            (previous, size) -> sizes.add(size))) {
+            new ByteArrayInputStream(packets.array(), 0, packets.position()), sizes::add)) {
       stream.skipNBytes(rowBytes - LAST_VALUE_BYTES + 8L);
       assertThat(sizes).endsWith((long) rowBytes);
       stream.transferTo(OutputStream.nullOutputStream());

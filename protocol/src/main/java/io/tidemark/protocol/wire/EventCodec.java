@@ -102,6 +102,15 @@ public final class EventCodec {
   }
 
   /**
+   * Overwrites two fields of the encoded event at the reader index of {@code event}, which moves.
+   */
+  public static void setTransactionInfo(ByteBuf event, long commitTimeMs, int eventCount) {
+    event.skipBytes(2 + Long.BYTES + Integer.BYTES);
+    int index = event.skipBytes(event.readInt()).readerIndex(); // After the GTID.
+    event.setLong(index, commitTimeMs).setInt(index + Long.BYTES, eventCount);
+  }
+
+  /**
    * Decodes one complete EVENTS frame. The rows share the array of {@code frame}, which must be an
    * unpooled heap buffer.
    */

@@ -34,7 +34,7 @@ public final class BinaryServer implements AutoCloseable {
       MeterRegistry registry)
       throws IOException {
     eventLoops = NettyTransport.createEventLoopGroup(settings.threadCount(), "tidemark-binary");
-    ListenerResources resources = new ListenerResources(settings, registry);
+    ListenerResources resources = new ListenerResources(settings, context.memory(), registry);
     for (EventExecutor eventLoop : eventLoops) {
       groups.put(eventLoop, new ConnectionGroup(context, settings, resources, eventLoop));
     }

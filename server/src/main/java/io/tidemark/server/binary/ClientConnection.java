@@ -14,6 +14,7 @@ import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.server.cache.EncodedRows;
+import io.tidemark.server.delivery.EventSink;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Delivery;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * it handles no requests, so a client that does not read holds a bounded amount of memory. Confined
  * to its event loop.
  */
-final class ClientConnection extends ChannelInboundHandlerAdapter implements EventRounds.Receiver {
+final class ClientConnection extends ChannelInboundHandlerAdapter implements EventSink {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final long AUTHENTICATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 

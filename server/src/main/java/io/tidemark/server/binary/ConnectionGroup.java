@@ -6,6 +6,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.task.TaskGuard;
+import io.tidemark.server.delivery.DeliveryScheduler;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.read.ReadDispatcher;
 import io.tidemark.server.read.ShardReader;
@@ -27,20 +28,21 @@ final class ConnectionGroup {
 
   final ListenerContext context;
   final ListenerResources resources;
+  final DeliveryScheduler scheduler;
   final ReadFrames readFrames = new ReadFrames(ReadFrames.BATCH_BYTES);
   final ReusableBuffer receiveBuffer = new ReusableBuffer();
   final ReusableBuffer sendBuffer = new ReusableBuffer();
   private final EventExecutor executor;
-  private final EventRounds rounds;
+
   private final IntObjectMap<ServedShard> shards = new IntObjectHashMap<>();
   private final IntObjectMap<ReadDispatcher> dispatchers = new IntObjectHashMap<>();
   // Copy-on-write, because a failed write removes its connection during an iteration.
   private final List<ClientConnection> connections = new CopyOnWriteArrayList<>();
   private final Queue<ClientConnection> unflushedConnections = new ArrayDeque<>();
-  private final Runnable eventListener = this::requestRound;
+
   private final Runnable roleListener = this::announceRole;
   private final Runnable flushTask = this::flushConnections;
-  private volatile int subscriptionCount;
+
   private boolean isFlushScheduled;
   private boolean hasAbandonedReads;
 
@@ -52,23 +54,17 @@ final class ConnectionGroup {
     this.context = context;
     this.resources = resources;
     this.executor = executor;
-    rounds =
-        new EventRounds(
-            connections,
-            new FlushPacer(settings),
-            this::executeTask,
-            (task, delayNs) -> executor.schedule(task, delayNs, TimeUnit.NANOSECONDS),
-            System::nanoTime,
-            context.shards().size() == 1
-                ? context.shards().get(0).events()::getLatestEventAgeUs
-                : () -> 0);
+    scheduler =
+        new DeliveryScheduler(
+            executor,
+            context.shards().stream().map(ServedShard::events).toList(),
+            settings.toPacingSettings().divideAmong(settings.threadCount()));
     long maxWaitingBytes = context.shards().get(0).reader().getSettings().maxWaitingBytes();
     FairLimit waitingBytes = new FairLimit(maxWaitingBytes / settings.threadCount());
     for (ServedShard shard : context.shards()) {
       ShardReader reader = shard.reader();
       shards.put(reader.getShard(), shard);
       dispatchers.put(reader.getShard(), new ReadDispatcher(reader, executor, waitingBytes));
-      shard.events().addListener(eventListener);
     }
     context.servingState().addListener(roleListener);
     executor.scheduleWithFixedDelay(
@@ -90,11 +86,6 @@ final class ConnectionGroup {
   void removeConnection(ClientConnection connection) {
     connections.remove(connection);
     hasAbandonedReads = true;
-  }
-
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes it.
-  void changeSubscriptionCount(int difference) {
-    subscriptionCount += difference;
   }
 
   /** Flushes {@code connection} after the current task. */
@@ -123,10 +114,10 @@ final class ConnectionGroup {
     executeTask(() -> executor.schedule(task, 0, TimeUnit.NANOSECONDS));
   }
 
-  /** Fails the unanswered reads and stops sending events. */
+  /** Fails the unanswered reads . */
   void close() {
     context.servingState().removeListener(roleListener);
-    shards.values().forEach(shard -> shard.events().removeListener(eventListener));
+
     dispatchers.values().forEach(ReadDispatcher::close);
     flushConnections();
   }
@@ -146,13 +137,6 @@ final class ConnectionGroup {
     return value;
   }
 
-  /** Runs on the thread that advanced the event gate. */
-  private void requestRound() {
-    if (subscriptionCount > 0) {
-      rounds.requestRound();
-    }
-  }
-
   private void flushConnections() {
     isFlushScheduled = false;
     for (int count = unflushedConnections.size(); count > 0; count--) {
@@ -166,7 +150,7 @@ final class ConnectionGroup {
   /** Runs on the thread that changed the role. */
   private void announceRole() {
     executeTask(() -> forEachConnection(ClientConnection::announceRole));
-    requestRound();
+    scheduler.requestRound();
   }
 
   private void forEachConnection(Consumer<ClientConnection> action) {
@@ -176,7 +160,7 @@ final class ConnectionGroup {
   private void maintainConnections() {
     long nowNs = System.nanoTime();
     forEachConnection(connection -> connection.runMaintenance(nowNs));
-    requestRound(); // Polls the idle subscriptions for heartbeats.
+
     if (hasAbandonedReads) {
       hasAbandonedReads = false;
       TidemarkException error = TidemarkException.of(ErrorCode.UNAVAILABLE, "connection closed");

@@ -34,7 +34,7 @@ final class ConnectionSubscriptions {
     OpenSubscription(Message.Subscribe request) {
       id = request.id();
       creditBytes = request.creditBytes();
-      EventFormat format = request.keysOnly() ? EventFormat.BINARY_KEYS_ONLY : EventFormat.BINARY;
+      EventFormat format = EventFormat.forBinary(request.keysOnly());
       var parameters =
           new SubscriptionRequest(request.start(), Set.copyOf(request.tables()), principal, format);
       cursor = group.getShard(request.shard()).events().subscribe(parameters, this::schedulePoll);
@@ -88,7 +88,9 @@ final class ConnectionSubscriptions {
     }
     subscriptions.add(subscription);
     subscriptionsById.put(subscription.id, subscription);
-    group.changeSubscriptionCount(1);
+    if (subscriptions.size() == 1) {
+      group.scheduler.addSink(connection);
+    }
     pollEvents(subscription);
     subscription.schedulePoll(); // The first poll returns only a heartbeat.
   }
@@ -107,7 +109,9 @@ final class ConnectionSubscriptions {
       subscription.isClosed = true;
       subscription.cursor.close();
       subscriptions.remove(subscription);
-      group.changeSubscriptionCount(-1);
+      if (subscriptions.isEmpty()) {
+        group.scheduler.removeSink(connection);
+      }
       group.resources.subscriptions.release(principal, 1);
     }
   }

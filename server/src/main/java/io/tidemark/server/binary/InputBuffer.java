@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.tidemark.server.limit.MemoryAccount;
 
 /**
  * The bytes that one connection has received but not handled. Unlike Netty's decoders, it lets the
@@ -11,14 +12,14 @@ import io.netty.handler.codec.ByteToMessageDecoder;
  */
 final class InputBuffer {
   private final ByteBufAllocator allocator;
-  private final BufferBudget budget;
+  private final MemoryAccount account;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int accountedBytes;
   private long consumedBytes;
 
-  InputBuffer(ByteBufAllocator allocator, BufferBudget budget) {
+  InputBuffer(ByteBufAllocator allocator, MemoryAccount account) {
     this.allocator = allocator;
-    this.budget = budget;
+    this.account = account;
   }
 
   /** Appends {@code data} and takes ownership of it. */
@@ -55,18 +56,18 @@ final class InputBuffer {
       buffer.release();
       buffer = remainder;
     }
-    updateBudget();
+    updateAccount();
   }
 
   void discard() {
     buffer.release();
     buffer = Unpooled.EMPTY_BUFFER;
-    updateBudget();
+    updateAccount();
   }
 
-  private void updateBudget() {
+  private void updateAccount() {
     if (buffer.capacity() != accountedBytes) {
-      budget.addBytes((long) buffer.capacity() - accountedBytes);
+      account.addBytes((long) buffer.capacity() - accountedBytes);
       accountedBytes = buffer.capacity();
     }
   }

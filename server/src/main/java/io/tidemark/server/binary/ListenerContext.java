@@ -2,6 +2,7 @@ package io.tidemark.server.binary;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import java.util.List;
@@ -19,5 +20,6 @@ public record ListenerContext(
     String serverId,
     ServingState servingState,
     List<ServedShard> shards,
+    MemoryBudget memory,
     Function<String, @Nullable Principal> authenticator,
     @Nullable Function<ByteBufAllocator, SslHandler> tlsHandlerFactory) {}

@@ -2,6 +2,7 @@ package io.tidemark.server.binary;
 
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.SettingsBinder;
+import io.tidemark.server.delivery.PacingSettings;
 import io.tidemark.server.stream.Subscription;
 import java.time.Duration;
 
@@ -46,4 +47,9 @@ public record ListenerSettings(
         Duration maxFlushInterval) {
   public static final ListenerSettings DEFAULTS =
       SettingsBinder.createDefaults(ListenerSettings.class);
+
+  /** Returns the pacing of live events, which the HTTP listener uses too. */
+  public PacingSettings toPacingSettings() {
+    return new PacingSettings(eventSendCores, targetFlushInterval, maxFlushInterval);
+  }
 }

@@ -106,7 +106,7 @@ final class OutputQueue {
     for (Segment segment : backlog) {
       segment.buffer().release();
       if (segment.sharedArray() != null) {
-        resources.buffers.releaseArray(segment.sharedArray());
+        resources.buffers.releaseObject(segment.sharedArray());
       }
     }
     backlog.clear();
@@ -140,7 +140,7 @@ final class OutputQueue {
     ByteBuf chunk = channel.alloc().directBuffer(length).writeBytes(buffer, length);
     if (!buffer.isReadable()) {
       backlog.remove();
-      resources.buffers.releaseArray(segment.sharedArray());
+      resources.buffers.releaseObject(segment.sharedArray());
     }
     return chunk;
   }

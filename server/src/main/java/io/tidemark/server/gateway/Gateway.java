@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.EventLoops;
+import io.tidemark.client.FrameAllocator;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
@@ -23,9 +24,12 @@ import io.tidemark.server.http.HttpListener;
 import io.tidemark.server.http.HttpSettings;
 import io.tidemark.server.http.MonitoringEndpoints;
 import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.read.ReadSettings;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.stream.LargeTransactionCache;
+import io.tidemark.server.stream.ReplayQueue;
 import io.tidemark.server.stream.StreamMetrics;
 import io.tidemark.server.watermark.ServingState;
 import java.io.IOException;
@@ -36,7 +40,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.IntFunction;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +58,7 @@ public final class Gateway implements AutoCloseable {
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final MemoryBudget memory = new MemoryBudget(registry);
   private final ApiKeys apiKeys;
   private final @Nullable NodeTls tls;
   private final ServingState servingState = new ServingState();
@@ -94,7 +99,14 @@ public final class Gateway implements AutoCloseable {
   /** Also serves {@code /metrics} and {@code /health/replica} on {@code address}. */
   public synchronized void startMonitoring(HostPort address) throws IOException {
     checkTls(address, tls);
-    HttpListener listener = new HttpListener(apiKeys, null, HttpSettings.DEFAULTS, registry);
+    HttpListener listener =
+        new HttpListener(
+            apiKeys,
+            List.of(),
+            HttpSettings.DEFAULTS,
+            ListenerSettings.DEFAULTS.toPacingSettings(),
+            memory,
+            registry);
     closeActions.push(listener::close);
     new MonitoringEndpoints(servingState, registry).addRoutes(listener.getRouter());
     listener.start(address, tls);
@@ -119,6 +131,7 @@ public final class Gateway implements AutoCloseable {
             "gateway " + address,
             servingState,
             shards,
+            memory,
             apiKeys::authenticate,
             tls == null ? null : tls::newListenerHandler);
     var socketAddress = new InetSocketAddress(address.host(), address.port());
@@ -133,14 +146,14 @@ public final class Gateway implements AutoCloseable {
   }
 
   private List<TidemarkClient> connectClients(
-      Supplier<ClientConfig> nodes, IntFunction<byte[]> frameAllocator) {
+      Supplier<ClientConfig> nodes, FrameAllocator frameAllocator) {
     return Stream.generate(() -> connectClient(nodes, frameAllocator))
         .limit(Math.min(nodes.get().shards().size(), ListenerSettings.DEFAULTS.threadCount()))
         .toList();
   }
 
   private TidemarkClient connectClient(
-      Supplier<ClientConfig> nodes, IntFunction<byte[]> frameAllocator) {
+      Supplier<ClientConfig> nodes, FrameAllocator frameAllocator) {
     EventLoops eventLoops = new EventLoops(1, frameAllocator);
     closeActions.push(eventLoops::close);
     TidemarkClient client =
@@ -157,11 +170,13 @@ public final class Gateway implements AutoCloseable {
     // Live events, replays and reads have separate threads and connections. A consumer that is
     // behind needs both of the latter, and its cache misses must not queue behind its events.
     List<TidemarkClient> liveClients =
-        connectClients(nodes, length -> UpstreamFrames.allocateLiveFrame(length, recentBytes));
-    List<TidemarkClient> relayClients = connectClients(nodes, UpstreamFrames::allocateEventFrame);
-    List<TidemarkClient> readClients = connectClients(nodes, UpstreamFrames::allocateResultFrame);
+        connectClients(nodes, length -> FrameAllocators.allocateLiveFrame(length, recentBytes));
+    List<TidemarkClient> relayClients =
+        connectClients(nodes, FrameAllocators.createForEvents(memory));
+    List<TidemarkClient> readClients =
+        connectClients(nodes, FrameAllocators.createForResults(memory));
     // Decoded events take about three times their encoded size.
-    FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * RelayReader.UPSTREAM_BUFFER_BYTES));
+    FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * Relays.BUFFER_BYTES));
     FairLimit waitLimit = new FairLimit(MAX_FORWARDED_WAITS);
     ReadSettings settings =
         SettingsBinder.bind(Map.of("cache_bytes", heapBytes / 8 / shardCount), ReadSettings.class);
@@ -169,14 +184,14 @@ public final class Gateway implements AutoCloseable {
     List<ServedShard> shards = new ArrayList<>();
     for (int number = 0; number < shardCount; number++) {
       int clientIndex = number % liveClients.size();
-      var upstream =
-          new Upstream(
-              readClients.get(clientIndex), relayClients.get(clientIndex), relayLimit, waitLimit);
+      var upstream = new Upstream(readClients.get(clientIndex), waitLimit);
+      var relays = new Relays(number, relayClients.get(clientIndex), relayLimit, memory);
       var shard =
           new GatewayShard(
               number,
               upstream,
-              new RecentEvents(recentBytes),
+              relays,
+              createRecentEvents(relays, recentBytes),
               settings,
               scheduler,
               streamMetrics,
@@ -185,6 +200,17 @@ public final class Gateway implements AutoCloseable {
       shards.add(shard.toServedShard());
     }
     return shards;
+  }
+
+  private RecentEvents createRecentEvents(Relays relays, long recentBytes) {
+    // One thread per shard, started on demand, so that one shard's transaction delays no other's.
+    var executor = new GuardedScheduler("tidemark-fetch-" + relays.shard(), 1);
+    closeActions.push(executor::shutdownNow);
+    var queue =
+        new ReplayQueue((task, delayNs) -> executor.schedule(task, delayNs, TimeUnit.NANOSECONDS));
+    var fetcher = new LargeTransactionFetcher(relays, executor);
+    return new RecentEvents(
+        recentBytes, new LargeTransactionCache(recentBytes / 2, memory, fetcher, queue));
   }
 
   @Override

@@ -16,10 +16,12 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.binary.ServedShard;
 import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.delivery.RelaySubscription;
 import io.tidemark.server.read.ReadSettings;
 import io.tidemark.server.read.RowLoader;
 import io.tidemark.server.read.ShardCopy;
 import io.tidemark.server.read.ShardReader;
+import io.tidemark.server.stream.EventFilter;
 import io.tidemark.server.stream.EventSource;
 import io.tidemark.server.stream.StreamMetrics;
 import io.tidemark.server.stream.Subscription;
@@ -48,8 +50,9 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
 
   private static final long RESUBSCRIBE_DELAY_SECONDS = 1;
 
-  final Upstream upstream;
-  final RecentEvents recentEvents;
+  private final Upstream upstream;
+  private final Relays relays;
+  private final RecentEvents recentEvents;
   private final int shard;
   private final ScheduledExecutorService scheduler;
   private final StreamMetrics streamMetrics;
@@ -66,6 +69,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   GatewayShard(
       int shard,
       Upstream upstream,
+      Relays relays,
       RecentEvents recentEvents,
       ReadSettings settings,
       ScheduledExecutorService scheduler,
@@ -73,6 +77,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
       MeterRegistry registry) {
     this.shard = shard;
     this.upstream = upstream;
+    this.relays = relays;
     this.scheduler = scheduler;
     this.streamMetrics = streamMetrics;
     this.recentEvents = recentEvents;
@@ -189,8 +194,11 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     Token latest = getLatestToken();
     StartPosition start =
         request.from() == StartPosition.Named.LATEST ? StartPosition.after(latest) : request.from();
+    EventFilter filter = EventFilter.of(request.tables(), request.principal());
     return new RelaySubscription(
-        new RelayReader(this, request, start, onReadable), this::getLatestToken, streamMetrics);
+        new SubscriberRoute(
+            request, filter, recentEvents, relays, this::getLatestToken, streamMetrics, onReadable),
+        start);
   }
 
   /** Throws while the upstream is silent, so that subscribers move to another gateway. */

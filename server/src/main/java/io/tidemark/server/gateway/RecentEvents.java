@@ -1,92 +1,85 @@
 package io.tidemark.server.gateway;
 
-import static java.util.Objects.requireNonNull;
-
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.stream.BatchCache;
 import io.tidemark.server.stream.BatchEncoder;
+import io.tidemark.server.stream.BatchReader;
 import io.tidemark.server.stream.EncodedBatch;
 import io.tidemark.server.stream.EventFormat;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
+import io.tidemark.server.stream.EventReader;
+import io.tidemark.server.stream.LargeTransaction;
+import io.tidemark.server.stream.LargeTransactionCache;
+import io.tidemark.server.stream.SubscriptionRequest;
 import org.jspecify.annotations.Nullable;
 
-/** The newest batches of one shard's upstream subscription, in bounded memory. Thread-safe. */
+/** The newest batches of one shard's live subscription. Thread-safe; one thread changes it. */
 final class RecentEvents {
-  /** The events after {@code startToken}, in each format that a subscriber has requested. */
-  private record Entry(Token startToken, Map<EventFormat, EncodedBatch> batches) {}
+  private final BatchCache batches;
+  private final LargeTransactionCache largeTransactions;
+  private volatile @Nullable Token endToken;
 
-  private final long maxBytes;
-  private final NavigableMap<Token, Entry> entriesByEndToken = new TreeMap<>();
-  private long retainedBytes;
-
-  RecentEvents(long maxBytes) {
-    this.maxBytes = maxBytes;
+  RecentEvents(long maxBytes, LargeTransactionCache largeTransactions) {
+    this.batches = new BatchCache(maxBytes);
+    this.largeTransactions = largeTransactions;
   }
 
   /** Appends the upstream's next batch. The first one after {@link #clear} must be a heartbeat. */
   void appendBatch(EventBatch batch) {
-    if (!batch.resumeToken().equals(getEndToken())) {
-      appendEncoded(BatchEncoder.encode(batch.events(), batch.resumeToken(), EventFormat.BINARY));
+    Token startToken = endToken;
+    if (startToken != null && !batch.resumeToken().equals(startToken)) {
+      LargeTransaction large = LargeTransaction.parseSummary(batch.events());
+      batches.addBatch(
+          startToken,
+          EventFormat.BINARY,
+          large == null
+              ? BatchEncoder.encode(batch.events(), batch.resumeToken(), EventFormat.BINARY)
+              : EncodedBatch.createPlaceholder(large, batch.resumeToken()));
     }
+    endToken = batch.resumeToken();
   }
 
-  /** Atomically discards all batches and continues after {@code heartbeat}. */
-  synchronized void restartAt(EventBatch heartbeat) {
-    clear();
-    appendBatch(heartbeat);
+  /** Discards all batches and continues after {@code heartbeat}. */
+  void restartAt(EventBatch heartbeat) {
+    batches.evictMatching(batch -> true);
+    endToken = heartbeat.resumeToken();
   }
 
-  synchronized void clear() {
-    entriesByEndToken.clear();
-    retainedBytes = 0;
+  void clear() {
+    endToken = null;
+    batches.evictMatching(batch -> true);
   }
 
   /** Returns the token up to which the upstream has delivered, or null before its first batch. */
-  synchronized @Nullable Token getEndToken() {
-    return entriesByEndToken.isEmpty() ? null : entriesByEndToken.lastKey();
+  @Nullable Token getEndToken() {
+    return endToken;
   }
 
   /** Returns whether every event after {@code token} is in memory or has yet to arrive. */
-  synchronized boolean coversToken(Token token) {
-    if (entriesByEndToken.isEmpty()) {
-      return false;
-    }
-    Token startToken = entriesByEndToken.firstEntry().getValue().startToken();
-    return token.shard() == startToken.shard()
-        && token.historyId() == startToken.historyId()
-        && !startToken.isAfter(token);
+  boolean coversToken(Token token) {
+    Token end = findEndInHistory(token);
+    return end != null
+        && (!end.isAfter(token) || batches.openCursor(EventFormat.BINARY).findBatch(token) != null);
   }
 
-  /** Returns the batch that continues after {@code token}, or null if there is none in memory. */
-  synchronized @Nullable EncodedBatch findBatchAfter(Token token, EventFormat format) {
-    Map.Entry<Token, Entry> next = entriesByEndToken.higherEntry(token);
-    if (next == null || !coversToken(token)) {
-      return null;
-    }
-    Map<EventFormat, EncodedBatch> batches = next.getValue().batches();
-    EncodedBatch batch = batches.get(format);
-    if (batch == null) {
-      batch = requireNonNull(batches.get(EventFormat.BINARY)).transcode(format);
-      batches.put(format, batch);
-      retainedBytes += batch.getRetainedBytes();
-    }
-    return batch;
-  }
-
-  private synchronized void appendEncoded(EncodedBatch batch) {
-    Token startToken = Objects.requireNonNullElse(getEndToken(), batch.getEndToken());
-    Entry entry = new Entry(startToken, new EnumMap<>(Map.of(EventFormat.BINARY, batch)));
-    entriesByEndToken.put(batch.getEndToken(), entry);
-    retainedBytes += batch.getRetainedBytes();
-    while (retainedBytes > maxBytes && entriesByEndToken.size() > 1) {
-      for (EncodedBatch evicted :
-          entriesByEndToken.pollFirstEntry().getValue().batches().values()) {
-        retainedBytes -= evicted.getRetainedBytes();
+  /** Returns a reader that throws {@code POSITION_EXPIRED} once its next event is not in memory. */
+  EventReader openReader(SubscriptionRequest request, Token afterToken, Runnable onReadable) {
+    var reader = new BatchReader(batches, largeTransactions, request, afterToken, onReadable);
+    return (delivery, maxBytes) -> {
+      Token end = findEndInHistory(reader.getResumeToken());
+      if (end == null) {
+        throw TidemarkException.of(ErrorCode.POSITION_EXPIRED, "the live subscription restarted");
       }
-    }
+      reader.readEvents(delivery, end, maxBytes);
+    };
+  }
+
+  private @Nullable Token findEndInHistory(Token token) {
+    Token end = endToken;
+    return end != null && end.shard() == token.shard() && end.historyId() == token.historyId()
+        ? end
+        : null;
   }
 }

@@ -17,19 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * A gateway's clients of the nodes, and the limits on what consumers may send through them.
- * Thread-safe.
+ * A gateway's client of the nodes for reads and waits. Thread-safe.
  *
  * @param readClient sends reads and waits
- * @param relayClient holds the upstream subscriptions that serve one subscriber each
- * @param relayLimit counts those subscriptions
  * @param waitLimit counts the forwarded waits
  */
-record Upstream(
-    TidemarkClient readClient,
-    TidemarkClient relayClient,
-    FairLimit relayLimit,
-    FairLimit waitLimit)
+record Upstream(TidemarkClient readClient, FairLimit waitLimit)
     implements ServedShard.WaitHandler, ServedShard.GroupHandler {
   @Override
   public CompletableFuture<Message.WaitResult> awaitToken(

@@ -9,7 +9,6 @@ import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.stream.CountingOutputStream;
-import io.tidemark.server.stream.LargeEventLimiter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -17,7 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 
 /** The result of an HTTP handler. Immutable and thread-safe. */
 public sealed interface ApiResponse {
@@ -53,12 +52,12 @@ public sealed interface ApiResponse {
   interface JsonWriter {
     void writeTo(JsonGenerator generator) throws IOException;
 
-    /** Measures the line, lets {@code sizeCheck} refuse it, and encodes it into an exact array. */
-    default byte[] encodeLargeLine(LongConsumer sizeCheck) {
+    /** Measures the line, and encodes it into an exact array of {@code allocator}. */
+    default byte[] encodeLargeLine(LongFunction<byte[]> allocator) {
       var counter = new CountingOutputStream();
       writeLine(counter);
-      sizeCheck.accept(counter.getByteCount());
-      byte[] json = LargeEventLimiter.SHARED.allocateAdmittedArray(counter.getByteCount());
+
+      byte[] json = allocator.apply(counter.getByteCount());
       writeLine(new ByteBufOutputStream(Unpooled.wrappedBuffer(json).clear()));
       return json;
     }

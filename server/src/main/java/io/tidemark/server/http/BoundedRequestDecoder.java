@@ -5,8 +5,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tidemark.server.limit.MemoryAccount;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -22,14 +22,14 @@ final class BoundedRequestDecoder extends HttpRequestDecoder {
   private static final int COPIES_PER_BYTE = 3;
   private static final int LINE_OVERHEAD_BYTES = 256;
 
-  private final Semaphore sharedBytes;
+  private final MemoryAccount sharedBytes;
   private final BooleanSupplier hasQueuedRequests;
   private boolean isInHead = true;
   private int retainedBytes;
   // Held until the connection closes, because the parser's buffer never shrinks.
   private int acquiredBytes;
 
-  BoundedRequestDecoder(Semaphore sharedBytes, BooleanSupplier hasQueuedRequests) {
+  BoundedRequestDecoder(MemoryAccount sharedBytes, BooleanSupplier hasQueuedRequests) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
@@ -40,7 +40,7 @@ final class BoundedRequestDecoder extends HttpRequestDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    context.channel().closeFuture().addListener(closed -> sharedBytes.release(acquiredBytes));
+    context.channel().closeFuture().addListener(closed -> sharedBytes.addBytes(-acquiredBytes));
   }
 
   @Override
@@ -73,7 +73,7 @@ final class BoundedRequestDecoder extends HttpRequestDecoder {
     if (missingBytes <= 0) {
       return;
     }
-    if (sharedBytes.tryAcquire(missingBytes)) {
+    if (sharedBytes.tryAddBytes(missingBytes)) {
       acquiredBytes += missingBytes;
     } else {
       context.close();

@@ -62,7 +62,8 @@ final class EventLineWriter {
     if (isServerSent) {
       writePrefix(output, resumePosition);
     }
-    output.writeChunks(new EventJsonChunks(event, snapshot, int64Format));
+    output.writeChunks(
+        new EventJsonChunks(event, snapshot, int64Format), BatchEncoder.getRowArrays(event));
     writeSuffix(output);
   }
 

@@ -2,6 +2,8 @@ package io.tidemark.server.http;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.server.delivery.PacingSettings;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.read.ReadService;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.ApiKeys;
@@ -22,4 +24,6 @@ public record HttpBackend(
     ReadService reads,
     NodeControl control,
     Supplier<ClientConfig> clientConfigs,
+    MemoryBudget memory,
+    PacingSettings pacing,
     PrometheusMeterRegistry registry) {}

@@ -21,9 +21,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.http.HttpRouter.Route;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Failures;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ final class HttpExchange {
       HttpRouter router,
       RequestAuthorizer authorizer,
       RequestQuotas quotas,
+      MemoryBudget memory,
       MeterRegistry registry) {}
 
   /** Receives the progress of the response. */
@@ -254,7 +257,7 @@ final class HttpExchange {
 
   private void sendLargeJson(ApiResponse.JsonWriter writer) {
     reserveBytes(RequestQuotas.SMALL_BODY_BYTES); // Refuses before the work of measuring.
-    byte[] json = writer.encodeLargeLine(this::reserveBytes);
+    byte[] json = writer.encodeLargeLine(Objects.requireNonNull(permit)::allocateBody);
     sendComplete(ApiResponse.of(HttpHeaderValues.APPLICATION_JSON.toString(), json));
   }
 
@@ -271,7 +274,12 @@ final class HttpExchange {
     }
     streamSender =
         new StreamSender(
-            channel, schedulers, principal, () -> createStreamHead(response), this::sendError);
+            channel,
+            schedulers,
+            services.memory(),
+            principal,
+            () -> createStreamHead(response),
+            this::sendError);
     streamSender.start(response.opener());
   }
 

@@ -13,21 +13,27 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.NettyTransport;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.server.delivery.DeliveryScheduler;
+import io.tidemark.server.delivery.PacingSettings;
+import io.tidemark.server.limit.MemoryAccount;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.stream.EventSource;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts HTTP connections and serves the routes of its router. Thread-safe. */
 public final class HttpListener implements AutoCloseable {
-  private final Semaphore sharedHeadBytes =
-      new Semaphore((int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16));
+  private static final long MAX_HEAD_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  private final MemoryAccount sharedHeadBytes;
   private final HttpExchange.Services services;
   // Separate, because a busy I/O thread would leave new connections in the kernel's FIFO backlog.
   private final EventLoopGroup acceptor =
@@ -39,19 +45,23 @@ public final class HttpListener implements AutoCloseable {
   /**
    * Creates a listener without routes.
    *
-   * @param events the source whose new events wake the streaming responses, if there is one
+   * @param sources the sources whose new events wake the streaming responses
    */
   public HttpListener(
       ApiKeys apiKeys,
-      @Nullable EventSource events,
+      List<EventSource> sources,
       HttpSettings settings,
+      PacingSettings pacing,
+      MemoryBudget memory,
       MeterRegistry registry) {
+    this.sharedHeadBytes = memory.getAccount("http_heads", MAX_HEAD_BYTES);
     this.services =
         new HttpExchange.Services(
             settings,
             new HttpRouter(),
             new RequestAuthorizer(apiKeys),
-            new RequestQuotas(settings),
+            new RequestQuotas(settings, memory),
+            memory,
             registry);
     this.eventLoops = NettyTransport.createEventLoopGroup(settings.ioThreads(), "tidemark-http");
     eventLoops.forEach(
@@ -59,7 +69,9 @@ public final class HttpListener implements AutoCloseable {
             schedulers.put(
                 loop,
                 new Schedulers(
-                    new FairScheduler(loop, System::nanoTime), new StreamScheduler(loop, events))));
+                    new FairScheduler(loop, System::nanoTime),
+                    new DeliveryScheduler(
+                        loop, sources, pacing.divideAmong(settings.ioThreads())))));
     this.limiter = new ConnectionLimiter(settings.maxConnections());
     Gauge.builder("tidemark.http.connections", limiter, ConnectionLimiter::getConnectionCount)
         .description("Open HTTP connections")

@@ -6,6 +6,7 @@ import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
+import java.util.List;
 
 /** A node's HTTP API. It uses TLS unless it binds a loopback address. Thread-safe. */
 public final class HttpServer implements AutoCloseable {
@@ -18,9 +19,16 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(NodeSpec self, NodeTls tls, HttpBackend backend, HttpSettings settings) {
     this.self = self;
     this.tls = tls;
-    this.shards = new ShardDirectory(self, backend.servingState(), backend.clientConfigs());
+    this.shards =
+        new ShardDirectory(self, backend.servingState(), backend.clientConfigs(), backend.memory());
     this.listener =
-        new HttpListener(backend.apiKeys(), backend.events(), settings, backend.registry());
+        new HttpListener(
+            backend.apiKeys(),
+            List.of(backend.events()),
+            settings,
+            backend.pacing(),
+            backend.memory(),
+            backend.registry());
     addRoutes(listener.getRouter(), backend, shards);
   }
 

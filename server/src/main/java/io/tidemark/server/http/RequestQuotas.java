@@ -3,9 +3,11 @@ package io.tidemark.server.http;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.limit.MemoryAccount;
+import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.limit.MemoryLease;
 import io.tidemark.server.security.Principal;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 
 /**
  * Bounds the requests in progress and the memory of their bodies, and leaves half of each limit to
@@ -19,6 +21,8 @@ final class RequestQuotas {
   final class Permit {
     private final Principal principal;
     private long byteCount;
+    private long arrayBytes;
+    private MemoryLease lease = MemoryLease.NONE;
 
     private Permit(Principal principal) {
       this.principal = principal;
@@ -30,42 +34,55 @@ final class RequestQuotas {
      */
     void reserveBytes(long additionalBytes) {
       synchronized (RequestQuotas.this) {
-        long principalBytes = bytesByPrincipal.getOrDefault(principal, 0L);
+        long principalBytes = byteShares.getUsedAmount(principal);
+        long otherBytes = byteShares.getUsedAmount() - byteCount;
         if (principalBytes - byteCount >= settings.maxBufferedBytes() / 2
-            || (totalBytes - byteCount >= settings.maxBufferedBytes()
+            || (otherBytes >= account.getAvailableCapacityBytes()
                 && byteCount + additionalBytes >= SMALL_BODY_BYTES)) {
           throw TidemarkException.of(
               ErrorCode.OVERLOADED,
               "the requests of API key '%s' already buffer %d bytes"
                   .formatted(principal, principalBytes));
         }
-        addBytes(additionalBytes);
+        if (additionalBytes > 0) {
+          byteShares.forceAcquire(principal, additionalBytes);
+          account.addBytes(additionalBytes);
+          byteCount += additionalBytes;
+        }
       }
+    }
+
+    /** Reserves and allocates the response's body, which then also delays further large rows. */
+    byte[] allocateBody(long length) {
+      reserveBytes(length);
+      byte[] array = memory.getLargeRows().allocateEncoding(length);
+      lease = account.leaseArrays(List.of(array));
+      arrayBytes = length;
+      account.addBytes(-length);
+      return array;
     }
 
     void release() {
       requestLimit.release(principal, 1);
-      synchronized (RequestQuotas.this) {
-        addBytes(-byteCount);
-      }
-    }
-
-    private void addBytes(long deltaBytes) {
-      byteCount += deltaBytes;
-      totalBytes += deltaBytes;
-      if (bytesByPrincipal.merge(principal, deltaBytes, Long::sum) == 0) {
-        bytesByPrincipal.remove(principal);
+      if (byteCount > 0) {
+        byteShares.release(principal, byteCount);
+        account.addBytes(arrayBytes - byteCount);
+        lease.release();
       }
     }
   }
 
   private final HttpSettings settings;
-  private final Map<Principal, Long> bytesByPrincipal = new HashMap<>();
+  private final MemoryBudget memory;
+  private final MemoryAccount account;
+  private final FairLimit byteShares;
   private final FairLimit requestLimit;
-  private long totalBytes;
 
-  RequestQuotas(HttpSettings settings) {
+  RequestQuotas(HttpSettings settings, MemoryBudget memory) {
     this.settings = settings;
+    this.memory = memory;
+    this.account = memory.getAccount("http_bodies", settings.maxBufferedBytes());
+    this.byteShares = new FairLimit(settings.maxBufferedBytes());
     this.requestLimit = new FairLimit(settings.maxConnections());
   }
 

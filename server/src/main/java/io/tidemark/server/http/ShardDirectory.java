@@ -8,8 +8,9 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.delivery.UpstreamFrames;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.Principal;
-import io.tidemark.server.stream.LargeEventLimiter;
 import io.tidemark.server.watermark.ServingState;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,11 +30,18 @@ public final class ShardDirectory {
   private final NodeSpec self;
   private final ServingState servingState;
   private final Supplier<ClientConfig> configs;
-  private final EventLoops eventLoops = new EventLoops(1, LargeEventLimiter.SHARED::allocateArray);
+  private final MemoryBudget memory;
+  private final EventLoops eventLoops;
   private final Map<Principal, TidemarkClient> clientsByPrincipal = new HashMap<>();
   private ClientConfig appliedConfig;
 
-  ShardDirectory(NodeSpec self, ServingState servingState, Supplier<ClientConfig> configs) {
+  ShardDirectory(
+      NodeSpec self,
+      ServingState servingState,
+      Supplier<ClientConfig> configs,
+      MemoryBudget memory) {
+    this.memory = memory;
+    this.eventLoops = new EventLoops(1, new UpstreamFrames(memory, length -> {}));
     this.self = self;
     this.servingState = servingState;
     this.configs = configs;
@@ -62,6 +70,10 @@ public final class ShardDirectory {
       clientsByPrincipal.put(request.getPrincipal(), client);
     }
     return client;
+  }
+
+  MemoryBudget getMemory() {
+    return memory;
   }
 
   ClientConfig getConfig() {

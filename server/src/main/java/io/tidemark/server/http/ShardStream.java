@@ -9,15 +9,23 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.EventCursors;
+import io.tidemark.server.delivery.RelaySubscription;
+import io.tidemark.server.delivery.UpstreamReader;
+import io.tidemark.server.limit.MemoryLease;
+import io.tidemark.server.stream.BatchEncoder;
 import io.tidemark.server.stream.Delivery;
 import io.tidemark.server.stream.EventFormat;
+import io.tidemark.server.stream.EventReader;
 import io.tidemark.server.stream.EventSource;
+import io.tidemark.server.stream.HeartbeatSubscription;
+import io.tidemark.server.stream.StreamMetrics;
 import io.tidemark.server.stream.Subscription;
 import io.tidemark.server.stream.SubscriptionRequest;
 import io.tidemark.server.watermark.QuarantinedException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +33,10 @@ import org.jspecify.annotations.Nullable;
  * batches. Snapshots, whose lines carry the subscriber's cursor, and other shards are encoded per
  * subscriber. Not thread-safe.
  */
-final class ShardStream implements AutoCloseable {
-  private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(650);
+final class ShardStream implements RelaySubscription.Route, AutoCloseable {
+  /** The node that serves a relayed subscription counts it. */
+  private static final StreamMetrics UNREGISTERED_METRICS =
+      new StreamMetrics(new LongAdder(), new LongAdder());
 
   /** What the shards of one response share. */
   record Context(
@@ -40,17 +50,16 @@ final class ShardStream implements AutoCloseable {
   private final Context context;
   private final int shard;
   private final StartPosition start;
-  private @Nullable Subscription local;
-  private io.tidemark.client.@Nullable Subscription remote;
+  private @Nullable RelaySubscription subscription;
   private ClientConfig remoteConfig;
   private boolean isLocalSnapshot;
+  private boolean hasFailedLocally;
   private @Nullable EventBatch pendingBatch;
+  private MemoryLease pendingLease = MemoryLease.NONE;
   private int pendingIndex;
   // The position after the last written line.
   private @Nullable Token resumeToken;
   private @Nullable SnapshotProgress snapshot;
-  private long lastReceiveTimeNs = System.nanoTime();
-  private long lastWriteTimeNs;
 
   ShardStream(Context context, int shard, StartPosition start) {
     this.context = context;
@@ -64,21 +73,17 @@ final class ShardStream implements AutoCloseable {
   }
 
   void openSubscription() {
-    if (context.shards().isLocal(shard)) {
-      subscribeLocally();
-    } else {
-      subscribeRemotely();
-    }
+    subscription = new RelaySubscription(this, start);
   }
 
   /** Returns whether a copy has accepted the subscription, or throws its refusal. */
   boolean isStarted() {
-    return local != null || pollRemote() != null;
+    return subscription != null && subscription.isStarted();
   }
 
   /** Returns whether no copy has sent anything for {@code durationNs}. */
   boolean isSilentFor(long durationNs) {
-    return !isStarted() && System.nanoTime() - lastReceiveTimeNs > durationNs;
+    return subscription != null && subscription.getSilenceNs() > durationNs;
   }
 
   StartPosition getResumePosition() {
@@ -89,71 +94,97 @@ final class ShardStream implements AutoCloseable {
 
   /** Writes a bounded number of lines, and returns whether more are available at once. */
   boolean writeAvailable(StreamOutput output) {
-    boolean hasMore = pendingBatch == null && local != null && pollLocal(local, output);
-    EventBatch batch = pollRemote();
-    if (batch != null) {
-      writeBatch(batch, output);
-      lastWriteTimeNs = System.nanoTime();
-      lastReceiveTimeNs = lastWriteTimeNs;
-      return true;
+    if (pendingBatch == null) {
+      RelaySubscription source = Objects.requireNonNull(subscription);
+      Delivery delivery = pollDelivery(source);
+      if (delivery == null) {
+        return false;
+      }
+      if (source.isLocal() && !isLocalSnapshot) {
+        context.lines().writeEncoded(output, delivery);
+        resumeToken = delivery.getResumeToken();
+        return delivery.hasMore();
+      }
+      List<ChangeEvent> events = delivery.decodeEvents();
+      pendingBatch = new EventBatch(events, delivery.getResumeToken(), delivery.getSnapshot());
+      if (!events.isEmpty()) {
+        // A large row ends its batch.
+        pendingLease = output.leaseArrays(BatchEncoder.getRowArrays(events.get(events.size() - 1)));
+      }
     }
-    if (remote != null
-        && resumeToken != null
-        && System.nanoTime() - lastWriteTimeNs > HEARTBEAT_INTERVAL_NS) {
-      context.lines().writeHeartbeat(output, resumeToken, snapshot);
-      lastWriteTimeNs = System.nanoTime();
-    }
-    return hasMore;
+    writeBatch(pendingBatch, output);
+    return true;
   }
 
   @Override
   public void close() {
-    if (local != null) {
-      local.close();
-      local = null;
-    }
-    if (remote != null) {
-      remote.close();
+    pendingLease.release();
+    if (subscription != null) {
+      subscription.close();
     }
   }
 
-  private boolean pollLocal(Subscription subscription, StreamOutput output) {
-    if (isLocalSnapshot && resumeToken != null && snapshot == null) {
-      close();
-      subscribeLocally();
-      return true;
-    }
-    Delivery delivery;
-    try {
-      delivery = subscription.poll(StreamOutput.TARGET_POLL_BYTES);
-    } catch (TidemarkException e) {
-      handleLocalFailure(e);
-      return false;
-    }
-    if (delivery == null) {
-      return false;
-    }
-    if (isLocalSnapshot) {
-      pendingBatch =
-          new EventBatch(
-              delivery.decodeEvents(), delivery.getResumeToken(), delivery.getSnapshot());
-    } else {
-      context.lines().writeEncoded(output, delivery);
-      resumeToken = delivery.getResumeToken();
-    }
-    return delivery.hasMore();
+  @Override
+  public boolean isLocal(StartPosition from) {
+    return !hasFailedLocally && context.shards().isLocal(shard);
   }
 
-  private @Nullable EventBatch pollRemote() {
-    if (pendingBatch == null && remote != null) {
-      if (context.shards().isOutdated(remoteConfig)) {
-        remoteConfig = context.shards().getConfig();
-        close();
-        subscribeRemotely();
-      }
-      pendingBatch = remote.pollBatch();
+  @Override
+  public Subscription subscribeLocally(StartPosition from) {
+    isLocalSnapshot = SubscriptionRequest.isSnapshot(from);
+    EventFormat jsonFormat = EventFormat.forJson(context.query().int64Format());
+    var request =
+        new SubscriptionRequest(
+            from,
+            Set.copyOf(context.query().subscription().getTables()),
+            context.request().getPrincipal(),
+            isLocalSnapshot ? EventFormat.BINARY : jsonFormat);
+    return context.events().subscribe(request, context.onReadable());
+  }
+
+  /**
+   * Continues on another copy if that may retain the position or serve a quarantined table, or if
+   * ending the response would delay the events of other shards.
+   */
+  @Override
+  public boolean handleLocalFailure(TidemarkException error) {
+    hasFailedLocally = true;
+    return error.getCode() == ErrorCode.POSITION_EXPIRED
+        || QuarantinedException.isCauseOf(error)
+        || (error.isRetryable() && context.query().starts().size() > 1);
+  }
+
+  @Override
+  public UpstreamReader openUpstream(StartPosition from) {
+    ShardDirectory shards = context.shards();
+    remoteConfig = shards.getConfig();
+    return new UpstreamReader(
+        from,
+        position ->
+            shards
+                .getClient(context.request())
+                .subscribe(context.query().subscription().restrictToShard(shard, position)),
+        shards.getMemory(),
+        context.onReadable());
+  }
+
+  @Override
+  public void addRelayedEvents(EventBatch batch, Delivery delivery) {
+    delivery.setUnencodedEvents(batch.events());
+  }
+
+  @Override
+  public Subscription wrapRelayedEvents(EventReader reader, Token startToken) {
+    return new HeartbeatSubscription(
+        reader, startToken, () -> {}, System::nanoTime, UNREGISTERED_METRICS);
+  }
+
+  private @Nullable Delivery pollDelivery(RelaySubscription source) {
+    boolean hasFinishedSnapshot = isLocalSnapshot && resumeToken != null && snapshot == null;
+    if (source.isLocal() ? hasFinishedSnapshot : context.shards().isOutdated(remoteConfig)) {
+      source.reopen();
     }
-    return pendingBatch;
+    return source.poll(StreamOutput.TARGET_POLL_BYTES);
   }
 
   private void writeBatch(EventBatch batch, StreamOutput output) {
@@ -172,47 +203,7 @@ final class ShardStream implements AutoCloseable {
       snapshot = batch.snapshot();
       pendingBatch = null;
       pendingIndex = 0;
+      pendingLease.release();
     }
-  }
-
-  private void subscribeLocally() {
-    StartPosition from = getResumePosition();
-    isLocalSnapshot = SubscriptionRequest.isSnapshot(from);
-    EventFormat jsonFormat = EventFormat.forJson(context.query().int64Format());
-    var request =
-        new SubscriptionRequest(
-            from,
-            Set.copyOf(context.query().subscription().getTables()),
-            context.request().getPrincipal(),
-            isLocalSnapshot ? EventFormat.BINARY : jsonFormat);
-    try {
-      local = context.events().subscribe(request, context.onReadable());
-    } catch (TidemarkException e) {
-      handleLocalFailure(e);
-    }
-  }
-
-  /**
-   * Continues on another copy if that may retain the position or serve a quarantined table, or if
-   * ending the response would delay the events of other shards.
-   */
-  private void handleLocalFailure(TidemarkException error) {
-    if (error.getCode() != ErrorCode.POSITION_EXPIRED
-        && !QuarantinedException.isCauseOf(error)
-        && !(error.isRetryable() && context.query().starts().size() > 1)) {
-      throw error;
-    }
-    close();
-    subscribeRemotely();
-  }
-
-  private void subscribeRemotely() {
-    remote =
-        context
-            .shards()
-            .getClient(context.request())
-            .subscribe(context.query().subscription().restrictToShard(shard, getResumePosition()));
-    remote.setReadableListener(context.onReadable());
-    lastReceiveTimeNs = System.nanoTime();
   }
 }

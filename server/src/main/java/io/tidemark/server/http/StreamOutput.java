@@ -4,10 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.tidemark.server.limit.MemoryAccount;
+import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.limit.MemoryLease;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +29,15 @@ public final class StreamOutput extends OutputStream {
   /** How long a client may leave a large event unread, which blocks the decoding of others. */
   private static final long LARGE_EVENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
+  /** The same for any shared array, while those of all streams exhaust their account. */
+  private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int LARGE_EVENT_BYTES = 2 << 20;
 
   /** Unsent output: either {@code buffer} or {@code chunks} that are encoded on demand. */
-  private record Segment(ByteBuf buffer, Iterator<byte[]> chunks) {
+  private record Segment(ByteBuf buffer, Iterator<byte[]> chunks, MemoryLease lease) {
     Segment(ByteBuf buffer) {
-      this(buffer, Collections.emptyIterator());
+      this(buffer, Collections.emptyIterator(), MemoryLease.NONE);
     }
 
     boolean isLarge() {
@@ -39,12 +46,25 @@ public final class StreamOutput extends OutputStream {
   }
 
   private final Channel channel;
+  private final MemoryAccount account;
   private final Queue<Segment> pendingSegments = new ArrayDeque<>();
   private @Nullable ByteBuf openBuffer;
   private long lastSendTimeNs = System.nanoTime();
 
-  StreamOutput(Channel channel) {
+  private long sentChunkCount;
+
+  StreamOutput(Channel channel, MemoryBudget memory) {
     this.channel = channel;
+    this.account = memory.getAccount("http_streams", 3 * memory.getLargeRows().getCapacityBytes());
+  }
+
+  /** Counts {@code arrays} as this stream's unsent output, until the result is released. */
+  MemoryLease leaseArrays(List<byte[]> arrays) {
+    return account.leaseArrays(arrays);
+  }
+
+  long getSentChunkCount() {
+    return sentChunkCount;
   }
 
   @Override
@@ -63,14 +83,18 @@ public final class StreamOutput extends OutputStream {
       write(data, offset, length);
     } else {
       queueOpenBuffer();
-      pendingSegments.add(new Segment(Unpooled.wrappedBuffer(data, offset, length)));
+      pendingSegments.add(
+          new Segment(
+              Unpooled.wrappedBuffer(data, offset, length),
+              Collections.emptyIterator(),
+              leaseArrays(List.of(data))));
     }
   }
 
   /** Writes the {@code chunks} of a large event, and takes each only when the socket accepts it. */
-  void writeChunks(Iterator<byte[]> chunks) {
+  void writeChunks(Iterator<byte[]> chunks, List<byte[]> rowArrays) {
     queueOpenBuffer();
-    pendingSegments.add(new Segment(Unpooled.EMPTY_BUFFER, chunks));
+    pendingSegments.add(new Segment(Unpooled.EMPTY_BUFFER, chunks, leaseArrays(rowArrays)));
   }
 
   /** Returns whether the current poll has written {@link #TARGET_POLL_BYTES}. */
@@ -84,11 +108,10 @@ public final class StreamOutput extends OutputStream {
     queueOpenBuffer();
     while (!pendingSegments.isEmpty() && channel.isWritable()) {
       channel.writeAndFlush(new DefaultHttpContent(takeChunk()), channel.voidPromise());
+      sentChunkCount++;
       lastSendTimeNs = System.nanoTime();
     }
-    if (!pendingSegments.isEmpty()
-        && System.nanoTime() - lastSendTimeNs > LARGE_EVENT_TIMEOUT_NS
-        && pendingSegments.stream().anyMatch(Segment::isLarge)) {
+    if (!pendingSegments.isEmpty() && isStalledTooLong(System.nanoTime() - lastSendTimeNs)) {
       channel.close();
     }
     return pendingSegments.isEmpty() && channel.isWritable();
@@ -97,6 +120,7 @@ public final class StreamOutput extends OutputStream {
   void discardPending() {
     queueOpenBuffer();
     pendingSegments.forEach(segment -> segment.buffer().release());
+    pendingSegments.forEach(segment -> segment.lease().release());
     pendingSegments.clear();
   }
 
@@ -105,9 +129,20 @@ public final class StreamOutput extends OutputStream {
     if (segment.chunks().hasNext()) {
       return Unpooled.wrappedBuffer(segment.chunks().next());
     }
-    return segment.buffer().readableBytes() > MAX_CHUNK_BYTES
-        ? segment.buffer().readRetainedSlice(MAX_CHUNK_BYTES)
-        : pendingSegments.remove().buffer();
+    if (segment.buffer().readableBytes() > MAX_CHUNK_BYTES) {
+      return segment.buffer().readRetainedSlice(MAX_CHUNK_BYTES);
+    }
+    segment.lease().release();
+    return pendingSegments.remove().buffer();
+  }
+
+  private boolean isStalledTooLong(long stallNs) {
+    return (stallNs > STALL_TIMEOUT_NS
+            && account.isExhausted()
+            && pendingSegments.stream()
+                .anyMatch(segment -> !segment.lease().equals(MemoryLease.NONE)))
+        || (stallNs > LARGE_EVENT_TIMEOUT_NS
+            && pendingSegments.stream().anyMatch(Segment::isLarge));
   }
 
   private ByteBuf getOpenBuffer(int writeBytes) {

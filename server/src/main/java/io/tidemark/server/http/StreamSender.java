@@ -5,6 +5,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.delivery.EventSink;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Failures;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Sends one {@link ResponseStream} under the socket's backpressure. Confined to the channel's I/O
  * thread, except for {@link #scheduleSend}.
  */
-final class StreamSender {
+final class StreamSender implements EventSink {
   private enum State {
     STARTING,
     STREAMING,
@@ -39,6 +41,7 @@ final class StreamSender {
   StreamSender(
       Channel channel,
       Schedulers schedulers,
+      MemoryBudget memory,
       @Nullable Principal principal,
       Supplier<HttpResponse> headFactory,
       Consumer<TidemarkException> onRefused) {
@@ -47,7 +50,7 @@ final class StreamSender {
     this.principal = principal;
     this.headFactory = headFactory;
     this.onRefused = onRefused;
-    this.output = new StreamOutput(channel);
+    this.output = new StreamOutput(channel, memory);
   }
 
   void start(Function<Runnable, ResponseStream> opener) {
@@ -57,7 +60,7 @@ final class StreamSender {
       handleFailure(e);
       return;
     }
-    schedulers.streams().addSender(this);
+    schedulers.streams().addSink(this);
     sendAvailable();
   }
 
@@ -75,10 +78,13 @@ final class StreamSender {
   }
 
   /** Sends at once, unless the stream has a backlog and already waits for its API key's turn. */
-  void sendIfIdle() {
+  @Override
+  public boolean sendEvents() {
+    long chunkCount = output.getSentChunkCount();
     if (!isSendScheduled.get()) {
       sendAvailable();
     }
+    return output.getSentChunkCount() > chunkCount;
   }
 
   private void sendAvailable() {
@@ -104,7 +110,8 @@ final class StreamSender {
     }
   }
 
-  void abortConnection() {
+  @Override
+  public void abortConnection() {
     channel.close();
     close();
   }
@@ -112,7 +119,7 @@ final class StreamSender {
   void close() {
     if (state != State.CLOSED) {
       state = State.CLOSED;
-      schedulers.streams().removeSender(this);
+      schedulers.streams().removeSink(this);
       output.discardPending();
       if (stream != null) {
         stream.close();

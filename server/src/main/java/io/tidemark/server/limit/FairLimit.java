@@ -23,17 +23,22 @@ public final class FairLimit {
 
   /** Acquires the positive {@code amount} for {@code owner}, or returns false. */
   public synchronized boolean tryAcquire(Object owner, long amount) {
-    Usage usage = usageByOwner.get(owner);
-    if ((usage == null ? 0 : usage.amount) + amount > capacity - usedAmount) {
+    if (getUsedAmount(owner) + amount > capacity - usedAmount) {
       return false;
     }
-    if (usage == null) {
-      usage = new Usage();
-      usageByOwner.put(owner, usage);
-    }
-    usage.amount += amount;
-    usedAmount += amount;
+    forceAcquire(owner, amount);
     return true;
+  }
+
+  /** Acquires the positive {@code amount} for {@code owner}, even beyond its share. */
+  public synchronized void forceAcquire(Object owner, long amount) {
+    usageByOwner.computeIfAbsent(owner, unused -> new Usage()).amount += amount;
+    usedAmount += amount;
+  }
+
+  public synchronized long getUsedAmount(Object owner) {
+    Usage usage = usageByOwner.get(owner);
+    return usage == null ? 0 : usage.amount;
   }
 
   /** Returns an {@code amount} that {@code owner} acquired. */

@@ -3,15 +3,18 @@ package io.tidemark.server.limit;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** A token bucket that holds 100 ms of permits, and that one request may overdraw. Thread-safe. */
+/**
+ * A token bucket that holds 100 ms of permits, and that one request may overdraw. It either rejects
+ * or delays what exceeds the rate. Thread-safe.
+ */
 public final class RateLimiter {
-  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final double permitIntervalNs;
   private final LongSupplier clockNs;
   private long refilledAtNs;
 
-  public RateLimiter(int permitsPerSecond, LongSupplier clockNs) {
+  public RateLimiter(long permitsPerSecond, LongSupplier clockNs) {
     this.permitIntervalNs = 1e9 / permitsPerSecond;
     this.clockNs = clockNs;
     this.refilledAtNs = clockNs.getAsLong();
@@ -22,13 +25,20 @@ public final class RateLimiter {
     refilledAtNs += (long) (permitCount * permitIntervalNs);
   }
 
+  /** Charges {@code permitCount} permits, or returns false if the bucket is overdrawn. */
   public synchronized boolean tryAcquire(int permitCount) {
-    long nowNs = clockNs.getAsLong();
-    long debtNs = Math.max(0, refilledAtNs - nowNs);
-    if (debtNs > BURST_NS) {
+    if (reserveDelayNs(0) > 0) {
       return false;
     }
-    refilledAtNs = nowNs + debtNs + (long) (permitCount * permitIntervalNs);
+    addDebt(permitCount);
     return true;
+  }
+
+  /** Charges {@code permitCount} permits, and returns how long the bucket is then overdrawn. */
+  public synchronized long reserveDelayNs(long permitCount) {
+    long nowNs = clockNs.getAsLong();
+    refilledAtNs = nowNs + Math.max(0, refilledAtNs - nowNs);
+    addDebt(permitCount);
+    return Math.max(0, refilledAtNs - nowNs - BURST_NS);
   }
 }

@@ -3,11 +3,14 @@ package io.tidemark.server.log;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.StoredEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,9 @@ final class AppliedLog implements CommittedLog {
   private final SeekIndex seekIndex;
   private final EntryReader entryReader;
   private final ForkStore forkStore = new ForkStore(this);
+  private final List<Consumer<UnfinishedTransaction>> chunkListeners = new CopyOnWriteArrayList<>();
   private LogReplayer replayer;
+  private @Nullable UnfinishedTransaction unfinishedTransaction;
   private volatile LogState state = LogState.INITIAL;
 
   AppliedLog(LogTail tail, SeekIndex seekIndex, EntryReader entryReader) {
@@ -43,6 +48,10 @@ final class AppliedLog implements CommittedLog {
   /** Moves the committed end forward to a checkpoint. */
   void restoreState(LogState newState) {
     replayer = new LogReplayer(newState, entryReader);
+    if (unfinishedTransaction != null) {
+      unfinishedTransaction.addEntry(newState, 0, null);
+      unfinishedTransaction = null;
+    }
     tail.reset(newState);
     state = newState;
   }
@@ -59,7 +68,13 @@ final class AppliedLog implements CommittedLog {
     }
     tail.addEntry(entry, transactions, isStored);
     state = replayer.getState();
+    trackChunks(entry, isAccepted, transactions);
     return isAccepted;
+  }
+
+  @Override
+  public void addChunkListener(Consumer<UnfinishedTransaction> listener) {
+    chunkListeners.add(listener);
   }
 
   @Override
@@ -156,5 +171,26 @@ final class AppliedLog implements CommittedLog {
       position++;
     }
     return position;
+  }
+
+  private void trackChunks(
+      StoredEntry entry, boolean isAccepted, List<CommittedTransaction> transactions) {
+    int payloadBytes = entry.payload().length;
+    if (unfinishedTransaction != null) {
+      boolean isLastChunk =
+          isAccepted && EntryCodec.getType(entry.payload()) == EntryCodec.LAST_CHUNK;
+      if (!unfinishedTransaction.addEntry(
+          state, payloadBytes, isLastChunk ? transactions.get(0).transaction() : null)) {
+        unfinishedTransaction = null;
+      }
+    }
+    if (state.firstChunkIndex() == entry.index()) {
+      unfinishedTransaction = new UnfinishedTransaction(state, entryReader);
+      unfinishedTransaction.addEntry(state, payloadBytes, null);
+    }
+    UnfinishedTransaction transaction = unfinishedTransaction;
+    if (transaction != null) {
+      TaskGuard.forEachGuarded(chunkListeners, listener -> listener.accept(transaction));
+    }
   }
 }

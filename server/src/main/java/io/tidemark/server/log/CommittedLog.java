@@ -6,6 +6,7 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,4 +78,10 @@ public interface CommittedLog {
 
   /** Returns the XA prepares that the committed log has not resolved, in log order. */
   List<LoggedTransaction> listPreparedTransactions();
+
+  /**
+   * Passes a large transaction to {@code listener} after each of its chunks but the last, on the
+   * thread that applies the log. The listener must not block.
+   */
+  default void addChunkListener(Consumer<UnfinishedTransaction> listener) {}
 }

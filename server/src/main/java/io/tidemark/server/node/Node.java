@@ -23,6 +23,7 @@ import io.tidemark.server.group.GroupStore;
 import io.tidemark.server.http.GroupEndpoints;
 import io.tidemark.server.http.HttpBackend;
 import io.tidemark.server.http.HttpServer;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.read.LocalReadService;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
   private final ServingState servingState = new ServingState();
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final MemoryBudget memory = new MemoryBudget(registry);
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
   private Node(NodeConfig config) throws IOException {
@@ -149,14 +151,23 @@ public final class Node implements AutoCloseable {
     CommittedLog log = consensus.getLog();
     ApiKeys apiKeys = admin.getApiKeys();
     SnapshotService snapshots =
-        addComponent(new SnapshotService(mysql, log, watermarks, settings.snapshot(), registry));
+        addComponent(
+            new SnapshotService(mysql, log, watermarks, settings.snapshot(), memory, registry));
     EventPipeline events =
         new EventPipeline(
-            self.shard(), log, watermarks, servingState, snapshots, settings.stream(), registry);
+            self.shard(),
+            log,
+            watermarks,
+            servingState,
+            snapshots,
+            settings.stream(),
+            memory,
+            registry);
     var copy =
         new LocalReadService.LocalCopy(self.id(), self.shard(), log, watermarks, servingState);
     LocalReadService reads =
-        addComponent(new LocalReadService(copy, mysql, events, settings.read(), registry));
+        addComponent(new LocalReadService(copy, mysql, events, settings.read(), memory, registry));
+    reads.getReader().setCacheOwner(events.getDecoderExecutor());
     int shardCount = config.cluster().shards().size();
     GroupService groups =
         addComponent(
@@ -170,6 +181,7 @@ public final class Node implements AutoCloseable {
             List.of(
                 ServedShard.ofNode(
                     reads, events, groups::handleRequest, self.getMysqlAddress().toString())),
+            memory,
             apiKeys::authenticate,
             self.usesClientTls() ? tls::newListenerHandler : null);
     InetSocketAddress address = new InetSocketAddress(self.bindHost(), self.ports().binary());
@@ -177,7 +189,15 @@ public final class Node implements AutoCloseable {
 
     HttpBackend backend =
         new HttpBackend(
-            apiKeys, servingState, events, reads, control, admin::getClientConfig, registry);
+            apiKeys,
+            servingState,
+            events,
+            reads,
+            control,
+            admin::getClientConfig,
+            memory,
+            settings.binary().toPacingSettings(),
+            registry);
     HttpServer httpServer = addComponent(new HttpServer(self, tls, backend, settings.http()));
     GroupEndpoints.addRoutes(httpServer);
     admin.start(consensus, control, mysql, httpServer.getRouter());

@@ -12,7 +12,7 @@ public final class QueryPools {
 
   /**
    * Creates a pool without connecting; {@code timeout} bounds the waits for a connection and for
-   * locks. Call {@link RowSizeGuard#finishQuery} after each use of a connection.
+   * locks. Use each connection within {@link RowSizeGuard#startQuery}.
    */
   public static HikariDataSource create(
       String poolName, MysqlEndpoint endpoint, int size, Duration timeout) {

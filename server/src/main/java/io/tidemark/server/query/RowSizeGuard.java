@@ -5,7 +5,7 @@ import com.mysql.cj.protocol.StandardSocketFactory;
 import io.tidemark.mysql.query.RowSizeStream;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.stream.LargeEventLimiter;
+import io.tidemark.server.limit.LargeRowAdmission;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -15,21 +15,36 @@ import java.util.Optional;
 /**
  * A Connector/J socket factory, for connections without TLS or compression, that applies {@link
  * HeapLimit#ROW} to result rows. The driver buffers a whole row before it reveals its size, so only
- * the bytes on the socket show that size in time. One thread at a time receives large rows, and
- * must call {@link #finishQuery} afterwards. Thread-safe.
+ * the bytes on the socket show that size in time. One thread at a time receives large rows.
+ * Thread-safe.
  */
 public final class RowSizeGuard extends StandardSocketFactory {
-  private static final ThreadLocal<Boolean> HOLDS_LIMITER = ThreadLocal.withInitial(() -> false);
+  // The driver creates this class by name, so only the thread can give it an admission.
+  private static final ThreadLocal<Scope> CURRENT_SCOPE = new ThreadLocal<>();
 
-  /** The driver's packet, its copy of a value, and the encoded row. */
-  private static final int ROW_COPY_COUNT = 3;
+  /** The queries of one thread. Retain or hand off their large rows before it closes. */
+  public static final class Scope implements AutoCloseable {
+    private final LargeRowAdmission admission;
+    private boolean holdsPermit;
 
-  /** Lets other threads receive large rows, if the current thread has received any. */
-  public static void finishQuery() {
-    if (HOLDS_LIMITER.get()) {
-      HOLDS_LIMITER.set(false);
-      LargeEventLimiter.SHARED.release();
+    private Scope(LargeRowAdmission admission) {
+      this.admission = admission;
     }
+
+    @Override
+    public void close() {
+      CURRENT_SCOPE.remove();
+      if (holdsPermit) {
+        admission.releasePermit();
+      }
+    }
+  }
+
+  /** Makes the large rows that this thread receives wait for a permit of {@code admission}. */
+  public static Scope startQuery(LargeRowAdmission admission) {
+    Scope scope = new Scope(admission);
+    CURRENT_SCOPE.set(scope);
+    return scope;
   }
 
   /** Returns the refusal of a row, if that has caused {@code failure}. */
@@ -52,17 +67,15 @@ public final class RowSizeGuard extends StandardSocketFactory {
     };
   }
 
-  private static void admitRow(long previousByteCount, long byteCount) {
+  private static void admitRow(long byteCount) {
     if (byteCount < HeapLimit.LARGE_BUFFER_BYTES) {
       return;
     }
-    if (!HOLDS_LIMITER.get()) {
-      LargeEventLimiter.SHARED.acquire(byteCount);
-      HOLDS_LIMITER.set(true);
+    HeapLimit.ROW.checkSize(byteCount);
+    Scope scope = CURRENT_SCOPE.get();
+    if (scope != null && !scope.holdsPermit) {
+      scope.admission.acquirePermit(byteCount);
+      scope.holdsPermit = true;
     }
-    // A small value after a large one needs no memory beyond what the earlier check has found.
-    boolean hasGrown =
-        byteCount / HeapLimit.LARGE_BUFFER_BYTES > previousByteCount / HeapLimit.LARGE_BUFFER_BYTES;
-    HeapLimit.ROW.checkAllocation(byteCount, hasGrown ? ROW_COPY_COUNT : 0);
   }
 }

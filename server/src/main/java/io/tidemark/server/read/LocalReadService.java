@@ -15,6 +15,7 @@ import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogPrefix;
 import io.tidemark.server.security.Principal;
@@ -66,10 +67,11 @@ public final class LocalReadService implements ReadService, AutoCloseable {
       MysqlEndpoint endpoint,
       DecodedTransactionSource transactions,
       ReadSettings settings,
+      MemoryBudget memory,
       MeterRegistry registry) {
     this.copy = copy;
     QueryBound queryBound = new QueryBound(copy.log(), copy.watermarks().fed());
-    loader = new SqlRowLoader(endpoint, queryBound, transactions, settings);
+    loader = new SqlRowLoader(endpoint, queryBound, transactions, settings, memory.getLargeRows());
     reader = new ShardReader(copy, transactions, loader, settings, System::nanoTime, registry);
     dispatcher = new ReadDispatcher(reader, executor, new FairLimit(settings.maxWaitingBytes()));
   }

@@ -17,9 +17,9 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
+import io.tidemark.server.limit.LargeRowAdmission;
 import io.tidemark.server.query.QueryPools;
 import io.tidemark.server.query.RowSizeGuard;
-import io.tidemark.server.stream.LargeEventLimiter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -44,6 +44,7 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
   private final QueryBound queryBound;
   private final DecodedTransactionSource transactions;
   private final long maxResultBytes;
+  private final LargeRowAdmission largeRows;
   private final HikariDataSource pool;
   private final ExecutorService workers;
 
@@ -51,7 +52,9 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
       MysqlEndpoint endpoint,
       QueryBound queryBound,
       DecodedTransactionSource transactions,
-      ReadSettings settings) {
+      ReadSettings settings,
+      LargeRowAdmission largeRows) {
+    this.largeRows = largeRows;
     this.queryBound = queryBound;
     this.transactions = transactions;
     maxResultBytes = settings.maxResultBytes();
@@ -76,8 +79,9 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
 
   private RowSet queryWithRetries(DescriptionId id, List<Key> keys, long minPosition) {
     for (int attempt = 1; ; attempt++) {
-      try (Connection connection = pool.getConnection()) {
-        return trackLargeRows(queryRows(connection, id, keys, minPosition));
+      try (var unused = RowSizeGuard.startQuery(largeRows);
+          Connection connection = pool.getConnection()) {
+        return handOffLargeRows(queryRows(connection, id, keys, minPosition));
       } catch (SQLException e) {
         descriptions.invalidate(id);
         if (!(e instanceof SchemaChangedException) || attempt == MAX_ATTEMPT_COUNT) {
@@ -85,16 +89,14 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
           throw RowSizeGuard.findRefusal(e)
               .orElseGet(() -> TidemarkException.of(ErrorCode.UNAVAILABLE, message, e));
         }
-      } finally {
-        RowSizeGuard.finishQuery();
       }
     }
   }
 
-  private static RowSet trackLargeRows(RowSet rows) {
+  private RowSet handOffLargeRows(RowSet rows) {
     for (Row row : rows.rows()) {
       if (row != null && row.getLength() >= HeapLimit.LARGE_BUFFER_BYTES) {
-        LargeEventLimiter.SHARED.trackArray(row.getArray());
+        largeRows.handOffArray(row.getArray());
       }
     }
     return rows;

@@ -2,6 +2,7 @@ package io.tidemark.server.snapshot;
 
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.server.limit.MemoryLease;
 import io.tidemark.server.stream.Delivery;
 import io.tidemark.server.stream.EncodedBatch;
 import io.tidemark.server.stream.EventFilter;
@@ -22,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotReader implements EventReader {
   /** A {@link RowChunk} with its rows encoded as events. */
   record EncodedChunk(
-      long position, EncodedBatch rows, ScanState startState, ScanState endState, boolean isLast) {}
+      long position,
+      EncodedBatch rows,
+      MemoryLease lease,
+      ScanState startState,
+      ScanState endState,
+      boolean isLast) {}
 
   private final LogEventReader logReader;
   private final EventFilter subscriptionFilter;
@@ -32,6 +38,8 @@ final class SnapshotReader implements EventReader {
   private ScanState state;
   private CompletableFuture<EncodedChunk> nextChunk;
   private @Nullable EncodedChunk currentChunk;
+  // Held until the next call, by which time the sink has retained what it still needs.
+  private MemoryLease deliveredLease = MemoryLease.NONE;
   private boolean isFinished;
 
   SnapshotReader(
@@ -51,6 +59,7 @@ final class SnapshotReader implements EventReader {
 
   @Override
   public void readEvents(Delivery delivery, int maxBytes) {
+    deliveredLease.release();
     if (isFinished) {
       logReader.readEvents(delivery, maxBytes);
       return;
@@ -71,9 +80,21 @@ final class SnapshotReader implements EventReader {
 
   @Override
   public void close() {
+    deliveredLease.release();
+    if (currentChunk != null) {
+      currentChunk.lease().release();
+    }
+    if (!nextChunk.cancel(false)) {
+      var unused = nextChunk.thenAccept(chunk -> chunk.lease().release());
+    }
+    finishSnapshot();
+  }
+
+  private void finishSnapshot() {
     if (!isFinished) {
       isFinished = true;
-      nextChunk.cancel(false);
+      nextChunk = new CompletableFuture<>(); // Drops the last chunk.
+
       onFinished.run();
     }
   }
@@ -110,12 +131,13 @@ final class SnapshotReader implements EventReader {
       return;
     }
     delivery.addRange(chunk.rows(), 0, chunk.rows().getEventCount());
+    deliveredLease = chunk.lease();
     state = chunk.endState();
     currentChunk = null;
     if (chunk.isLast()) {
       logReader.setLimitPosition(Long.MAX_VALUE);
       logReader.setFilter(subscriptionFilter);
-      close();
+      finishSnapshot();
     }
   }
 }

@@ -15,6 +15,10 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.protocol.task.GuardedScheduler;
+import io.tidemark.server.limit.LargeRowAdmission;
+import io.tidemark.server.limit.MemoryAccount;
+import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.limit.RateLimiter;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.query.QueryPools;
@@ -22,12 +26,11 @@ import io.tidemark.server.query.RowSizeGuard;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.snapshot.SnapshotReader.EncodedChunk;
 import io.tidemark.server.stream.BatchEncoder;
-import io.tidemark.server.stream.BatchPacer;
+import io.tidemark.server.stream.EncodedBatch;
 import io.tidemark.server.stream.EventFilter;
 import io.tidemark.server.stream.EventFormat;
 import io.tidemark.server.stream.EventReader;
 import io.tidemark.server.stream.EventScope;
-import io.tidemark.server.stream.LargeEventLimiter;
 import io.tidemark.server.stream.LogEventReader;
 import io.tidemark.server.stream.SnapshotSource;
 import io.tidemark.server.stream.SubscriptionRequest;
@@ -48,7 +51,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs this node's snapshots. They share a few threads and MySQL connections, one chunk at a time,
@@ -86,7 +88,9 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
   private final HikariDataSource connections;
   // Its queue holds at most one task per snapshot.
   private final ScheduledExecutorService executor;
-  private final BatchPacer pacer;
+  private final RateLimiter rowLimiter;
+  private final LargeRowAdmission largeRows;
+  private final MemoryAccount chunkAccount;
   private final List<Principal> activePrincipals = new ArrayList<>();
   private final Counter scannedRows;
 
@@ -96,6 +100,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
       CommittedLog log,
       Watermarks watermarks,
       SnapshotSettings settings,
+      MemoryBudget memory,
       MeterRegistry registry) {
     this.log = log;
     this.watermarks = watermarks;
@@ -103,7 +108,9 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     this.connections =
         QueryPools.create("tidemark-snapshot", mysql, settings.scanThreads(), QUERY_TIMEOUT);
     this.executor = new GuardedScheduler("tidemark-snapshot", settings.scanThreads());
-    this.pacer = new BatchPacer(settings.rowsPerSecond(), PACED_ROW_BYTES, System::nanoTime);
+    this.largeRows = memory.getLargeRows();
+    this.chunkAccount = memory.getAccount("snapshot_chunks", largeRows.getCapacityBytes());
+    this.rowLimiter = new RateLimiter(settings.rowsPerSecond(), System::nanoTime);
     this.scannedRows =
         Counter.builder("tidemark.snapshot.rows")
             .description("Rows read for snapshots")
@@ -147,7 +154,8 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
 
           long delayNs =
               subscriptionCount.getAsLong() > getActiveCount()
-                  ? pacer.reserveDelayNs(scan.lastRowCount, scan.lastByteCount)
+                  ? rowLimiter.reserveDelayNs(
+                      Math.max(scan.lastRowCount, scan.lastByteCount / PACED_ROW_BYTES))
                   : 0;
           submitScan(scan, result, System.nanoTime() + delayNs);
           return result;
@@ -184,30 +192,11 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
   private void submitScan(Scan scan, CompletableFuture<EncodedChunk> result, long startTimeNs) {
     try {
       executor.schedule(
-          () -> limitMemory(() -> runScan(scan, result, startTimeNs), result),
+          () -> runScan(scan, result, startTimeNs),
           startTimeNs - System.nanoTime(),
           TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException e) {
       result.completeExceptionally(createUnavailableError("the node is stopping"));
-    }
-  }
-
-  /**
-   * A chunk's size is unknown before its query, so scans are limited while large rows are in use.
-   */
-  private static void limitMemory(Runnable scan, CompletableFuture<EncodedChunk> result) {
-    if (!LargeEventLimiter.SHARED.hasLargeBatches()) {
-      scan.run();
-      return;
-    }
-    try {
-      LargeEventLimiter.SHARED.<@Nullable Void>runExclusively(
-          () -> {
-            scan.run();
-            return null;
-          });
-    } catch (TidemarkException e) {
-      result.completeExceptionally(e);
     }
   }
 
@@ -217,7 +206,10 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     }
     // The connection must exist before the visible position is read, so that a query cannot reach
     // a restarted server that is behind that position.
-    try (Connection connection = connections.getConnection()) {
+    try (var unused = RowSizeGuard.startQuery(largeRows);
+        Connection connection = connections.getConnection()) {
+      // A chunk's size is unknown before its query.
+      largeRows.awaitFreeMemory();
       long releaseCount = watermarks.quarantine().getReleaseCount();
       RowChunk chunk = scan.scanner.scanChunk(connection);
       checkQuarantine(scan.tableFilter, releaseCount);
@@ -225,7 +217,10 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
         scan.lastRowCount = chunk.rows().size();
         scan.lastByteCount = chunk.countBytes();
         scannedRows.increment(chunk.rows().size());
-        result.complete(encodeChunk(chunk, scan));
+        EncodedChunk encoded = encodeChunk(chunk, scan);
+        if (!result.complete(encoded)) {
+          encoded.lease().release();
+        }
       } else if (System.nanoTime() - startTimeNs < CONFLICT_TIMEOUT_NS) {
         submitScan(scan, result, startTimeNs);
       } else {
@@ -245,8 +240,6 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
           TidemarkException.of(ErrorCode.POSITION_EXPIRED, String.valueOf(e.getMessage())));
     } catch (RuntimeException | Error e) {
       result.completeExceptionally(e);
-    } finally {
-      RowSizeGuard.finishQuery();
     }
   }
 
@@ -279,9 +272,13 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     for (Row row : chunk.rows()) {
       events.add(ChangeEvent.forSnapshot(token, row, transaction));
     }
+    EncodedBatch rows = BatchEncoder.encode(events, token, scan.format);
+    // max_snapshots bounds the smaller chunks.
+    List<byte[]> countedArrays = rows.isLarge() ? rows.getArrays() : List.of();
     return new EncodedChunk(
         chunk.position(),
-        LargeEventLimiter.SHARED.trackBatch(BatchEncoder.encode(events, token, scan.format)),
+        rows,
+        chunkAccount.leaseArrays(countedArrays),
         chunk.startState(),
         chunk.getEndState(),
         chunk.nextState() == null);

@@ -9,6 +9,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.EventJsonWriter;
 import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.row.EncodedValues;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.server.stream.EncodedBatch.EventHeader;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +79,7 @@ public final class BatchEncoder {
       copyEvent(largeEvent.getEvent());
       largeEvent = null;
     }
-    if (format != EventFormat.BINARY_KEYS_ONLY && hasLargeRows(event)) {
+    if (!format.isKeysOnly() && hasLargeRows(event)) {
       largeEvent = new LargeEvent(event);
     } else {
       copyEvent(event);
@@ -90,14 +93,15 @@ public final class BatchEncoder {
   }
 
   private void copyEvent(ChangeEvent event) {
-    if (format.isJson()) {
+    ChangeEvent selected = format.isKeysOnly() ? event.withoutRows() : event;
+    if (format.codec() instanceof EventFormat.Codec.Json json) {
       try {
-        addJson(event);
+        addJson(selected, json.int64Format());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     } else {
-      addBinary(format == EventFormat.BINARY_KEYS_ONLY ? event.withoutRows() : event);
+      addBinary(selected);
     }
     addHeader(event, buffer.writerIndex());
   }
@@ -129,13 +133,12 @@ public final class BatchEncoder {
       }
     }
     byte[] data = buffer.array();
-    boolean isNeedlesslyHumongous =
-        data.length >= HUMONGOUS_BYTES && buffer.writerIndex() < HUMONGOUS_BYTES;
+    boolean isOversized = data.length >= HUMONGOUS_BYTES && buffer.writerIndex() < HUMONGOUS_BYTES;
     boolean isBufferReused = usesThreadBuffer && data.length <= LARGE_EVENT_BYTES;
     if (isBufferReused) {
       THREAD_BUFFER.set(buffer);
     }
-    if (isBufferReused || isNeedlesslyHumongous || buffer.writableBytes() > data.length / 3) {
+    if (isBufferReused || isOversized || buffer.writableBytes() > data.length / 3) {
       data = Arrays.copyOf(data, buffer.writerIndex());
     }
     if (largeEvent != null) {
@@ -156,8 +159,8 @@ public final class BatchEncoder {
     EventCodec.writeEvent(buffer, event);
   }
 
-  private void addJson(ChangeEvent event) throws IOException {
-    Int64Format int64Format = format.getInt64Format();
+  private void addJson(ChangeEvent event, Int64Format int64Format) throws IOException {
+
     if (countValueBytes(event) >= LARGE_EVENT_BYTES) {
       var counter = new CountingOutputStream();
       try (var countingWriter = new EventJsonWriter(counter, int64Format)) {
@@ -172,7 +175,7 @@ public final class BatchEncoder {
   }
 
   private void reserveBytes(long byteCount) {
-    HeapLimit.MESSAGE.checkAllocation(byteCount, 1);
+    HeapLimit.MESSAGE.checkSize(byteCount);
     buffer.capacity(Math.toIntExact(buffer.writerIndex() + byteCount));
   }
 
@@ -183,5 +186,13 @@ public final class BatchEncoder {
         + getLength(event.key())
         + getLength(event.before())
         + getLength(event.after());
+  }
+
+  /** Returns the arrays that hold the rows of {@code event}. */
+  public static List<byte[]> getRowArrays(ChangeEvent event) {
+    return Stream.of(event.before(), event.after())
+        .filter(Objects::nonNull)
+        .map(Row::getArray)
+        .toList();
   }
 }

@@ -11,4 +11,12 @@ record BatchKey(Token afterToken, EventFormat format) {
   BatchKey moveAfter(long position) {
     return new BatchKey(Token.endOf(afterToken.historyId(), afterToken.shard(), position), format);
   }
+
+  BatchKey moveAfter(EncodedBatch batch) {
+    return new BatchKey(batch.getEndToken(), format);
+  }
+
+  BatchKey toBinary() {
+    return new BatchKey(afterToken, EventFormat.BINARY);
+  }
 }

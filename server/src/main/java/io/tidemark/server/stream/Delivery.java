@@ -36,6 +36,7 @@ public final class Delivery {
   private final List<TableName> parentTables = new ArrayList<>();
   // The first index and the exclusive end index of each element of batches.
   private int[] bounds = new int[32];
+  private List<ChangeEvent> unencodedEvents = List.of();
   private int byteCount;
   private int eventCount;
   private Token resumeToken;
@@ -131,9 +132,17 @@ public final class Delivery {
     batches.clear();
   }
 
+  /** Sets events that the sink encodes itself, and that only {@link #decodeEvents} returns. */
+  public void setUnencodedEvents(List<ChangeEvent> events) {
+    unencodedEvents = events;
+    eventCount = events.size();
+  }
+
   /** Decodes the events, whose format must be binary. */
   public List<ChangeEvent> decodeEvents() {
     List<ChangeEvent> events = new ArrayList<>(eventCount);
+    events.addAll(unencodedEvents);
+    unencodedEvents = List.of();
     for (int range = 0; range < batches.size(); range++) {
       events.addAll(batches.get(range).decodeEvents(bounds[2 * range], bounds[2 * range + 1]));
     }
@@ -151,15 +160,23 @@ public final class Delivery {
       EncodedBatch batch, Token afterToken, Token limitToken, EventFilter filter, int maxBytes) {
     int endIndex = batch.findIndexAfter(limitToken);
     int rangeStart = batch.findIndexAfter(afterToken);
-    for (int index = rangeStart; index < endIndex; index++) {
+    for (int index = rangeStart; index < endIndex; ) {
+      int runEnd = Math.min(endIndex, batch.getRunEndIndex(index));
       if (endRangeUnlessShared(batch, rangeStart, index, filter)) {
-        rangeStart = index + 1;
+        rangeStart = runEnd;
+        index = runEnd - 1;
       }
-      if (index + 1 < endIndex
-          && batch.getOffset(index + 1) - batch.getOffset(rangeStart) >= maxBytes - byteCount) {
-        addRange(batch, rangeStart, index + 1);
-        return batch.getToken(index);
+      long limitOffset = (long) batch.getOffset(rangeStart) + maxBytes - byteCount;
+      if (batch.getOffset(runEnd) >= limitOffset) {
+        while (batch.getOffset(index + 1) < limitOffset) {
+          index++;
+        }
+        if (index + 1 < endIndex) {
+          addRange(batch, rangeStart, index + 1);
+          return batch.getToken(index);
+        }
       }
+      index = runEnd;
     }
     addRange(batch, rangeStart, endIndex);
     return limitToken;
@@ -168,9 +185,9 @@ public final class Delivery {
   /** Appends every event of {@code batch} that {@code filter} accepts. */
   public void addAccepted(EncodedBatch batch, EventFilter filter) {
     int rangeStart = 0;
-    for (int index = 0; index < batch.getEventCount(); index++) {
+    for (int index = 0; index < batch.getEventCount(); index = batch.getRunEndIndex(index)) {
       if (endRangeUnlessShared(batch, rangeStart, index, filter)) {
-        rangeStart = index + 1;
+        rangeStart = batch.getRunEndIndex(index);
       }
     }
     addRange(batch, rangeStart, batch.getEventCount());
@@ -190,7 +207,7 @@ public final class Delivery {
     batches.add(batch);
     byteCount += batch.getOffset(toIndex) - batch.getOffset(fromIndex);
     eventCount += toIndex - fromIndex;
-    for (int index = fromIndex; index < toIndex; index++) {
+    for (int index = fromIndex; index < toIndex; index = batch.getRunEndIndex(index)) {
       TableSchema schema = batch.getSchema(index);
       if (schema != null) {
         addSchema(schema);
@@ -217,6 +234,7 @@ public final class Delivery {
   /** Resets this instance to a heartbeat at its resume token. */
   public void clear() {
     batches.clear();
+    unencodedEvents = List.of();
     schemas.clear();
     parentTables.clear();
     byteCount = 0;

@@ -7,10 +7,10 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.EventCodec;
+import io.tidemark.server.log.LogWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +22,7 @@ public final class EncodedBatch {
   private static final int BATCH_OVERHEAD_BYTES = 128;
   private static final int EVENT_OVERHEAD_BYTES = 48;
   private static final int CASCADE_OVERHEAD_BYTES = 128;
+  private static final long LARGE_BATCH_BYTES = 2 << 20;
 
   /** The metadata of one event; {@code endOffset} is the exclusive end of its bytes. */
   record EventHeader(
@@ -31,7 +32,16 @@ public final class EncodedBatch {
       TableName table,
       @Nullable TableSchema schema,
       EventScope scope,
-      @Nullable Cascade cascade) {}
+      @Nullable Cascade cascade) {
+    /** Returns whether every subscriber treats this event and {@code other} alike. */
+    boolean sharesRunWith(EventHeader other) {
+      return cascade == null
+          && other.cascade == null
+          && scope == other.scope
+          && table.equals(other.table)
+          && Objects.equals(schema, other.schema);
+    }
+  }
 
   /** A determined cascade's parent, and its form for subscribers that may not read that table. */
   record Cascade(TableName parentTable, ChangeEvent undeterminedEvent, EventFormat format) {
@@ -57,18 +67,54 @@ public final class EncodedBatch {
   private final EventHeader[] headers;
   private final Token endToken;
   private final int cascadeCount;
+  private final int[] runEndIndexes;
+  private final @Nullable LargeTransaction largeTransaction;
 
   EncodedBatch(
       byte[] data, @Nullable LargeEvent largeEvent, EventHeader[] headers, Token endToken) {
+    this(data, largeEvent, headers, endToken, null);
+  }
+
+  private EncodedBatch(
+      byte[] data,
+      @Nullable LargeEvent largeEvent,
+      EventHeader[] headers,
+      Token endToken,
+      @Nullable LargeTransaction largeTransaction) {
     this.data = data;
     this.largeEvent = largeEvent;
     this.headers = headers;
     this.endToken = endToken;
+    this.largeTransaction = largeTransaction;
+    this.runEndIndexes = new int[headers.length];
     int count = 0;
-    for (EventHeader header : headers) {
-      count += header.cascade() == null ? 0 : 1;
+    for (int index = headers.length - 1; index >= 0; index--) {
+      count += headers[index].cascade() == null ? 0 : 1;
+      boolean continuesRun =
+          index + 1 < headers.length && headers[index].sharesRunWith(headers[index + 1]);
+      runEndIndexes[index] = continuesRun ? runEndIndexes[index + 1] : index + 1;
     }
     this.cascadeCount = count;
+  }
+
+  /**
+   * Returns a batch without events that stands for {@code transaction}, which ends at {@code
+   * endToken}.
+   */
+  public static EncodedBatch createPlaceholder(LargeTransaction transaction, Token endToken) {
+    return new EncodedBatch(new byte[0], null, new EventHeader[0], endToken, transaction);
+  }
+
+  /**
+   * Returns the transaction for which this batch is a placeholder, or null if it has its events.
+   */
+  public @Nullable LargeTransaction getLargeTransaction() {
+    return largeTransaction;
+  }
+
+  /** Returns whether only a holder that the memory budget counts may keep this batch. */
+  public boolean isLarge() {
+    return getRetainedBytes() >= LARGE_BATCH_BYTES;
   }
 
   public int getEventCount() {
@@ -82,7 +128,9 @@ public final class EncodedBatch {
 
   /** Returns an estimate of the heap memory that this batch retains. */
   public long getRetainedBytes() {
+    // A placeholder's transaction can share the payload of one log entry.
     return BATCH_OVERHEAD_BYTES
+        + (largeTransaction == null ? 0 : LogWriter.TARGET_ENTRY_BYTES)
         + (long) EVENT_OVERHEAD_BYTES * headers.length
         + (long) CASCADE_OVERHEAD_BYTES * cascadeCount
         + data.length
@@ -91,7 +139,9 @@ public final class EncodedBatch {
 
   /** Returns the same events in {@code format}. This batch must be {@link EventFormat#BINARY}. */
   public EncodedBatch transcode(EventFormat format) {
-    return BatchEncoder.encode(decodeEvents(0, headers.length), endToken, format);
+    return headers.length == 0
+        ? this
+        : BatchEncoder.encode(decodeEvents(0, headers.length), endToken, format);
   }
 
   /** Returns the index of the first event after {@code token}, or the event count. */
@@ -141,11 +191,41 @@ public final class EncodedBatch {
     return Objects.requireNonNull(largeEvent, "the batch has no large event");
   }
 
-  /** Passes every array that this batch retains. */
-  void forEachArray(Consumer<byte[]> consumer) {
-    consumer.accept(data);
+  /** Returns every array that this batch retains. */
+  public List<byte[]> getArrays() {
+    List<byte[]> arrays = new ArrayList<>(3);
+    arrays.add(data);
     if (largeEvent != null) {
-      largeEvent.getRows().forEach(row -> consumer.accept(row.getArray()));
+      largeEvent.getRows().forEach(row -> arrays.add(row.getArray()));
+    }
+    return arrays;
+  }
+
+  /** Returns the exclusive end of the events from {@code index} on that filters treat alike. */
+  int getRunEndIndex(int index) {
+    return runEndIndexes[index];
+  }
+
+  /** Overwrites two fields of all events. This batch must be binary, and not shared yet. */
+  void completeTransactionInfo(long commitTimeMs, int eventCount) {
+    if (largeEvent != null) {
+      throw new IllegalStateException("a large event cannot be changed");
+    }
+    ByteBuf buffer = Unpooled.wrappedBuffer(data);
+    for (int index = 0; index < headers.length; index++) {
+      EventCodec.setTransactionInfo(buffer.readerIndex(getOffset(index)), commitTimeMs, eventCount);
+      EventHeader header = headers[index];
+      if (header.cascade() != null) {
+        headers[index] =
+            new EventHeader(
+                header.position(),
+                header.index(),
+                header.endOffset(),
+                header.table(),
+                header.schema(),
+                header.scope(),
+                Cascade.of(decodeEvents(index, index + 1).get(0), EventFormat.BINARY));
+      }
     }
   }
 

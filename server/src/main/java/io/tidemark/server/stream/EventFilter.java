@@ -18,6 +18,11 @@ public interface EventFilter {
    */
   boolean accepts(TableName table, EventScope scope);
 
+  /** Returns whether any row or cascade event of {@code table} can be delivered. */
+  default boolean acceptsRowsOf(TableName table) {
+    return accepts(table, EventScope.TABLE) || accepts(table, EventScope.KEYLESS_ROW);
+  }
+
   /**
    * Returns the filter of {@code tables}, or of every permitted table if the set is empty. DDL that
    * names no table passes if it drops one of the tables, or if the principal may read their whole

@@ -5,14 +5,19 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.Lineage;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +27,14 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class EventPipeline implements EventSource, DecodedTransactionSource {
+  /**
+   * The threads on which a pipeline decodes.
+   *
+   * @param live runs the {@link DecoderLoop}
+   * @param early runs the {@link EarlyDecoder}, which blocks it
+   */
+  public record Executors(Executor live, Executor early, ReplayExecutor replay) {}
+
   private final int shard;
   private final CommittedLog log;
   private final Watermarks watermarks;
@@ -30,9 +43,13 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
   private final LongSupplier clockNs;
   private final EventTail tail;
   private final ReplayCache replayCache;
+  private final DecoderLoop decoderLoop;
+  private final LargeTransactionDecoder largeDecoder;
+  private final LargeTransactionCache largeTransactions;
+  private final Set<EventFilter> openFilters = ConcurrentHashMap.newKeySet();
   private final StreamMetrics metrics;
 
-  /** Creates a pipeline on the system clock. Its replay threads end when they are idle. */
+  /** Creates a pipeline on the system clock. Its threads end when they are idle. */
   public EventPipeline(
       int shard,
       CommittedLog log,
@@ -40,6 +57,7 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
       ServingState servingState,
       SnapshotSource snapshots,
       StreamSettings settings,
+      MemoryBudget memory,
       MeterRegistry registry) {
     this(
         shard,
@@ -48,12 +66,16 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
         servingState,
         snapshots,
         settings,
+        memory,
         registry,
-        createReplayExecutor(settings.replayThreads()),
+        createExecutors(settings.replayThreads()),
         System::nanoTime);
   }
 
-  /** Creates a pipeline that starts no thread. */
+  /**
+   * Creates a pipeline that starts no thread. Create it before other observers of {@code
+   * watermarks}.
+   */
   public EventPipeline(
       int shard,
       CommittedLog log,
@@ -61,8 +83,9 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
       ServingState servingState,
       SnapshotSource snapshots,
       StreamSettings settings,
+      MemoryBudget memory,
       MeterRegistry registry,
-      ReplayExecutor replayExecutor,
+      Executors executors,
       LongSupplier clockNs) {
     this.shard = shard;
     this.log = log;
@@ -71,7 +94,9 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     this.snapshots = snapshots;
     this.clockNs = clockNs;
     var failures = new DecodeFailures(log, registry);
-    this.tail = new EventTail(shard, log, failures, settings.tailBytes());
+    this.tail =
+        new EventTail(shard, log, failures, settings.tailBytes(), watermarks.durable().get());
+    var queue = new ReplayQueue(executors.replay());
     this.replayCache =
         new ReplayCache(
             log,
@@ -79,15 +104,39 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
             watermarks.emittable(),
             tail::isRecent,
             this::hasSeveralSubscriptions,
-            replayExecutor,
+            executors.replay(),
+            queue,
             settings,
             clockNs);
-    this.metrics = StreamMetrics.register(registry, tail, replayCache);
+    this.largeDecoder = new LargeTransactionDecoder(memory, failures, queue);
+    this.largeTransactions =
+        new LargeTransactionCache(
+            settings.largeTransactionCacheBytes(), memory, largeDecoder, queue);
+    this.decoderLoop = new DecoderLoop(tail, log::getLastPosition, watermarks, executors.live());
+    this.metrics = StreamMetrics.register(registry, tail, this);
+    var earlyDecoder =
+        new EarlyDecoder(
+            shard,
+            log,
+            largeTransactions,
+            largeDecoder,
+            this::hasSubscriber,
+            tail.getMaxTransactionBytes(),
+            executors.early());
+    log.addChunkListener(earlyDecoder::handleChunk);
+    watermarks.addObserver(decoderLoop);
+    watermarks.setDecoder(decoderLoop::requestPass);
   }
 
   @Override
   public @Nullable DecodedTransaction getDecoded(long position) {
+    decoderLoop.awaitDecoded(position);
     return tail.getDecoded(position);
+  }
+
+  /** Returns the decoder's thread, which runs its own tasks at once. Callers bound its queue. */
+  public Executor getDecoderExecutor() {
+    return decoderLoop;
   }
 
   @Override
@@ -95,17 +144,23 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     checkAccess(request.principal());
     StartPosition from = request.from();
     Token startToken = resolveStart(from);
-    tail.initializeStart(getLatestPosition());
-    var logReader =
-        new LogEventReader(
-            log, tail, replayCache, watermarks.emittable(), request, startToken, onReadable);
+    var batches =
+        new BatchReader(
+            tail.getBatches(), replayCache, largeTransactions, request, startToken, onReadable);
+    EventFilter filter = batches.getFilter();
+    var logReader = new LogEventReader(log, watermarks.emittable(), batches);
     EventReader reader =
         SubscriptionRequest.isSnapshot(from)
             ? snapshots.openSnapshot(
                 request, logReader, onReadable, metrics.subscriptionCount()::sum)
             : logReader;
+    openFilters.add(filter);
     return new HeartbeatSubscription(
-        reader, startToken, () -> checkAccess(request.principal()), clockNs, metrics);
+        reader.withCloseAction(() -> openFilters.remove(filter)),
+        startToken,
+        () -> checkAccess(request.principal()),
+        clockNs,
+        metrics);
   }
 
   @Override
@@ -169,11 +224,27 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     return metrics.subscriptionCount().sum() > 1;
   }
 
-  private static ReplayExecutor createReplayExecutor(int threadCount) {
-    // ReplayCache bounds the queue.
-    var executor = new GuardedScheduler("tidemark-replay", threadCount);
-    executor.setKeepAliveTime(30, TimeUnit.SECONDS);
-    executor.allowCoreThreadTimeOut(true);
-    return (task, delayNs) -> executor.schedule(task, delayNs, TimeUnit.NANOSECONDS);
+  long getReplayedEventCount() {
+    return replayCache.getDecodedEventCount() + largeDecoder.getDecodedEventCount();
+  }
+
+  private boolean hasSubscriber(TableName table) {
+    return openFilters.stream().anyMatch(filter -> filter.acceptsRowsOf(table));
+  }
+
+  private static Executors createExecutors(int replayThreadCount) {
+    var replay = createScheduler("tidemark-replay", replayThreadCount);
+    return new Executors(
+        createScheduler("tidemark-decoder", 1),
+        createScheduler("tidemark-early-decoder", 1),
+        (task, delayNs) -> replay.schedule(task, delayNs, TimeUnit.NANOSECONDS));
+  }
+
+  /** The callers bound the scheduler's queue. */
+  private static GuardedScheduler createScheduler(String threadName, int threadCount) {
+    var scheduler = new GuardedScheduler(threadName, threadCount);
+    scheduler.setKeepAliveTime(30, TimeUnit.SECONDS);
+    scheduler.allowCoreThreadTimeOut(true);
+    return scheduler;
   }
 }

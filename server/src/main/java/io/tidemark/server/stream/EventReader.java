@@ -12,4 +12,21 @@ public interface EventReader extends AutoCloseable {
 
   @Override
   default void close() {}
+
+  /** Returns this reader with {@code action} added to its {@link #close}. */
+  default EventReader withCloseAction(Runnable action) {
+    EventReader reader = this;
+    return new EventReader() {
+      @Override
+      public void readEvents(Delivery delivery, int maxBytes) {
+        reader.readEvents(delivery, maxBytes);
+      }
+
+      @Override
+      public void close() {
+        action.run();
+        reader.close();
+      }
+    };
+  }
 }

@@ -7,7 +7,6 @@ import io.tidemark.protocol.Token;
 import io.tidemark.server.change.CacheEffect.InvalidateAll;
 import io.tidemark.server.change.CacheEffects;
 import io.tidemark.server.change.DecodedTransaction;
-import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
@@ -18,129 +17,116 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The most recent small transactions, each decoded once for the row cache and all subscribers. The
- * first caller that needs a position decodes it, which saves a thread hand-off per commit.
- * Thread-safe; a hit takes no lock and allocates nothing.
+ * The most recent transactions, each decoded once for the row cache and all subscribers. A large
+ * one gets only a placeholder. Only the {@link DecoderLoop} changes it; lookups are thread-safe and
+ * take no lock.
  */
-final class EventTail implements DecodedTransactionSource {
-
+final class EventTail {
   private static final int CAPACITY = 1 << 13;
-  private static final int FORMAT_COUNT = EventFormat.values().length;
 
-  /** An older position may need a disk read, which the callers' I/O threads must not wait for. */
+  /** A longer backlog is left to the replay threads. */
   private static final int MAX_DECODE_DISTANCE = CAPACITY / 2;
 
-  /** One position. It has no batches if the transaction is too large or cannot be decoded. */
-  private static final class Entry {
-    final long position;
-    final AtomicReferenceArray<@Nullable EncodedBatch> batchesByFormat =
-        new AtomicReferenceArray<>(FORMAT_COUNT);
-    @Nullable DecodedTransaction decoded;
-    long retainedBytes;
-    long commitTimeUs;
-
-    Entry(long position) {
-      this.position = position;
-    }
-
-    @SuppressWarnings("EnumOrdinal") // EnumMap is not safe for lock-free reads.
-    static int getIndex(EventFormat format) {
-      return format.ordinal();
-    }
-  }
+  private record Entry(DecodedTransaction decoded, long commitTimeUs, long retainedBytes) {}
 
   private final int shard;
   private final CommittedLog log;
   private final DecodeFailures failures;
   private final long maxBytes;
+  private final BatchCache batches;
   private final AtomicReferenceArray<@Nullable Entry> entries =
       new AtomicReferenceArray<>(CAPACITY);
   private final TransactionDecoder decoder;
   private @Nullable LogCursor cursor;
-  private long retainedBytes;
-  // Every entry's position is in (evictedPosition, evictedPosition + CAPACITY].
-  private volatile long evictedPosition;
-  private volatile long startPosition = Long.MAX_VALUE;
+  private volatile long entryBytes;
 
-  EventTail(int shard, CommittedLog log, DecodeFailures failures, long maxBytes) {
+  // Every entry's position is in (evictedPosition, lastPosition].
+  private long evictedPosition;
+  private volatile long lastPosition;
+
+  /**
+   * Creates a tail that starts after {@code startPosition}. Entries and batches share {@code
+   * maxBytes}.
+   */
+  EventTail(
+      int shard, CommittedLog log, DecodeFailures failures, long maxBytes, long startPosition) {
     this.shard = shard;
     this.log = log;
     this.failures = failures;
-    decoder = failures.createDecoder();
+    this.decoder = failures.createDecoder();
     this.maxBytes = maxBytes;
+    this.batches = new BatchCache(maxBytes / 2);
+    this.evictedPosition = startPosition;
+    this.lastPosition = startPosition;
   }
 
-  @Override
-  public @Nullable DecodedTransaction getDecoded(long position) {
-    Entry entry = getEntry(position);
-    return entry == null ? null : entry.decoded;
+  @Nullable DecodedTransaction getDecoded(long position) {
+    Entry entry = findEntry(position);
+    return entry == null ? null : entry.decoded();
   }
 
-  /** Returns the events of the committed {@code position}, or null if they must be replayed. */
-  @Nullable EncodedBatch getBatch(long position, EventFormat format) {
-    Entry entry = position > startPosition ? getEntry(position) : findEntry(position);
-    if (entry == null) {
-      return null;
-    }
-    EncodedBatch batch = entry.batchesByFormat.get(Entry.getIndex(format));
-    return batch != null ? batch : addFormat(entry, format);
+  BatchCache getBatches() {
+    return batches;
   }
 
-  /**
-   * Leaves the log through the first call's {@code position} to replay, since it can be on disk.
-   */
-  synchronized void initializeStart(long position) {
-    startPosition = Math.min(startPosition, position);
+  /** Returns the position up to which the log is decoded or skipped. */
+  long getLastPosition() {
+    return lastPosition;
   }
 
-  /** Returns whether {@link #getBatch} serves {@code position} unless its transaction is large. */
+  /** Returns the logged size above which a transaction always gets a placeholder. */
+  long getMaxTransactionBytes() {
+    return Math.max(TransactionEventReader.MAX_BUFFERED_LOG_BYTES, maxBytes / 8);
+  }
+
   boolean isRecent(long position) {
-    return findEntry(position) != null || (position > startPosition && isLoadable(position));
+    return findEntry(position) != null;
   }
 
   /** Returns the commit time of {@code position}, or 0 if the tail does not hold it. */
   long findCommitTimeUs(long position) {
     Entry entry = findEntry(position);
-    return entry == null ? 0 : entry.commitTimeUs;
+    return entry == null ? 0 : entry.commitTimeUs();
   }
 
-  synchronized long getRetainedBytes() {
-    return retainedBytes;
+  long getRetainedBytes() {
+    return entryBytes + batches.getRetainedBytes();
   }
 
-  private @Nullable Entry getEntry(long position) {
-    Entry entry = findEntry(position);
-    return entry != null || position <= evictedPosition ? entry : loadEntry(position);
+  /** Decodes the next position up to {@code committedPosition}, or skips a long backlog. */
+  void decodeNext(long committedPosition) {
+    long position = lastPosition + 1;
+    if (position > committedPosition) {
+      return;
+    }
+    if (committedPosition - position > MAX_DECODE_DISTANCE || position < log.getFirstPosition()) {
+      evictThrough(committedPosition);
+      lastPosition = committedPosition;
+      return;
+    }
+    evictThrough(position - CAPACITY);
+    batches.evictThrough(position - CAPACITY);
+    Entry entry = decodePosition(position);
+    replaceEntry(position, entry);
+    while (entryBytes > maxBytes / 2 && evictedPosition < position - 1) {
+      evictThrough(evictedPosition + 1);
+    }
+    lastPosition = position;
   }
 
   private @Nullable Entry findEntry(long position) {
     Entry entry = entries.get(getSlot(position));
-    return entry != null && entry.position == position ? entry : null;
+    return entry != null && entry.decoded().position() == position ? entry : null;
   }
 
-  private synchronized @Nullable Entry loadEntry(long position) {
-    Entry entry = findEntry(position);
-    if (entry != null || !isLoadable(position)) {
-      return entry;
-    }
-    evictThrough(position - CAPACITY);
-    entry = new Entry(position);
+  private Entry decodePosition(long position) {
     try {
-      decodeTransaction(readTransaction(position), entry);
-    } catch (RuntimeException e) {
+      return decodeTransaction(readTransaction(position));
+    } catch (RuntimeException | StackOverflowError e) {
       // The row cache is cleared. Subscribers replay the position and get that attempt's error.
-      entry.decoded = new DecodedTransaction(position, List.of(new InvalidateAll()));
       failures.handleFailure(e, position);
+      return new Entry(new DecodedTransaction(position, List.of(new InvalidateAll())), 0, 0);
     }
-    entries.set(getSlot(position), entry);
-    evictToLimit();
-    return entry;
-  }
-
-  private boolean isLoadable(long position) {
-    return position > evictedPosition
-        && position >= log.getFirstPosition()
-        && log.getLastPosition() - position <= MAX_DECODE_DISTANCE;
   }
 
   private LoggedTransaction readTransaction(long position) {
@@ -150,72 +136,50 @@ final class EventTail implements DecodedTransactionSource {
     return Objects.requireNonNull(cursor.poll(), "the position is not committed");
   }
 
-  private void decodeTransaction(LoggedTransaction transaction, Entry entry) {
-    entry.commitTimeUs = transaction.getCommitTimeMicros();
-    List<Change> changes = TransactionEventReader.bufferChanges(transaction, decoder);
+  private Entry decodeTransaction(LoggedTransaction transaction) {
+    long position = transaction.getPosition();
+    long commitTimeUs = transaction.getCommitTimeMicros();
+    long historyId = log.getLineage().getHistoryId(position - 1);
+    Token afterToken = Token.endOf(historyId, shard, position - 1);
+    Token endToken = Token.endOf(historyId, shard, position);
+    List<Change> changes =
+        TransactionEventReader.bufferChanges(transaction, getMaxTransactionBytes(), decoder);
     if (changes == null) {
-      entry.decoded = new DecodedTransaction(entry.position, CacheEffects.fromTables(transaction));
-      return;
+      batches.addBatch(
+          afterToken,
+          EventFormat.BINARY,
+          EncodedBatch.createPlaceholder(LargeTransaction.of(transaction), endToken));
+      return new Entry(
+          new DecodedTransaction(position, CacheEffects.fromTables(transaction)), commitTimeUs, 0);
     }
-    long historyId = log.getLineage().getHistoryId(entry.position - 1);
-    Token afterToken = Token.endOf(historyId, shard, entry.position - 1);
     var reader = TransactionEventReader.wrap(transaction, afterToken, changes);
     List<ChangeEvent> events = new ArrayList<>(changes.size());
     while (reader.hasNext()) {
       events.add(reader.next());
     }
-    EncodedBatch batch = BatchEncoder.encode(events, reader.getEndToken(), EventFormat.BINARY);
-    entry.batchesByFormat.set(Entry.getIndex(EventFormat.BINARY), batch);
-    entry.decoded =
-        new DecodedTransaction(
-            entry.position, changes.stream().map(CacheEffects::fromChange).toList());
-    long imageBytes =
+    EncodedBatch batch = BatchEncoder.encode(events, endToken, EventFormat.BINARY);
+    batches.addBatch(afterToken, EventFormat.BINARY, batch);
+    return new Entry(
+        new DecodedTransaction(position, changes.stream().map(CacheEffects::fromChange).toList()),
+        commitTimeUs,
         batch.getRetainedBytes()
-            + (long) TransactionEventReader.CHANGE_OVERHEAD_BYTES * changes.size();
-    addRetainedBytes(entry, batch.getRetainedBytes() + imageBytes);
+            + (long) TransactionEventReader.CHANGE_OVERHEAD_BYTES * changes.size());
   }
 
-  private @Nullable EncodedBatch addFormat(Entry entry, EventFormat format) {
-    EncodedBatch batch;
-    // Encoding JSON under the tail's lock would delay the visible watermark.
-    synchronized (entry) {
-      batch = entry.batchesByFormat.get(Entry.getIndex(format));
-      EncodedBatch binary = entry.batchesByFormat.get(Entry.getIndex(EventFormat.BINARY));
-      if (batch != null || binary == null) {
-        return batch;
-      }
-      batch = binary.transcode(format);
-      entry.batchesByFormat.set(Entry.getIndex(format), batch);
-    }
-    synchronized (this) {
-      if (entry.position > evictedPosition) {
-        addRetainedBytes(entry, batch.getRetainedBytes());
-        evictToLimit();
-      }
-    }
-    return batch;
-  }
-
-  private void addRetainedBytes(Entry entry, long byteCount) {
-    entry.retainedBytes += byteCount;
-    retainedBytes += byteCount;
-  }
-
-  private void evictToLimit() {
-    while (retainedBytes > maxBytes) {
-      evictThrough(evictedPosition + 1);
-    }
-  }
-
-  private void evictThrough(long lastPosition) {
-    long scanEnd = Math.min(lastPosition, evictedPosition + CAPACITY);
+  private void evictThrough(long lastEvictedPosition) {
+    long scanEnd = Math.min(lastEvictedPosition, evictedPosition + CAPACITY);
     for (long position = evictedPosition + 1; position <= scanEnd; position++) {
-      Entry entry = entries.getAndSet(getSlot(position), null);
-      if (entry != null) {
-        retainedBytes -= entry.retainedBytes;
-      }
+      replaceEntry(position, null);
     }
-    evictedPosition = Math.max(evictedPosition, lastPosition);
+    evictedPosition = Math.max(evictedPosition, lastEvictedPosition);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the decoder loop writes it.
+  private void replaceEntry(long position, @Nullable Entry entry) {
+    Entry replaced = entries.getAndSet(getSlot(position), entry);
+    entryBytes +=
+        (entry == null ? 0 : entry.retainedBytes())
+            - (replaced == null ? 0 : replaced.retainedBytes());
   }
 
   private static int getSlot(long position) {

@@ -4,6 +4,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,7 @@ public final class Failures {
   }
 
   /** Returns the result of the completed {@code future}, or throws its translated failure. */
-  public static <T> T getResult(CompletableFuture<T> future) {
+  public static <T extends @Nullable Object> T getResult(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {

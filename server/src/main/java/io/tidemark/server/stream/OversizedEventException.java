@@ -22,7 +22,6 @@ final class OversizedEventException extends RuntimeException {
   }
 
   boolean isRejectedBy(EventFilter filter) {
-    return !filter.accepts(table, EventScope.TABLE)
-        && !filter.accepts(table, EventScope.KEYLESS_ROW);
+    return !filter.acceptsRowsOf(table);
   }
 }

@@ -1,17 +1,12 @@
 package io.tidemark.server.stream;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tidemark.server.limit.RateLimiter;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermark;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -19,25 +14,22 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads and shares batches for subscribers that are behind the tail or inside a large transaction.
- * A load reads its {@link LogRange}, starts the next range's load and only then decodes, so the log
- * is read sequentially and decoded in parallel. Eviction is first-in, first-out, because the access
- * pattern is a scan. A sole subscriber's batches are evicted as soon as it has read them, because
- * every young collection would otherwise copy the whole cache. Thread-safe.
+ * Loads and shares batches for subscribers that are behind the tail. A load reads its {@link
+ * LogRange}, starts the next range's load and only then decodes, so the log is read sequentially
+ * and decoded in parallel. A sole subscriber's batches are evicted as soon as it has read them,
+ * because every young collection would otherwise copy the whole cache. Thread-safe.
  */
-final class ReplayCache {
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+final class ReplayCache implements BatchLoader {
   private static final int PACED_EVENT_BYTES = 1024;
 
-  /** A pending or cached batch. The cache's lock guards the mutable fields. */
+  /** A pending batch. The cache's lock guards the mutable fields. */
   private static final class Load {
     final BatchKey key;
-    final CompletableFuture<EncodedBatch> result = new CompletableFuture<>();
-    // Set once this load has read a range of small transactions.
+    final CompletableFuture<@Nullable EncodedBatch> result = new CompletableFuture<>();
+    // Set once this load has read its range.
     @Nullable BatchKey nextRangeKey;
     int prefetchCount;
-    long retainedBytes;
-    boolean isRequested;
+
     boolean isPrefetched;
     boolean isPaced;
 
@@ -51,28 +43,22 @@ final class ReplayCache {
   private final LongPredicate isInTail;
   private final BooleanSupplier hasSeveralSubscriptions;
   private final ReplayExecutor executor;
-  private final BatchPacer pacer;
+  private final ReplayQueue queue;
+  private final RateLimiter prefetchLimiter;
   private final StreamSettings settings;
-  private final SuspendedReaders readers;
+  private final BatchCache cache;
+  private final SuspendedCursors cursors;
+  private final SuspendedDecoders decoders = new SuspendedDecoders();
 
   // Pending loads are bounded by one per subscription, and by getMaxPrefetchCount().
   private final Map<BatchKey, Load> loads = new HashMap<>();
-  private final Deque<Load> completedLoads = new ArrayDeque<>();
-  // The requested loads that wait for a thread. The API keys take turns in iteration order.
-  private final Map<Principal, Deque<Load>> queuedLoads = new LinkedHashMap<>();
-  // Weak, so that a large batch stays shared after its eviction while any subscriber holds it.
-  private final Cache<BatchKey, EncodedBatch> largeBatches =
-      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
-  private long retainedBytes;
-  private long loadedBytes;
   private long decodedEventCount;
   private @Nullable BatchKey lastRequestedKey;
   private @Nullable BatchKey nextSequentialKey;
   // The size of the batches that were requested in sequence, with no other request between them.
   private long sequentialBytes;
   // The last paced batch, which predicts the size of the next one.
-  private int pacedEventCount;
-  private long pacedBytes;
+  private long pacedPermitCount;
 
   ReplayCache(
       CommittedLog log,
@@ -81,6 +67,7 @@ final class ReplayCache {
       LongPredicate isInTail,
       BooleanSupplier hasSeveralSubscriptions,
       ReplayExecutor executor,
+      ReplayQueue queue,
       StreamSettings settings,
       LongSupplier clockNs) {
     this.failures = failures;
@@ -88,45 +75,39 @@ final class ReplayCache {
     this.isInTail = isInTail;
     this.hasSeveralSubscriptions = hasSeveralSubscriptions;
     this.executor = executor;
-    this.pacer = new BatchPacer(settings.prefetchEventsPerSecond(), PACED_EVENT_BYTES, clockNs);
+    this.queue = queue;
+    this.prefetchLimiter = new RateLimiter(settings.prefetchEventsPerSecond(), clockNs);
     this.settings = settings;
-    this.readers = new SuspendedReaders(log, HEAP_BYTES / 8);
+    this.cache = new BatchCache(settings.replayCacheBytes());
+    this.cursors = new SuspendedCursors(log);
   }
 
-  /** Returns the batch of {@code key}, whose first position must be emittable. */
-  synchronized CompletableFuture<EncodedBatch> loadBatch(BatchKey key, Principal principal) {
+  @Override
+  public synchronized CompletableFuture<@Nullable EncodedBatch> loadBatch(
+      BatchKey key, Principal principal) {
     trackRequest(key);
-    EncodedBatch largeBatch = largeBatches.getIfPresent(key);
-    if (largeBatch != null) {
-      return CompletableFuture.completedFuture(largeBatch);
+    EncodedBatch cached = cache.findBatch(key);
+    if (cached != null) {
+      return CompletableFuture.<@Nullable EncodedBatch>completedFuture(cached);
     }
-    Load load = loads.get(key);
-    if (load == null) {
-      load = addLoad(key);
-      queuedLoads.computeIfAbsent(principal, unused -> new ArrayDeque<>()).add(load);
-      executor.scheduleTask(() -> runLoad(removeQueuedLoad()), 0);
+    Load pending = loads.get(key);
+    if (pending != null) {
+      return pending.result;
     }
-    load.isRequested = true;
+    Load load = addLoad(key);
+    queue.submitTask(principal, () -> runLoad(load));
     return load.result;
   }
 
-  /**
-   * Starts to load the batches after {@code batch}, as many as the threads have capacity for and
-   * the subscriber will read before they are evicted.
-   *
-   * @param turnoverBytes the growth of {@link #getLoadedBytes} since the subscriber's last batch
-   */
-  synchronized void prefetch(EncodedBatch batch, EventFormat format, long turnoverBytes) {
-    long fittingCount =
-        settings.replayCacheBytes() / 2 / Math.max(turnoverBytes, batch.getRetainedBytes());
-    nextSequentialKey = new BatchKey(batch.getEndToken(), format);
-    sequentialBytes += batch.getRetainedBytes();
-    prefetchRanges(nextSequentialKey, (int) Math.min(getMaxPrefetchCount(), fittingCount));
+  @Override
+  public synchronized void prefetchBatches(BatchKey key, long maxBatchCount, Principal principal) {
+    nextSequentialKey = key;
+    prefetchRanges(key, (int) Math.min(getMaxPrefetchCount(), maxBatchCount));
   }
 
-  /** Returns the total size of all batches loaded so far. */
-  synchronized long getLoadedBytes() {
-    return loadedBytes;
+  @Override
+  public BatchCache getCache() {
+    return cache;
   }
 
   synchronized long getDecodedEventCount() {
@@ -134,21 +115,16 @@ final class ReplayCache {
   }
 
   private void trackRequest(BatchKey key) {
-    if (!key.equals(nextSequentialKey)) {
+    EncodedBatch previous = lastRequestedKey == null ? null : cache.findBatch(lastRequestedKey);
+    if (lastRequestedKey == null || !key.equals(nextSequentialKey)) {
       sequentialBytes = 0;
-    }
-    Load previous = loads.get(lastRequestedKey);
-    if (sequentialBytes > settings.replayCacheBytes()
-        && previous != null
-        && completedLoads.removeLastOccurrence(previous)) {
-      evictLoad(previous);
+    } else if (previous != null) {
+      sequentialBytes += previous.getRetainedBytes();
+      if (sequentialBytes > cache.getCapacityBytes()) {
+        cache.evictBatch(lastRequestedKey);
+      }
     }
     lastRequestedKey = key;
-  }
-
-  private void evictLoad(Load load) {
-    loads.remove(load.key);
-    retainedBytes -= load.retainedBytes;
   }
 
   private int getMaxPrefetchCount() {
@@ -159,13 +135,15 @@ final class ReplayCache {
     long position = key.getFirstPosition();
     if (rangeCount == 0
         || position > emittable.get()
-        || (key.afterToken().isEndOfPosition() && isInTail.test(position))
-        || largeBatches.getIfPresent(key) != null) {
+        || (key.afterToken().isEndOfPosition() && isInTail.test(position))) {
       return;
     }
+    EncodedBatch cached = cache.findBatch(key);
     Load load = loads.get(key);
-    if (load == null) {
-      if (loads.size() - completedLoads.size() < getMaxPrefetchCount()) {
+    if (cached != null) {
+      prefetchRanges(key.moveAfter(cached), rangeCount - 1);
+    } else if (load == null) {
+      if (loads.size() < getMaxPrefetchCount()) {
         startPrefetch(key, rangeCount - 1);
       }
     } else if (load.nextRangeKey != null) {
@@ -188,25 +166,19 @@ final class ReplayCache {
     // Live subscribers wait for the batches within a large transaction.
     load.isPaced = key.afterToken().isEndOfPosition() && hasSeveralSubscriptions.getAsBoolean();
     executor.scheduleTask(
-        () -> runLoad(load), load.isPaced ? pacer.reserveDelayNs(pacedEventCount, pacedBytes) : 0);
-  }
-
-  private synchronized Load removeQueuedLoad() {
-    Principal principal = queuedLoads.keySet().iterator().next();
-    Deque<Load> queue = Objects.requireNonNull(queuedLoads.remove(principal));
-    Load load = queue.remove();
-    if (!queue.isEmpty()) {
-      queuedLoads.put(principal, queue);
-    }
-    return load;
+        () -> runLoad(load), load.isPaced ? prefetchLimiter.reserveDelayNs(pacedPermitCount) : 0);
   }
 
   private void runLoad(Load load) {
     try {
-      ReplayDecoder suspended = readers.takeDecoder(load.key);
+      ReplayDecoder suspended = decoders.takeDecoder(load.key);
       ReplayDecoder decoder = suspended != null ? suspended : readRange(load);
-      EncodedBatch batch = decoder.readBatch(LargeEventLimiter.SHARED);
-      readers.suspendDecoder(new BatchKey(batch.getEndToken(), load.key.format()), decoder);
+      synchronized (this) {
+        load.nextRangeKey = load.key.moveAfter(decoder.getLastPosition());
+        prefetchRanges(load.nextRangeKey, load.prefetchCount);
+      }
+      EncodedBatch batch = decoder.readBatch(ReplayDecoder.TARGET_BATCH_BYTES);
+      decoders.suspendDecoder(load.key.moveAfter(batch), decoder);
       storeBatch(load, batch);
       load.result.complete(batch);
     } catch (RuntimeException | Error e) {
@@ -218,44 +190,23 @@ final class ReplayCache {
   }
 
   private ReplayDecoder readRange(Load load) {
-    LogCursor cursor = readers.takeCursor(load.key.getFirstPosition() - 1);
+    LogCursor cursor = cursors.takeCursor(load.key.getFirstPosition() - 1);
     var transactions = LogRange.readTransactions(cursor, emittable.get(), load.key.format());
-    BatchKey nextRangeKey = load.key.moveAfter(cursor.getPosition());
+
     if (load.isPrefetched) {
       cursor.readAhead(task -> executor.scheduleTask(task, 0));
     }
-    readers.suspendCursor(cursor);
-    // Ranges after a large transaction would be evicted before the subscriber reaches them.
-    if (transactions.getLast().getSizeBytes() <= TransactionEventReader.MAX_BUFFERED_LOG_BYTES) {
-      synchronized (this) {
-        load.nextRangeKey = nextRangeKey;
-        prefetchRanges(nextRangeKey, load.prefetchCount);
-      }
-    }
+    cursors.suspendCursor(cursor);
     return new ReplayDecoder(transactions, load.key.afterToken(), load.key.format(), failures);
   }
 
   private synchronized void storeBatch(Load load, EncodedBatch batch) {
-    if (LargeEventLimiter.isLarge(batch)) {
-      largeBatches.put(load.key, batch);
-    }
-    load.retainedBytes = batch.getRetainedBytes();
-    completedLoads.add(load);
-    loadedBytes += load.retainedBytes;
-    retainedBytes += load.retainedBytes;
+    loads.remove(load.key);
+    cache.addBatch(load.key.afterToken(), load.key.format(), batch);
     decodedEventCount += batch.getEventCount();
     if (load.isPaced) {
-      pacedEventCount = batch.getEventCount();
-      pacedBytes = load.retainedBytes;
-    }
-    while (retainedBytes > settings.replayCacheBytes()) {
-      evictLoad(completedLoads.remove());
-    }
-    // A large transaction is decoded serially, so the subscriber's wake-up would add to each batch.
-    if (load.isRequested
-        && load.nextRangeKey == null
-        && load.retainedBytes <= settings.replayCacheBytes() / 2) {
-      prefetchRanges(new BatchKey(batch.getEndToken(), load.key.format()), 1);
+      pacedPermitCount =
+          Math.max(batch.getEventCount(), batch.getRetainedBytes() / PACED_EVENT_BYTES);
     }
   }
 }

@@ -19,10 +19,10 @@ public record StreamMetrics(LongAdder subscriptionCount, LongAdder deliveredEven
     return metrics;
   }
 
-  static StreamMetrics register(MeterRegistry registry, EventTail tail, ReplayCache replayCache) {
+  static StreamMetrics register(MeterRegistry registry, EventTail tail, EventPipeline pipeline) {
     StreamMetrics metrics = register(registry);
     FunctionCounter.builder(
-            "tidemark.stream.replayed.events", replayCache, ReplayCache::getDecodedEventCount)
+            "tidemark.stream.replayed.events", pipeline, EventPipeline::getReplayedEventCount)
         .description("Events decoded for subscribers behind the tail or in a large transaction")
         .register(registry);
     Gauge.builder("tidemark.stream.tail.bytes", tail, EventTail::getRetainedBytes)

@@ -7,14 +7,21 @@ import io.tidemark.server.config.SettingsBinder;
 public record StreamSettings(
     @Setting(
             defaultValue = "heap / 20",
-            defaultMax = "32MiB",
-            description = "Memory for the newest decoded transactions")
+            defaultMax = "128MiB",
+            description =
+                "Memory for the newest decoded transactions, each of up to an eighth of it")
         long tailBytes,
     @Setting(
             defaultValue = "heap / 20",
             defaultMax = "32MiB",
             description = "Memory for batches that subscribers behind the tail share")
         long replayCacheBytes,
+    @Setting(
+            defaultValue = "heap / 20",
+            defaultMax = "512MiB",
+            description =
+                "Memory for the events of larger transactions, which their subscribers share")
+        long largeTransactionCacheBytes,
     @Setting(
             defaultValue = "cores / 2",
             defaultMin = "1",

@@ -9,9 +9,25 @@ import java.util.Set;
  * The parameters of a subscription to one shard. Immutable and thread-safe.
  *
  * @param tables the tables to deliver; empty for all that {@code principal} may read
+ * @param summarizesLargeTransactions whether a {@link LargeTransaction}'s summary replaces its
+ *     events
  */
 public record SubscriptionRequest(
-    StartPosition from, Set<TableName> tables, Principal principal, EventFormat format) {
+    StartPosition from,
+    Set<TableName> tables,
+    Principal principal,
+    EventFormat format,
+    boolean summarizesLargeTransactions) {
+  /** Creates a request for all events. */
+  public SubscriptionRequest(
+      StartPosition from, Set<TableName> tables, Principal principal, EventFormat format) {
+    this(from, tables, principal, format, false);
+  }
+
+  public SubscriptionRequest withStart(StartPosition start) {
+    return new SubscriptionRequest(start, tables, principal, format, summarizesLargeTransactions);
+  }
+
   /** Returns whether {@code start} starts or resumes a snapshot. */
   public static boolean isSnapshot(StartPosition start) {
     return start == StartPosition.Named.SNAPSHOT || start instanceof StartPosition.AfterCursor;

@@ -18,15 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the events of one committed transaction in bounded memory. Every event carries the
- * transaction's event count, so a small transaction is buffered and a large one is read twice. Not
- * thread-safe.
+ * transaction's event count, so a small transaction is buffered and a large one is counted first.
+ * Not thread-safe.
  */
 final class TransactionEventReader implements AutoCloseable {
-  /** The largest logged size of a buffered transaction. */
+  /** The logged size up to which a transaction is buffered whatever its number of changes. */
   static final long MAX_BUFFERED_LOG_BYTES = 1 << 20;
 
   /** Compression and narrow rows make the decoded size exceed the logged size. */
   private static final long MAX_BUFFERED_HEAP_BYTES = 4 << 20;
+
+  /** Bounds the time for which a transaction above that size delays later ones. */
+  private static final int MAX_BUFFERED_CHANGE_COUNT = 8_192;
 
   /** The heap memory of a change beyond its values. */
   static final int CHANGE_OVERHEAD_BYTES = 200;
@@ -60,14 +63,14 @@ final class TransactionEventReader implements AutoCloseable {
 
   /** Opens a reader of the events after {@code afterToken} in a transaction of any size. */
   static TransactionEventReader open(
-      LoggedTransaction transaction, Token afterToken, TransactionDecoder decoder) {
-    int eventCount = Math.toIntExact(CommittedChanges.countChanges(transaction, decoder));
-    return new TransactionEventReader(
-        transaction,
-        afterToken,
-        eventCount,
-        List.of(),
-        CommittedChanges.openChanges(transaction, decoder));
+      LoggedTransaction transaction,
+      Token afterToken,
+      int eventCount,
+      long maxRowBytes,
+      TransactionDecoder decoder) {
+    ChangeReader changes = CommittedChanges.openChanges(transaction, decoder);
+    changes.setMaxRowBytes(maxRowBytes);
+    return new TransactionEventReader(transaction, afterToken, eventCount, List.of(), changes);
   }
 
   /** Returns a reader of the result of {@link #bufferChanges}, which holds no resource. */
@@ -78,21 +81,24 @@ final class TransactionEventReader implements AutoCloseable {
 
   /** Returns all changes of {@code transaction}, or null if they are too large to buffer. */
   static @Nullable List<Change> bufferChanges(
-      LoggedTransaction transaction, TransactionDecoder decoder) {
-    if (CommittedChanges.getSizeBytes(transaction) > MAX_BUFFERED_LOG_BYTES) {
+      LoggedTransaction transaction, long maxLogBytes, TransactionDecoder decoder) {
+    long logBytes = CommittedChanges.getSizeBytes(transaction);
+    if (logBytes > maxLogBytes
+        || (logBytes > MAX_BUFFERED_LOG_BYTES && hasManyChanges(transaction, decoder))) {
       return null;
     }
+    long maxHeapBytes = Math.max(MAX_BUFFERED_HEAP_BYTES, maxLogBytes);
     List<Change> changes = new ArrayList<>();
     long heapBytes = 0;
     try (ChangeReader reader = CommittedChanges.openChanges(transaction, decoder)) {
-      reader.setMaxRowBytes(MAX_BUFFERED_HEAP_BYTES);
+      reader.setMaxRowBytes(maxHeapBytes);
       for (Change change = reader.next(); change != null; change = reader.next()) {
         heapBytes += CHANGE_OVERHEAD_BYTES;
         heapBytes += BatchEncoder.getLength(change.before());
         heapBytes += BatchEncoder.getLength(change.after());
         // The event of each table repeats the statement.
         heapBytes += change.ddl() == null ? 0 : change.ddl().length();
-        if (heapBytes > MAX_BUFFERED_HEAP_BYTES) {
+        if (heapBytes > maxHeapBytes) {
           return null;
         }
         changes.add(change);
@@ -101,6 +107,13 @@ final class TransactionEventReader implements AutoCloseable {
       return null;
     }
     return changes;
+  }
+
+  private static boolean hasManyChanges(LoggedTransaction transaction, TransactionDecoder decoder) {
+    try (ChangeReader reader = CommittedChanges.openChanges(transaction, decoder)) {
+      reader.setMaxRowBytes(MAX_BUFFERED_LOG_BYTES);
+      return reader.skipChanges(MAX_BUFFERED_CHANGE_COUNT + 1L) > MAX_BUFFERED_CHANGE_COUNT;
+    }
   }
 
   boolean hasNext() {
@@ -117,10 +130,14 @@ final class TransactionEventReader implements AutoCloseable {
           "transaction ended after %d of %d events"
               .formatted(nextIndex, transactionInfo.eventCount()));
     }
+    return createEvent(change, takeToken(), transactionInfo);
+  }
+
+  static ChangeEvent createEvent(Change change, Token token, TransactionInfo transactionInfo) {
     boolean hasRow = change.before() != null || change.after() != null;
     var event =
         new ChangeEvent(
-            takeToken(),
+            token,
             change.operation(),
             change.table(),
             hasRow ? change.schema() : null,

@@ -9,6 +9,7 @@ public final class Watermarks {
   private static final int EXPEDITED_TRANSACTION_COUNT = 128;
 
   private final Watermark durable = new Watermark(0);
+  private final Watermark decoded = new Watermark(0);
   private final Watermark primaryVisible = new Watermark(0);
   private final Watermark emittable = new Watermark(0);
   private final Watermark fed = new Watermark(0);
@@ -17,11 +18,12 @@ public final class Watermarks {
   private final Watermark expedited = new Watermark(0);
   private final QuarantineSet quarantine = new QuarantineSet();
   private final List<VisibilityObserver> observers = new CopyOnWriteArrayList<>();
+  private volatile Runnable decoder = () -> publishDecoded(durable.get());
   private volatile boolean isPrimary;
 
   public Watermarks() {
-    durable.addListener(this::updateEventGate);
-    primaryVisible.addListener(this::updateEventGate);
+    durable.addListener(() -> decoder.run());
+    primaryVisible.addListener(() -> decoder.run());
   }
 
   /** The last position that a quorum has fsynced and that this node's committed log holds. */
@@ -29,12 +31,17 @@ public final class Watermarks {
     return durable;
   }
 
+  /** The last committed position that is decoded for the row cache and the subscribers. */
+  public Watermark decoded() {
+    return decoded;
+  }
+
   /** The last position known to have been visible on a primary. */
   public Watermark primaryVisible() {
     return primaryVisible;
   }
 
-  /** The event gate: min({@link #durable}, {@link #primaryVisible}). */
+  /** The event gate: min({@link #durable}, {@link #decoded}, {@link #primaryVisible}). */
   public Watermark emittable() {
     return emittable;
   }
@@ -126,9 +133,19 @@ public final class Watermarks {
     }
   }
 
-  /** Takes no lock of this class, because consensus threads call it. */
-  private void updateEventGate() {
-    long position = Math.min(durable.get(), primaryVisible.get());
+  /**
+   * Makes {@code trigger}, which must not block, responsible for a call of {@link #publishDecoded}
+   * after each change of {@link #durable} or {@link #primaryVisible}.
+   */
+  public void setDecoder(Runnable trigger) {
+    decoder = trigger;
+    trigger.run();
+  }
+
+  /** Advances {@link #decoded} to {@code decodedPosition}, and then the event gate. */
+  public void publishDecoded(long decodedPosition) {
+    decoded.advance(decodedPosition);
+    long position = Math.min(decodedPosition, Math.min(durable.get(), primaryVisible.get()));
     if (position > emittable.get()) {
       for (VisibilityObserver observer : observers) {
         observer.prepareEmittable(position);

@@ -23,6 +23,7 @@ import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.server.binary.RawClient.Response;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.read.TestShard;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.BatchEncoder;
@@ -109,7 +110,13 @@ class BinaryServerTest {
     var principals = Map.of("key", PRINCIPAL, "other-key", OTHER);
     return BinaryServer.start(
         new InetSocketAddress("127.0.0.1", 0),
-        new ListenerContext("s0-a", shard.servingState, List.of(served), principals::get, null),
+        new ListenerContext(
+            "s0-a",
+            shard.servingState,
+            List.of(served),
+            new MemoryBudget(shard.registry),
+            principals::get,
+            null),
         settings,
         shard.registry);
   }

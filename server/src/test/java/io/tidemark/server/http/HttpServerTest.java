@@ -9,16 +9,18 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
 import io.tidemark.server.http.HttpRouter.Access;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
-import io.tidemark.server.stream.EventPipeline;
-import io.tidemark.server.stream.StreamSettings;
+import io.tidemark.server.stream.EventSource;
+import io.tidemark.server.stream.Subscription;
+import io.tidemark.server.stream.SubscriptionRequest;
 import io.tidemark.server.watermark.ServingState;
-import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -219,8 +221,18 @@ class HttpServerTest {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var state = new ServingState();
     var events =
-        new EventPipeline(
-            0, null, new Watermarks(), state, null, StreamSettings.DEFAULTS, registry);
+        new EventSource() {
+          @Override
+          public Subscription subscribe(SubscriptionRequest request, Runnable onReadable) {
+            throw new AssertionError("a recovering node opened a subscription");
+          }
+
+          @Override
+          public void addListener(Runnable listener) {}
+
+          @Override
+          public void removeListener(Runnable listener) {}
+        };
     var shard = new ClientConfig.Shard(0, List.of(self.toClientNode()));
     var clientConfig = new ClientConfig("key", null, null, null, List.of(shard), List.of());
     apiKeys.setServiceKeys(List.of(createKey("first"), createKey("second")));
@@ -228,7 +240,16 @@ class HttpServerTest {
         new HttpServer(
             self,
             null,
-            new HttpBackend(apiKeys, state, events, null, null, () -> clientConfig, registry),
+            new HttpBackend(
+                apiKeys,
+                state,
+                events,
+                null,
+                null,
+                () -> clientConfig,
+                new MemoryBudget(registry),
+                ListenerSettings.DEFAULTS.toPacingSettings(),
+                registry),
             settings);
     HttpRouter router = server.getRouter();
     router.addRoute(

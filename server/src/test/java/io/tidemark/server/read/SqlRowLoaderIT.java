@@ -3,11 +3,13 @@ package io.tidemark.server.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.testing.TestMysqlServer;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.Genesis;
 import io.tidemark.server.log.LogSettings;
@@ -29,7 +31,8 @@ class SqlRowLoaderIT {
                 mysql.getEndpoint(),
                 new QueryBound(log.getLog(), new Watermark(0)),
                 position -> null,
-                ReadSettings.DEFAULTS)) {
+                ReadSettings.DEFAULTS,
+                new MemoryBudget(new SimpleMeterRegistry()).getLargeRows())) {
       mysql.execute("CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)");
       String baseGtids =
           mysql.getSession().execute(Duration.ZERO, "SELECT @@gtid_executed AS g").get(0).get("g");

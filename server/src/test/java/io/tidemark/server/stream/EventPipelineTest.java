@@ -12,8 +12,11 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.change.CacheEffect.InvalidateAll;
+import io.tidemark.server.change.CacheEffect.InvalidateTable;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.LogSettings;
 import io.tidemark.server.log.TestLog;
@@ -26,9 +29,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -37,15 +43,26 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventPipelineTest {
   private static final TableName ORDERS = new TableName("shop", "orders");
   private static final TableName PAYMENTS = new TableName("shop", "payments");
+  private static final TableName ARCHIVE = new TableName("shop", "archive");
   private static final Principal ALL_TABLES = new Principal("all", List.of("*"), false);
   private static final Principal ORDERS_ONLY =
       new Principal("orders", List.of("shop.orders"), false);
   private static final long HISTORY_ID = TestTransactions.GENESIS.historyId();
   private static final int EVENTS_PER_SECOND = 100;
+
+  private static final List<EventFormat> FORMATS =
+      List.of(
+          EventFormat.BINARY,
+          EventFormat.forBinary(true),
+          EventFormat.forJson(Int64Format.AUTO),
+          EventFormat.forJson(Int64Format.STRING),
+          EventFormat.forJson(Int64Format.NUMBER));
 
   private record LoggedEvent(Token token, Insert insert, int eventCount) {}
 
@@ -56,6 +73,8 @@ class EventPipelineTest {
   private SimpleMeterRegistry registry;
   private TestLog log;
   private EventPipeline pipeline;
+  private Executor liveExecutor = Runnable::run;
+  private Executor earlyExecutor = replayTasks::add;
   private long nowNs;
   private long maxReplayDelayNs;
 
@@ -64,7 +83,7 @@ class EventPipelineTest {
     log = new TestLog(directory, new LogSettings(1 << 20, 1 << 30, Duration.ofDays(1), 1 << 30));
     log.appendPayload(EntryCodec.encodeGenesis(TestTransactions.GENESIS));
     servingState.update(NodeRole.REPLICA, true);
-    createPipeline(StreamSettings.DEFAULTS);
+    createPipeline(new StreamSettings(8 << 20, 8 << 20, 32 << 20, 2, EVENTS_PER_SECOND));
   }
 
   @AfterEach
@@ -86,7 +105,11 @@ class EventPipelineTest {
   @Test
   void sendsHeartbeatsAtTheStartAndPastFilteredEvents() {
     Subscription subscription =
-        new Subscriber(StartPosition.earliest(), Set.of(), ORDERS_ONLY, EventFormat.JSON)
+        new Subscriber(
+                StartPosition.earliest(),
+                Set.of(),
+                ORDERS_ONLY,
+                EventFormat.forJson(Int64Format.AUTO))
             .subscription;
     assertThat(subscription.poll(1000).getResumeToken()).isEqualTo(Token.endOf(HISTORY_ID, 0, 0));
     commitInserts(PAYMENTS, 1, 10);
@@ -118,20 +141,119 @@ class EventPipelineTest {
   @Test
   void decodesALargeTransactionOnceForAllSubscribers() {
     List<Subscriber> subscribers =
-        IntStream.range(0, 10).mapToObj(unused -> subscribe(StartPosition.latest())).toList();
+        IntStream.range(0, 10)
+            .mapToObj(
+                index ->
+                    new Subscriber(
+                        StartPosition.latest(),
+                        Set.of(),
+                        ALL_TABLES,
+                        FORMATS.get(index % FORMATS.size())))
+            .toList();
     commitInserts(ORDERS, 500, 8000);
     openGate();
 
-    assertThat(pipeline.getDecoded(1).effects()).containsExactly(new InvalidateAll());
+    assertThat(pipeline.getDecoded(1).effects())
+        .containsExactly(
+            new InvalidateTable(ORDERS, InvalidateTable.Cause.LARGE_TRANSACTION),
+            new InvalidateTable(PAYMENTS, InvalidateTable.Cause.LARGE_TRANSACTION));
     assertThat(subscribers).allMatch(subscriber -> subscriber.drainEvents() == 500);
     assertThat(registry.get("tidemark.stream.replayed.events").functionCounter().count())
         .isEqualTo(500);
   }
 
   @Test
+  void skipsALargeTransactionOfOtherTablesUndecoded() {
+    Subscriber live = subscribeToOrders(StartPosition.latest());
+    commitInserts(ARCHIVE, 500, 8000);
+    commitInserts(ORDERS, 1, 10);
+    openGate();
+    live.pollEvents(1000);
+    live.pollEvents(1000);
+    assertThat(live.receivedCount).isOne();
+    assertThat(live.drainEvents()).isOne();
+    assertThat(pipeline.getReplayedEventCount()).isZero();
+
+    createPipeline(StreamSettings.DEFAULTS);
+    assertThat(subscribeToOrders(StartPosition.earliest()).drainEvents()).isOne();
+    assertThat(pipeline.getReplayedEventCount()).isOne();
+  }
+
+  @Test
+  void decodesAndOpensTheGateOnlyOnTheDecoderExecutor() {
+    List<Runnable> decoderTasks = new ArrayList<>();
+    liveExecutor = decoderTasks::add;
+    Subscriber subscriber = subscribe(StartPosition.earliest());
+    commitInserts(ORDERS, 2, 10);
+    openGate();
+    assertThat(subscriber.drainEvents()).isZero();
+    assertThat(watermarks.decoded().get()).isZero();
+    assertThat(decoderTasks).singleElement().satisfies(Runnable::run);
+    assertThat(subscriber.drainEvents()).isEqualTo(2);
+  }
+
+  @Test
+  void buffersATransactionOfAFewLargeRows() {
+    createPipeline(new StreamSettings(64 << 20, 1000, 1000, 1, EVENTS_PER_SECOND));
+    commitInserts(ORDERS, 2, 3 << 20);
+    openGate();
+    assertThat(subscribe(StartPosition.earliest()).drainEvents()).isEqualTo(2);
+    assertThat(pipeline.getReplayedEventCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1 << 20, 64 << 20})
+  void decodesChunksBeforeTheCommitAndDiscardsAbandonedOnes(int cacheBytes) throws Exception {
+    List<Thread> threads = new ArrayList<>();
+    earlyExecutor =
+        task -> {
+          Thread thread = new Thread(task);
+          threads.add(thread);
+          thread.start();
+        };
+    createPipeline(new StreamSettings(1000, 1000, cacheBytes, 1, EVENTS_PER_SECOND));
+    Subscriber subscriber = subscribe(StartPosition.earliest());
+    var inserts = Collections.nCopies(500, new Insert(ORDERS, -1, "abandoned".repeat(1000)));
+    byte[] abandoned =
+        SyntheticTransactions.createTransaction(1, TransactionKind.ROWS, null, inserts).bytes();
+    log.appendPayload(EntryCodec.encodeChunk(true, Arrays.copyOf(abandoned, 2 << 20)));
+    log.startTerm();
+    joinThreads(threads);
+    assertThat(pipeline.getReplayedEventCount()).isZero();
+
+    commitInserts(ORDERS, 500, 8000);
+    joinThreads(threads);
+    assertThat(pipeline.getReplayedEventCount()).isPositive();
+    assertThat(subscriber.drainEvents()).isZero();
+    openGate();
+    assertThat(subscriber.drainEvents()).isEqualTo(500);
+    assertThat(pipeline.getReplayedEventCount()).isEqualTo(500);
+  }
+
+  @Test
+  void summarizesALargeTransactionInADeliveryOfItsOwn() {
+    commitInserts(ORDERS, 1, 10);
+    commitInserts(ARCHIVE, 500, 8000);
+    commitInserts(ORDERS, 1, 10);
+    openGate();
+    var request =
+        new SubscriptionRequest(
+            StartPosition.earliest(), Set.of(), ALL_TABLES, EventFormat.BINARY, true);
+    try (Subscription subscription = pipeline.subscribe(request, () -> {})) {
+      assertThat(subscription.poll(1000).getEventCount()).isZero();
+      assertThat(LargeTransaction.parseSummary(subscription.poll(1000).decodeEvents())).isNull();
+      Delivery summary = subscription.poll(1);
+      assertThat(summary.getResumeToken()).isEqualTo(Token.endOf(HISTORY_ID, 0, 2));
+      assertThat(LargeTransaction.parseSummary(summary.decodeEvents()).tables())
+          .containsExactly(ARCHIVE, PAYMENTS);
+      assertThat(subscription.poll(1000).getEventCount()).isOne();
+    }
+  }
+
+  @Test
   void evictsTheBatchesOfASoleSubscriberOnceItHasReadThem() {
-    createPipeline(new StreamSettings(1000, 4 << 20, 1, EVENTS_PER_SECOND));
     commitReplayRanges();
+    createPipeline(new StreamSettings(1000, 4 << 20, 8 << 20, 1, EVENTS_PER_SECOND));
     var decodedEvents = registry.get("tidemark.stream.replayed.events").functionCounter();
 
     assertThat(subscribe(StartPosition.earliest()).drainEvents()).isEqualTo(40);
@@ -144,8 +266,8 @@ class EventPipelineTest {
 
   @Test
   void pacesOnlyAReplayBesideAnotherSubscription() {
-    createPipeline(new StreamSettings(1000, 4 << 20, 1, EVENTS_PER_SECOND));
     commitReplayRanges();
+    createPipeline(new StreamSettings(1000, 4 << 20, 8 << 20, 1, EVENTS_PER_SECOND));
     Subscriber soleSubscriber = subscribe(StartPosition.earliest());
     soleSubscriber.drainEvents();
     Subscriber liveSubscriber = subscribe(StartPosition.after(Token.endOf(HISTORY_ID, 0, 40)));
@@ -160,8 +282,8 @@ class EventPipelineTest {
 
   @Test
   void alternatesTheReplayThreadsBetweenApiKeys() {
-    createPipeline(new StreamSettings(1000, 4 << 20, 1, EVENTS_PER_SECOND));
     commitReplayRanges();
+    createPipeline(new StreamSettings(1000, 4 << 20, 8 << 20, 1, EVENTS_PER_SECOND));
     for (int position = 1; position < 30; position++) {
       Subscriber subscriber = subscribe(StartPosition.after(Token.endOf(HISTORY_ID, 0, position)));
       subscriber.pollEvents(1);
@@ -182,10 +304,10 @@ class EventPipelineTest {
 
   @Test
   void deliversARowThatExceedsEveryCache() {
-    createPipeline(new StreamSettings(1000, 1000, 1, EVENTS_PER_SECOND));
+    createPipeline(new StreamSettings(1000, 1000, 1000, 1, EVENTS_PER_SECOND));
     commitInserts(ORDERS, 2, 5 << 20);
     openGate();
-    for (EventFormat format : EventFormat.values()) {
+    for (EventFormat format : FORMATS) {
       var subscriber = new Subscriber(StartPosition.earliest(), Set.of(), ALL_TABLES, format);
       assertThat(subscriber.drainEvents()).isEqualTo(2);
     }
@@ -245,7 +367,11 @@ class EventPipelineTest {
     Random random = new Random(repetition.getCurrentRepetition());
     createPipeline(
         new StreamSettings(
-            1L << random.nextInt(10, 25), 1L << random.nextInt(10, 25), 2, EVENTS_PER_SECOND));
+            1L << random.nextInt(10, 25),
+            1L << random.nextInt(10, 25),
+            1L << random.nextInt(10, 25),
+            2,
+            EVENTS_PER_SECOND));
     List<Subscriber> subscribers = new ArrayList<>(List.of(subscribe(StartPosition.earliest())));
     commitInserts(ORDERS, 1, 1);
     for (int step = 0; step < 4000; step++) {
@@ -259,7 +385,7 @@ class EventPipelineTest {
                 StartPosition.after(loggedEvents.get(random.nextInt(loggedEvents.size())).token()),
                 random.nextBoolean() ? Set.of() : Set.of(table),
                 ALL_TABLES,
-                EventFormat.values()[random.nextInt(EventFormat.values().length)]));
+                FORMATS.get(random.nextInt(FORMATS.size()))));
       } else if (choice < 350) {
         commitInserts(table, random.nextInt(4), random.nextInt(200));
       } else if (choice < 370) {
@@ -287,16 +413,30 @@ class EventPipelineTest {
             servingState,
             null,
             settings,
+            new MemoryBudget(registry),
             registry,
-            (task, delayNs) -> {
-              replayTasks.add(task);
-              maxReplayDelayNs = Math.max(maxReplayDelayNs, delayNs);
-            },
+            new EventPipeline.Executors(
+                task -> liveExecutor.execute(task),
+                task -> earlyExecutor.execute(task),
+                (task, delayNs) -> {
+                  replayTasks.add(task);
+                  maxReplayDelayNs = Math.max(maxReplayDelayNs, delayNs);
+                }),
             () -> nowNs);
   }
 
   private Subscriber subscribe(StartPosition from) {
     return new Subscriber(from, Set.of(), ALL_TABLES, EventFormat.BINARY);
+  }
+
+  private Subscriber subscribeToOrders(StartPosition from) {
+    return new Subscriber(from, Set.of(ORDERS), ALL_TABLES, EventFormat.BINARY);
+  }
+
+  private static void joinThreads(List<Thread> threads) throws InterruptedException {
+    for (Thread thread : threads) {
+      thread.join();
+    }
   }
 
   /** Commits inserts into {@code table}, except that every third row goes to the payments. */
@@ -316,7 +456,12 @@ class EventPipelineTest {
 
   private void appendTransaction(TransactionKind kind, String xid, List<Insert> inserts) {
     long position = log.getLog().getLastPosition() + 1;
-    log.appendTransaction(SyntheticTransactions.createTransaction(position, kind, xid, inserts));
+    var transaction = SyntheticTransactions.createTransaction(position, kind, xid, inserts);
+    if (transaction.bytes().length > 1 << 20) {
+      log.appendInChunks(transaction, 200_000);
+    } else {
+      log.appendTransaction(transaction);
+    }
     watermarks.durable().advance(position);
   }
 
@@ -399,7 +544,8 @@ class EventPipelineTest {
 
     private void checkLine(Token token, String line) {
       Insert insert = takeExpected(token).insert();
-      String idFormat = request.format() != EventFormat.JSON_INT64_AS_STRING ? "%d" : "\"%d\"";
+      String idFormat =
+          !request.format().equals(EventFormat.forJson(Int64Format.STRING)) ? "%d" : "\"%d\"";
       assertThat(line)
           .startsWith("{\"token\":\"" + token)
           .contains(
@@ -414,9 +560,10 @@ class EventPipelineTest {
     private void checkEvent(ChangeEvent event) {
       LoggedEvent expected = takeExpected(event.token());
       assertThat(event.key().getLong(0)).isEqualTo(expected.insert().id());
+      assertThat(event.transaction().commitTimeMs()).isEqualTo(event.token().position());
       assertThat(event.transaction().eventCount()).isEqualTo(expected.eventCount());
       assertThat(event.after() == null ? null : event.after().getString("note"))
-          .isEqualTo(request.format() == EventFormat.BINARY ? expected.insert().note() : null);
+          .isEqualTo(!request.format().isKeysOnly() ? expected.insert().note() : null);
     }
   }
 }

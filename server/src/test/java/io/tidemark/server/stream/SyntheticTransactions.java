@@ -8,12 +8,14 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.TransactionAttributes;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.TestTransactions;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 
@@ -27,6 +29,7 @@ public final class SyntheticTransactions {
   public static BinlogTransaction createTransaction(
       long number, TransactionKind kind, String xid, List<Insert> inserts) {
     ByteBuf output = Unpooled.buffer();
+    writeEvent(output, EventType.GTID, body -> writeGtid(body, number));
     for (Insert insert : inserts) {
       writeEvent(output, EventType.TABLE_MAP, body -> writeTableMap(body, insert.table()));
       writeEvent(output, EventType.WRITE_ROWS, body -> writeRow(body, insert));
@@ -34,8 +37,18 @@ public final class SyntheticTransactions {
     writeEvent(output, EventType.XID, body -> body.writeLongLE(number));
     byte[] bytes = ByteBufUtil.getBytes(output);
     Gtid gtid = new Gtid(TestTransactions.SERVER_UUID, number);
+    List<TableName> tables = inserts.stream().map(Insert::table).distinct().toList();
+    var attributes = new TransactionAttributes(tables, null, null, false);
     return new BinlogTransaction(
-        new TransactionInfo(gtid, kind, xid, number * 1000, bytes.length), bytes);
+        new TransactionInfo(gtid, kind, xid, number * 1000, bytes.length, attributes), bytes);
+  }
+
+  private static void writeGtid(ByteBuf body, long number) {
+    UUID uuid = TestTransactions.SERVER_UUID;
+    body.writeByte(0)
+        .writeLong(uuid.getMostSignificantBits())
+        .writeLong(uuid.getLeastSignificantBits());
+    body.writeLongLE(number).writeZero(32); // The logical clock, commit time and size.
   }
 
   private static void writeTableMap(ByteBuf body, TableName table) {

@@ -32,7 +32,7 @@ public final class StreamedBody {
   /** Returns a cursor over a new array with the next {@code byteCount} bytes. */
   public ByteCursor readSlice(long byteCount) {
     consumeBytes(byteCount);
-    HeapLimit.ROW.checkAllocation(byteCount, 1);
+    HeapLimit.ROW.checkSize(byteCount);
     byte[] bytes = new byte[(int) byteCount];
     try {
       // The event's stream throws if it ends before the body does.

@@ -1,4 +1,4 @@
-package io.tidemark.server.binary;
+package io.tidemark.server.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -9,8 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class FlushPacerTest {
   private final FlushPacer pacer =
-      new FlushPacer(
-          new ListenerSettings(2, 1, 1, 1, 0.5, Duration.ofMillis(5), Duration.ofMillis(10)));
+      new FlushPacer(new PacingSettings(0.25, Duration.ofMillis(5), Duration.ofMillis(10)));
 
   @BeforeEach
   void recordFlushesOfFiveMicroseconds() {

@@ -1,7 +1,8 @@
-package io.tidemark.server.binary;
+package io.tidemark.server.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.server.binary.ListenerSettings;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -15,7 +16,7 @@ import net.jqwik.api.Property;
 class EventRoundsTest {
   /** An event loop with a simulated clock, on which a write takes 10 microseconds. */
   private static final class Simulation {
-    private final class Connection implements EventRounds.Receiver {
+    private final class Connection implements EventSink {
       long sentPosition = position;
       boolean isFailing;
 
@@ -53,7 +54,10 @@ class EventRoundsTest {
       rounds =
           new EventRounds(
               connections,
-              new FlushPacer(ListenerSettings.DEFAULTS),
+              new FlushPacer(
+                  ListenerSettings.DEFAULTS
+                      .toPacingSettings()
+                      .divideAmong(ListenerSettings.DEFAULTS.threadCount())),
               action -> tasks.add(new Task(action, nowNs)),
               (action, delayNs) -> tasks.add(new Task(action, nowNs + delayNs)),
               () -> nowNs,

@@ -1,4 +1,4 @@
-package io.tidemark.server.binary;
+package io.tidemark.server.delivery;
 
 import io.tidemark.protocol.task.TaskGuard;
 import java.util.Collections;
@@ -13,22 +13,13 @@ import java.util.function.ObjLongConsumer;
  * spaces. Confined to that thread, except for {@link #requestRound}.
  */
 final class EventRounds {
-  /** A connection. */
-  interface Receiver {
-    /** Sends the events that are ready, and returns whether there were any. */
-    boolean sendEvents();
-
-    /** Closes the connection after an unexpected failure, which may have left a partial frame. */
-    void abortConnection();
-  }
-
   /**
    * The thread polls its sockets after this many writes, so that the first consumers' read-backs do
    * not wait for the end of the round.
    */
   static final int FLUSHES_PER_SLICE = 8;
 
-  private final Iterable<? extends Receiver> receivers;
+  private final Iterable<? extends EventSink> sinks;
   private final FlushPacer pacer;
   private final Executor executor;
   private final ObjLongConsumer<Runnable> scheduler;
@@ -38,7 +29,7 @@ final class EventRounds {
   private final Runnable startTask = this::startRound;
   private final Runnable sliceTask = this::runSlice;
   private volatile boolean hasNewEvents;
-  private Iterator<? extends Receiver> remainingReceivers = Collections.emptyIterator();
+  private Iterator<? extends EventSink> remainingSinks = Collections.emptyIterator();
   private long roundStartTimeNs;
   private int roundFlushCount;
   private int roundSliceCount;
@@ -47,18 +38,18 @@ final class EventRounds {
   /**
    * Creates an idle instance.
    *
-   * @param receivers its iterators must tolerate concurrent modification
+   * @param sinks its iterators must tolerate concurrent modification
    * @param scheduler runs a task after a delay in nanoseconds, and after polling the sockets
    * @param eventAgeUs the age of the newest event, plus any constant
    */
   EventRounds(
-      Iterable<? extends Receiver> receivers,
+      Iterable<? extends EventSink> sinks,
       FlushPacer pacer,
       Executor executor,
       ObjLongConsumer<Runnable> scheduler,
       LongSupplier clockNs,
       LongSupplier eventAgeUs) {
-    this.receivers = receivers;
+    this.sinks = sinks;
     this.pacer = pacer;
     this.executor = executor;
     this.scheduler = scheduler;
@@ -83,7 +74,7 @@ final class EventRounds {
       return;
     }
     hasNewEvents = false;
-    remainingReceivers = receivers.iterator();
+    remainingSinks = sinks.iterator();
     roundStartTimeNs = clockNs.getAsLong();
     roundFlushCount = 0;
     roundSliceCount = 0;
@@ -95,7 +86,7 @@ final class EventRounds {
     try {
       delayNs = sendSlice();
     } finally {
-      scheduler.accept(remainingReceivers.hasNext() ? sliceTask : startTask, delayNs);
+      scheduler.accept(remainingSinks.hasNext() ? sliceTask : startTask, delayNs);
     }
   }
 
@@ -104,25 +95,25 @@ final class EventRounds {
     long startTimeNs = clockNs.getAsLong();
     meanEventAgeUs += (eventAgeUs.getAsLong() - meanEventAgeUs) / ++roundSliceCount;
     int flushCount = 0;
-    while (flushCount < FLUSHES_PER_SLICE && remainingReceivers.hasNext()) {
-      flushCount += sendEvents(remainingReceivers.next()) ? 1 : 0;
+    while (flushCount < FLUSHES_PER_SLICE && remainingSinks.hasNext()) {
+      flushCount += sendEvents(remainingSinks.next()) ? 1 : 0;
     }
     long endTimeNs = clockNs.getAsLong();
     pacer.recordFlushes(flushCount, endTimeNs - startTimeNs);
     roundFlushCount += flushCount;
-    if (remainingReceivers.hasNext()) {
+    if (remainingSinks.hasNext()) {
       return 0;
     }
     long intervalNs = pacer.finishRound(roundFlushCount, (long) meanEventAgeUs);
     return Math.max(0, intervalNs - (endTimeNs - roundStartTimeNs));
   }
 
-  private static boolean sendEvents(Receiver receiver) {
+  private static boolean sendEvents(EventSink sink) {
     try {
-      return receiver.sendEvents();
+      return sink.sendEvents();
     } catch (RuntimeException | Error e) {
       TaskGuard.reportFailure(e);
-      receiver.abortConnection();
+      sink.abortConnection();
       return false;
     }
   }

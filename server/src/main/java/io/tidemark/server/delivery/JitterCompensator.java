@@ -1,4 +1,4 @@
-package io.tidemark.server.binary;
+package io.tidemark.server.delivery;
 
 import java.util.Arrays;
 

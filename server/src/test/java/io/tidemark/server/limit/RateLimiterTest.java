@@ -1,4 +1,4 @@
-package io.tidemark.server.stream;
+package io.tidemark.server.limit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
-class BatchPacerTest {
+class RateLimiterTest {
   private static final int ROWS_PER_SECOND = 100_000;
   private static final long DURATION_S = 60;
   private static final int ROW_BYTES = 320;
@@ -21,7 +21,7 @@ class BatchPacerTest {
   void holdsAnyNumberOfSnapshotsAtTheRateAfterAnIdlePeriod(RepetitionInfo repetition) {
     Random random = new Random(repetition.getCurrentRepetition());
     int rowBytes = random.nextInt(1, 3 * ROW_BYTES);
-    var pacer = new BatchPacer(ROWS_PER_SECOND, ROW_BYTES, () -> nowNs);
+    var limiter = new RateLimiter(ROWS_PER_SECOND, () -> nowNs);
     Queue<Long> chunkEndTimesNs = new PriorityQueue<>();
     random.longs(random.nextInt(1, 10), 0, 1000).forEach(chunkEndTimesNs::add);
 
@@ -29,8 +29,9 @@ class BatchPacerTest {
     while (chunkEndTimesNs.element() < TimeUnit.SECONDS.toNanos(DURATION_S)) {
       nowNs = chunkEndTimesNs.remove();
       int rowCount = random.nextInt(4096);
-      long delayNs = pacer.reserveDelayNs(rowCount, (long) rowCount * rowBytes);
-      long queryNs = random.nextLong(BatchPacer.BURST_NS / 2);
+      long delayNs =
+          limiter.reserveDelayNs(Math.max(rowCount, (long) rowCount * rowBytes / ROW_BYTES));
+      long queryNs = random.nextLong(RateLimiter.BURST_NS / 2);
       chunkEndTimesNs.add(nowNs + delayNs + queryNs);
       totalRowCount += rowCount;
     }

@@ -1,4 +1,4 @@
-package io.tidemark.server.binary;
+package io.tidemark.server.delivery;
 
 /**
  * Decides when one I/O thread may next send live events to its subscribers. A socket write costs as
@@ -19,10 +19,10 @@ final class FlushPacer {
   private final JitterCompensator compensator = new JitterCompensator();
   private double flushCostNs = INITIAL_FLUSH_COST_NS;
 
-  FlushPacer(ListenerSettings settings) {
-    coreFraction = settings.eventSendCores() / settings.threadCount();
-    targetIntervalNs = settings.targetFlushInterval().toNanos();
-    maxIntervalNs = settings.maxFlushInterval().toNanos();
+  FlushPacer(PacingSettings settings) {
+    coreFraction = settings.sendCores();
+    targetIntervalNs = settings.targetInterval().toNanos();
+    maxIntervalNs = settings.maxInterval().toNanos();
   }
 
   /** Records that writing events to {@code flushCount} sockets took {@code durationNs}. */

@@ -1,0 +1,72 @@
+package io.tidemark.server.gateway;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.server.delivery.RelaySubscription;
+import io.tidemark.server.delivery.UpstreamReader;
+import io.tidemark.server.stream.BatchEncoder;
+import io.tidemark.server.stream.Delivery;
+import io.tidemark.server.stream.EventFilter;
+import io.tidemark.server.stream.EventReader;
+import io.tidemark.server.stream.HeartbeatSubscription;
+import io.tidemark.server.stream.StreamMetrics;
+import io.tidemark.server.stream.Subscription;
+import io.tidemark.server.stream.SubscriptionRequest;
+import java.util.Objects;
+
+/**
+ * Finds one subscriber's events on a gateway. Live events come from memory. A snapshot, or a start
+ * before that memory, gets an upstream subscription of its own until it has caught up. Immutable.
+ *
+ * @param accessCheck throws once the subscriber may no longer be served
+ */
+record SubscriberRoute(
+    SubscriptionRequest request,
+    EventFilter filter,
+    RecentEvents recentEvents,
+    Relays relays,
+    Runnable accessCheck,
+    StreamMetrics metrics,
+    Runnable onReadable)
+    implements RelaySubscription.Route {
+  @Override
+  public boolean isLocal(StartPosition from) {
+    return from instanceof StartPosition.AfterToken after
+        && recentEvents.coversToken(after.token());
+  }
+
+  @Override
+  public Subscription subscribeLocally(StartPosition from) {
+    Token token = Objects.requireNonNull(from.getLogToken());
+    return wrapRelayedEvents(recentEvents.openReader(request, token, onReadable), token);
+  }
+
+  @Override
+  public boolean handleLocalFailure(TidemarkException error) {
+    return error.getCode() == ErrorCode.POSITION_EXPIRED;
+  }
+
+  @Override
+  public UpstreamReader openUpstream(StartPosition from) {
+    return relays.openReader(request.withStart(from), onReadable);
+  }
+
+  @Override
+  public void handleUpstreamClosed() {
+    relays.releasePermit(request.principal());
+  }
+
+  @Override
+  public void addRelayedEvents(EventBatch batch, Delivery delivery) {
+    delivery.addAccepted(
+        BatchEncoder.encode(batch.events(), batch.resumeToken(), request.format()), filter);
+  }
+
+  @Override
+  public Subscription wrapRelayedEvents(EventReader reader, Token startToken) {
+    return new HeartbeatSubscription(reader, startToken, accessCheck, System::nanoTime, metrics);
+  }
+}
