@@ -14,9 +14,15 @@ import java.util.Set;
 
 /** The statement of a DDL transaction, and what its text shows. Immutable. */
 public final class DdlStatement {
-  private static final Set<String> MAINTENANCE_VERBS = Set.of("ANALYZE", "OPTIMIZE", "REPAIR");
+  private static final Set<String> MAINTENANCE_VERBS =
+      Set.of("ANALYZE", "FLUSH", "OPTIMIZE", "REPAIR");
+
+  /** A statement that adds, drops or renames a foreign key or one of its parts has one of these. */
+  private static final Set<String> FOREIGN_KEY_KEYWORDS =
+      Set.of("FOREIGN", "REFERENCES", "CONSTRAINT", "RENAME", "CHANGE");
 
   private final QueryEvent query;
+  private final boolean canChangeForeignKeys;
   private final boolean isAccountStatement;
   private final boolean mayRebuildAndRename;
   private final List<TableName> tables;
@@ -33,14 +39,17 @@ public final class DdlStatement {
     tables = new ArrayList<>(StatementDecoder.findTables(query, catalog));
 
     boolean hasComma = false;
+    boolean hasForeignKeyKeyword = verb.equals("RENAME");
     while (!tables.isEmpty() && !tokens.isAtEnd()) {
       String keyword = tokens.readKeyword();
+      hasForeignKeyKeyword |= FOREIGN_KEY_KEYWORDS.contains(keyword);
       hasComma |= keyword.equals(",");
       if (keyword.equals("REFERENCES")) {
         referencedTables.add(
             catalog.normalizeName(tokens.readQualifiedName(tables.get(0).database())));
       }
     }
+    canChangeForeignKeys = hasForeignKeyKeyword;
     mayRebuildAndRename = verb.equals("ALTER") && tables.size() > 1 && hasComma;
   }
 
@@ -83,6 +92,10 @@ public final class DdlStatement {
   /** Returns whether it is an ALTER TABLE that renames its table and has further clauses. */
   public boolean mayRebuildAndRename() {
     return mayRebuildAndRename;
+  }
+
+  public boolean canChangeForeignKeys() {
+    return canChangeForeignKeys;
   }
 
   /** Returns the parent tables of the foreign keys that it defines. */

@@ -55,6 +55,9 @@ final class CatalogTracker {
   /** The tables whose catalog entries {@link #pendingDdl} can change. */
   private final Set<TableName> pendingTables = new HashSet<>();
 
+  /** Those of {@link #pendingTables} whose cascades can change. */
+  private final Set<TableName> pendingParentTables = new HashSet<>();
+
   /** Whether a pending statement has committed, and the lock for reading its effect is missing. */
   private boolean isStale;
 
@@ -97,8 +100,7 @@ final class CatalogTracker {
     }
     statement.getTables().forEach(catalogReader::markChanged);
     markInexactParents(statement);
-    pendingTables.addAll(catalog.findConnectedTables(statement.getTables()));
-    pendingTables.addAll(catalog.findConnectedTables(statement.getReferencedTables()));
+    addPendingTables(statement);
     if (pendingDdl.isEmpty()) {
       queueLock();
       acknowledgmentGate =
@@ -134,6 +136,13 @@ final class CatalogTracker {
     return isStale && hasPendingDdl(tables);
   }
 
+  /**
+   * Returns whether the last refresh may have missed a change of the cascades of {@code tables}.
+   */
+  boolean hasStaleCascades(Collection<TableName> tables) {
+    return isStale && !Collections.disjoint(pendingParentTables, tables);
+  }
+
   /** Returns a future that must complete before the transactions seen so far are acknowledged. */
   CompletableFuture<?> getAcknowledgmentGate() {
     return acknowledgmentGate;
@@ -164,6 +173,7 @@ final class CatalogTracker {
     if (pendingDdl.isEmpty()) {
       catalogReader.clearChanges();
       pendingTables.clear();
+      pendingParentTables.clear();
       lock = submitToLockSession("UNLOCK TABLES");
     }
   }
@@ -183,6 +193,18 @@ final class CatalogTracker {
       }
     }
     throw new SQLException("The catalog changed during each of " + MAX_READ_ATTEMPTS + " reads");
+  }
+
+  private void addPendingTables(DdlStatement statement) {
+    Set<TableName> tables = catalog.findConnectedTables(statement.getTables());
+    tables.addAll(catalog.findConnectedTables(statement.getReferencedTables()));
+    pendingTables.addAll(tables);
+    if (statement.canChangeForeignKeys()) {
+      pendingParentTables.addAll(statement.getReferencedTables());
+      if (tables.stream().anyMatch(table -> !catalog.getReferencingKeys(table).isEmpty())) {
+        pendingParentTables.addAll(tables);
+      }
+    }
   }
 
   private GtidSet findInvisibleDdl() throws SQLException {

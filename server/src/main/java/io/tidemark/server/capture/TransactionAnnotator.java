@@ -40,7 +40,8 @@ final class TransactionAnnotator {
    * Returns {@code batch} with its attributes, and passes its DDL to the catalog tracker.
    *
    * @param catalog the logged catalog. Under format version 1 there are no attributes
-   * @throws UnsupportedTransactionException if DDL needs a quarantine under format version 1
+   * @throws UnsupportedTransactionException if DDL needs a quarantine under format version 1, or if
+   *     cascade events could be wrong
    */
   List<BinlogTransaction> annotateBatch(List<CapturedTransaction> batch, Catalog catalog)
       throws SQLException {
@@ -88,6 +89,13 @@ final class TransactionAnnotator {
   private TransactionAttributes describeRows(
       CapturedTransaction captured, Catalog catalog, @Nullable Map<Long, String> timeZones)
       throws SQLException {
+    if (catalogTracker.hasStaleCascades(captured.getTables())) {
+      // A repair restores rows, but cannot correct the cascade events of an outdated catalog.
+      throw new UnsupportedTransactionException(
+          captured.getTransaction().info().gtid(),
+          "an account statement blocks the read of the changed foreign keys of "
+              + captured.getTables());
+    }
     boolean isUncertain = catalogTracker.isStaleFor(captured.getTables());
     String timeZone = null;
     if (captured.lacksTimeZone(catalog)) {
