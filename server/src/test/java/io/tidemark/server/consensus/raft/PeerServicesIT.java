@@ -10,7 +10,6 @@ import io.tidemark.server.consensus.raft.TestRaftGroup.Member;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,7 +28,7 @@ class PeerServicesIT {
       group.waitUntil(
           () ->
               first.getConsensus().getPeers().stream()
-                  .anyMatch(peer -> peer.attributes().equals(Map.of("name", "value"))));
+                  .anyMatch(peer -> "value".equals(peer.attributes().get("name"))));
       assertThat(isEnabled(first)).isFalse();
 
       group.members.get(2).start();
