@@ -43,6 +43,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
     void onFrame(Connection connection, ByteBuf frame);
 
     void onFailure(Connection connection, TidemarkException error);
+
+    default void onEffects(Message.Effects effects) {}
   }
 
   private static final int INITIAL_OUTPUT_BYTES = 1024;
@@ -269,6 +271,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
       listener.onRole(pong.role());
     } else if (message instanceof Message.Schema definition) {
       schemas.put(definition.schema().getFingerprint(), definition.schema());
+    } else if (message instanceof Message.Effects effects) {
+      Exchange exchange = exchanges.get(effects.id());
+      if (exchange != null) {
+        exchange.onEffects(effects);
+      }
     } else if (message instanceof Message.Failure failure) {
       TidemarkException error = TidemarkException.of(failure.code(), failure.message());
       if (failure.id() == Frames.CONNECTION_ID) {

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -25,6 +26,18 @@ public final class EventLoops implements AutoCloseable {
   public EventLoops(int threadCount, FrameAllocator frameAllocator) {
     this.frameAllocator = frameAllocator;
     group = NettyTransport.createEventLoopGroup(threadCount, "tidemark-client");
+  }
+
+  /** Returns one of the threads as an executor that runs the tasks of that thread at once. */
+  public Executor selectExecutor() {
+    EventLoop eventLoop = selectEventLoop();
+    return task -> {
+      if (eventLoop.inEventLoop()) {
+        task.run();
+      } else {
+        eventLoop.execute(task);
+      }
+    };
   }
 
   FrameAssembler createFrameAssembler() {

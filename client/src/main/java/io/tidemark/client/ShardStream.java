@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +12,7 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.EventCursors;
+import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.Message;
 import java.util.List;
@@ -156,6 +158,11 @@ final class ShardStream implements Connection.Exchange {
   }
 
   @Override
+  public void onEffects(Message.Effects effects) {
+    requireNonNull(request.getEffectListener()).accept(effects.values());
+  }
+
+  @Override
   public void onFailure(Connection source, TidemarkException error) {
     connection = null;
     boolean isFinal = !error.isRetryable();
@@ -223,6 +230,10 @@ final class ShardStream implements Connection.Exchange {
     isConfirmed = false;
     lastActivityNs = clock.getTimeNs();
     serverCreditBytes = computeFreeBytes();
+    if (request.getEffectListener() != null
+        && target.getServerCapabilities().hasCapability(Capability.CACHE_EFFECTS)) {
+      target.sendMessage(new Message.FollowEffects(subscriptionId));
+    }
     target.sendMessage(
         new Message.Subscribe(
             subscriptionId,

@@ -4,6 +4,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ public final class SubscriptionRequest {
   private final boolean keysOnly;
   private final int bufferBytes;
   private final boolean requiresTables;
+  private final @Nullable Consumer<Key> effectListener;
   private final @Nullable StartPosition defaultStart;
   private final Map<Integer, StartPosition> startsByShard;
 
@@ -35,6 +38,7 @@ public final class SubscriptionRequest {
     shards = Set.copyOf(builder.shards);
     tables = List.copyOf(builder.tables);
     keysOnly = builder.keysOnly;
+    effectListener = builder.effectListener;
     bufferBytes = builder.bufferBytes;
     startsByShard = Map.copyOf(builder.startsByShard);
     defaultStart =
@@ -65,6 +69,10 @@ public final class SubscriptionRequest {
   /** Returns the upper limit on received, unconsumed bytes per shard. One batch may exceed it. */
   public int getBufferBytes() {
     return bufferBytes;
+  }
+
+  @Nullable Consumer<Key> getEffectListener() {
+    return effectListener;
   }
 
   /** Returns whether a table that no subscribed shard has is an error. */
@@ -115,6 +123,7 @@ public final class SubscriptionRequest {
     private final Map<Integer, StartPosition> startsByShard = new HashMap<>();
     private @Nullable StartPosition defaultStart;
     private boolean keysOnly;
+    private @Nullable Consumer<Key> effectListener;
     private @Nullable Boolean requiresTables;
     private int bufferBytes = 2 << 20;
 
@@ -193,6 +202,15 @@ public final class SubscriptionRequest {
     /** Sets several start positions, such as those of {@link Subscription#getResumePositions}. */
     public Builder from(Collection<StartPosition> starts) {
       starts.forEach(this::from);
+      return this;
+    }
+
+    /**
+     * Passes the nodes' encoded cache effects to {@code listener}, on the client's event loop and
+     * before their transactions are complete. For gateways; not part of the client's API.
+     */
+    public Builder effectListener(Consumer<Key> listener) {
+      effectListener = listener;
       return this;
     }
 

@@ -78,6 +78,10 @@ public record CachePolicy(
         : new CachePolicy(collations, hasExactImages, columns);
   }
 
+  public CachePolicy withoutExactImages() {
+    return new CachePolicy(collations, false, cascadeColumns);
+  }
+
   public boolean isCacheable() {
     return !collations.isEmpty();
   }

@@ -14,4 +14,7 @@ public enum Capability {
    * The server accepts MULTI_READ frames, and a {@link Message.DefineTable} for a {@code where}.
    */
   MULTI_READ,
+
+  /** The server accepts {@link Message.FollowEffects}. */
+  CACHE_EFFECTS,
 }

@@ -13,6 +13,7 @@ public final class FrameType {
   public static final byte WAIT_FOR_GTID = 0x09;
   public static final byte GROUP = 0x0a;
   public static final byte MULTI_READ = 0x0b;
+  public static final byte FOLLOW_EFFECTS = 0x0d;
 
   /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;
@@ -26,6 +27,7 @@ public final class FrameType {
   public static final byte WAIT_RESULT = 0x47;
   public static final byte GROUP_RESULT = 0x48;
   public static final byte MULTI_READ_RESULT = 0x49;
+  public static final byte EFFECTS = 0x4b;
 
   private FrameType() {}
 }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.List;
@@ -68,6 +69,19 @@ public sealed interface Message {
       boolean keysOnly,
       int creditBytes)
       implements Message {}
+
+  /**
+   * Requests {@link Effects} for the subscription {@code id}, which the next frame opens. It is
+   * ignored unless that subscription omits no table.
+   */
+  record FollowEffects(int id) implements Message {}
+
+  /**
+   * What the transactions that the next EVENTS frame completes mean for a gateway's cache.
+   *
+   * @param values a format that only servers read
+   */
+  record Effects(int id, Key values) implements Message {}
 
   /** Adds credit to a subscription. An unknown id is ignored. */
   record Credit(int id, int creditBytes) implements Message {}

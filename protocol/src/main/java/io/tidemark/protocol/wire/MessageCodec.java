@@ -13,6 +13,7 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
@@ -61,6 +62,8 @@ public final class MessageCodec {
       case FrameType.CAPABILITIES -> readAnnounce(input);
       case FrameType.PING -> new Message.Ping();
       case FrameType.SUBSCRIBE -> readSubscribe(id, input);
+      case FrameType.FOLLOW_EFFECTS -> new Message.FollowEffects(id);
+      case FrameType.EFFECTS -> new Message.Effects(id, Key.wrap(Fields.readBytes(input)));
       case FrameType.CREDIT -> new Message.Credit(id, input.readInt());
       case FrameType.CANCEL -> new Message.Cancel(id);
       case FrameType.DEFINE_TABLE -> readDefineTable(input);
@@ -141,6 +144,8 @@ public final class MessageCodec {
       writeString(output, subscribe.start().toString());
       subscribe.tables().forEach(table -> Fields.writeTable(output, table));
       return FrameType.SUBSCRIBE;
+    } else if (message instanceof Message.FollowEffects) {
+      return FrameType.FOLLOW_EFFECTS;
     } else if (message instanceof Message.Credit credit) {
       output.writeInt(credit.creditBytes());
       return FrameType.CREDIT;
@@ -186,6 +191,9 @@ public final class MessageCodec {
     } else if (message instanceof Message.Schema schema) {
       Fields.writeBytes(output, schema.schema().toByteArray());
       return FrameType.SCHEMA;
+    } else if (message instanceof Message.Effects effects) {
+      Fields.writeBytes(output, effects.values().toByteArray());
+      return FrameType.EFFECTS;
     } else if (message instanceof Message.WaitResult result) {
       writeToken(output, result.token());
       writeString(output, result.mysqlAddress());

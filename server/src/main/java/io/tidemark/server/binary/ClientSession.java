@@ -33,6 +33,8 @@ final class ClientSession {
       reads.defineTable(definition);
     } else if (message instanceof Message.Subscribe request) {
       runRequest(request, () -> subscriptions.openSubscription(request));
+    } else if (message instanceof Message.FollowEffects) {
+      subscriptions.followEffects(message.id());
     } else if (message instanceof Message.Cancel) {
       subscriptions.cancelSubscription(message.id());
     } else if (message instanceof Message.WaitForToken wait) {

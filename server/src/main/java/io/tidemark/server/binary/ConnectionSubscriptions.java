@@ -4,17 +4,22 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.change.EffectEncoder;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Delivery;
 import io.tidemark.server.stream.EventFormat;
+import io.tidemark.server.stream.EventSource;
 import io.tidemark.server.stream.Subscription;
 import io.tidemark.server.stream.SubscriptionRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** The subscriptions of one connection and their credit. Confined to its event loop. */
 final class ConnectionSubscriptions {
@@ -25,6 +30,7 @@ final class ConnectionSubscriptions {
     final int id;
     final AtomicBoolean isPollScheduled = new AtomicBoolean();
     final Subscription cursor;
+    final @Nullable EffectEncoder effectEncoder;
     long creditBytes;
     boolean isClosed;
 
@@ -37,7 +43,21 @@ final class ConnectionSubscriptions {
       EventFormat format = EventFormat.forBinary(request.keysOnly());
       var parameters =
           new SubscriptionRequest(request.start(), Set.copyOf(request.tables()), principal, format);
-      cursor = group.getShard(request.shard()).events().subscribe(parameters, this::schedulePoll);
+      EventSource events = group.getShard(request.shard()).events();
+      boolean hasAllTables = request.tables().isEmpty() && principal.canReadAllTables();
+      effectEncoder =
+          hasAllTables && Objects.equals(effectSubscriptionId, id)
+              ? events.createEffectEncoder()
+              : null;
+      cursor = events.subscribe(parameters, this::schedulePoll);
+    }
+
+    void sendEffects(Delivery delivery) {
+      Key effects =
+          effectEncoder == null ? null : effectEncoder.encodeThrough(delivery.getResumeToken());
+      if (effects != null) {
+        connection.sendMessage(new Message.Effects(id, effects));
+      }
     }
 
     /** Polls outside the paced rounds. Runs on any thread. */
@@ -66,6 +86,8 @@ final class ConnectionSubscriptions {
   private final List<OpenSubscription> subscriptions = new ArrayList<>();
   private final IntObjectMap<OpenSubscription> subscriptionsById = new IntObjectHashMap<>();
 
+  private @Nullable Integer effectSubscriptionId;
+
   ConnectionSubscriptions(ClientConnection connection, ConnectionGroup group, Principal principal) {
     this.connection = connection;
     this.group = group;
@@ -93,6 +115,11 @@ final class ConnectionSubscriptions {
     }
     pollEvents(subscription);
     subscription.schedulePoll(); // The first poll returns only a heartbeat.
+  }
+
+  /** Adds cache effects to the subscription {@code id}, which is about to be opened. */
+  void followEffects(int id) {
+    effectSubscriptionId = id;
   }
 
   void addCredit(int id, int creditBytes) {
@@ -147,6 +174,7 @@ final class ConnectionSubscriptions {
       if (delivery == null) {
         return false;
       }
+      subscription.sendEffects(delivery);
       subscription.creditBytes -= connection.sendDelivery(subscription.id, delivery);
       if (delivery.hasMore()) {
         subscription.schedulePoll();

@@ -62,7 +62,8 @@ public final class CacheEffects {
         change.exactParent() == null ? Cascade.Action.UNCERTAIN : exactAction);
   }
 
-  private static CacheEffect createInvalidation(TableName table, InvalidateTable.Cause cause) {
+  /** Returns the effect of unknown changes to {@code table}, whose table part can be empty. */
+  public static CacheEffect createInvalidation(TableName table, InvalidateTable.Cause cause) {
     // MySQL can store a non-ASCII name differently from its text in a statement.
     boolean isStoredName =
         cause != InvalidateTable.Cause.DDL

@@ -29,7 +29,8 @@ record MarkRequest(
 
     /** Quarantines the tables, in which a comparison has found a difference. */
     MARK,
-
+    /** Discards cached rows, also on gateways, because another copy has a difference. */
+    INVALIDATE,
     NARROW,
     RESUME_STRICT,
     LIFT,
@@ -55,6 +56,7 @@ record MarkRequest(
     switch (type) {
       case READ -> {}
       case MARK -> markTables(quarantine);
+      case INVALIDATE -> quarantine.invalidateCachedRows();
       case NARROW ->
           quarantine.narrowToKeys(
               tables.get(0), keys.stream().map(Key::wrap).collect(Collectors.toSet()), position);

@@ -66,5 +66,12 @@ record ShardCopies(
     // The primary's cache is filled from the log, which need not describe its MySQL.
     context.watermarks().quarantine().invalidateCachedRows();
     sendMarkRequest(replicaId, MarkRequest.of(MarkRequest.Type.MARK, List.of(table), position));
+    // A gateway can have read from that replica until now, and follows any one node.
+    context.watermarks().quarantine().invalidateCachedRows();
+    for (String nodeId : context.listReplicaIds()) {
+      if (!nodeId.equals(replicaId)) {
+        sendMarkRequest(nodeId, MarkRequest.of(MarkRequest.Type.INVALIDATE, List.of(), position));
+      }
+    }
   }
 }

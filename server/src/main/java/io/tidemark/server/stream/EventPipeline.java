@@ -9,6 +9,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
+import io.tidemark.server.change.EffectEncoder;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.Lineage;
@@ -132,6 +133,11 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
   public @Nullable DecodedTransaction getDecoded(long position) {
     decoderLoop.awaitDecoded(position);
     return tail.getDecoded(position);
+  }
+
+  @Override
+  public EffectEncoder createEffectEncoder() {
+    return new EffectEncoder(tail::getDecoded, watermarks);
   }
 
   /** Returns the decoder's thread, which runs its own tasks at once. Callers bound its queue. */

@@ -1,5 +1,8 @@
 package io.tidemark.server.stream;
 
+import io.tidemark.server.change.EffectEncoder;
+import org.jspecify.annotations.Nullable;
+
 /** Opens subscriptions to one shard's events. Thread-safe and non-blocking. */
 public interface EventSource {
   /**
@@ -17,6 +20,13 @@ public interface EventSource {
    */
   default long getLatestEventAgeUs() {
     return 0;
+  }
+
+  /**
+   * Returns an encoder for one subscription of a gateway, or null if this source has no effects.
+   */
+  default @Nullable EffectEncoder createEffectEncoder() {
+    return null;
   }
 
   /** Runs {@code listener} whenever the event gate advances. It must not block. */

@@ -1,13 +1,21 @@
 package io.tidemark.server.watermark;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The watermarks of one node and the event gate derived from them. Thread-safe. */
 public final class Watermarks {
   /** A steady stream of waits then finds MySQL current instead of a batch behind. */
   private static final int EXPEDITED_TRANSACTION_COUNT = 128;
 
+  /** How often a quarantine has discarded cached rows, and the event gate at the last time. */
+  public record Invalidations(long count, long lastPosition) {}
+
+  private final AtomicReference<Invalidations> invalidations =
+      new AtomicReference<>(new Invalidations(0, 0));
   private final Watermark durable = new Watermark(0);
   private final Watermark decoded = new Watermark(0);
   private final Watermark primaryVisible = new Watermark(0);
@@ -22,6 +30,10 @@ public final class Watermarks {
   private volatile boolean isPrimary;
 
   public Watermarks() {
+    quarantine.addInvalidationListener(
+        () ->
+            invalidations.updateAndGet(
+                last -> new Invalidations(last.count() + 1, emittable.get())));
     durable.addListener(() -> decoder.run());
     primaryVisible.addListener(() -> decoder.run());
   }
@@ -70,6 +82,10 @@ public final class Watermarks {
   /** The tables for which {@link #visible} does not imply the primary's rows. */
   public QuarantineSet quarantine() {
     return quarantine;
+  }
+
+  public Invalidations getInvalidations() {
+    return requireNonNull(invalidations.get());
   }
 
   /** The position up to which a replica applies and tracks transactions without batching. */
