@@ -1,5 +1,8 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.protocol.row.Key;
 import static io.tidemark.client.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,7 +73,14 @@ class NetworkClientTest {
   }
 
   @Test
-  void readsA64MegabyteRow() throws Exception {
+void relatedReadNamesTheCapabilityThatOldNodesLack() throws Exception {
+ List<ReadRequest> reads = List.of(ReadRequest.ofWhere("shop.orders", "id", 5));
+
+ assertThatThrownBy(() -> client.readAsync(EVENT.token(), reads, Duration.ofSeconds(3)).get()).hasCauseInstanceOf(RetryableException.class).hasMessageContaining("lacks MULTI_READ");
+ assertThat(client.read(EVENT.token(), List.of(ReadRequest.of("shop.orders", Key.of(5)))).getRows(0)).hasSize(1);
+}
+
+@Test void readsA64MegabyteRow() throws Exception {
     String status = "x".repeat(64 << 20);
     nodes.forEach(node -> node.status = status);
     assertThat(client.readRow(EVENT).getString("status").equals(status)).isTrue();

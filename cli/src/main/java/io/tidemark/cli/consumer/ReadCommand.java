@@ -1,5 +1,8 @@
 package io.tidemark.cli.consumer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -9,6 +12,7 @@ import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.json.ReadRequestJson;
 import io.tidemark.protocol.json.ReadResultJson;
 import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Column;
@@ -16,17 +20,22 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.ReadRequest;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code read} command. Not thread-safe. */
-@Command(name = "read", description = "Read rows by primary key, at a token's position or later.")
+@Command(
+    name = "read",
+    description = "Read rows by key or by index, at a token's position or later.")
 public final class ReadCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
@@ -39,18 +48,31 @@ public final class ReadCommand extends BaseCommand {
 
   @Option(
       names = "--table",
-      required = true,
       paramLabel = "DB.TABLE",
       description = "Any table of the token's shard.")
-  private TableName table;
+  private @Nullable TableName table;
 
   @Option(
       names = "--key",
-      required = true,
       paramLabel = "KEY",
       description =
           "A JSON object such as {\"id\":7}, or the bare value of a one-column key; repeatable.")
-  private List<String> keyTexts;
+  private List<String> keyTexts = new ArrayList<>();
+
+  @Option(
+      names = "--where",
+      paramLabel = "JSON",
+      description =
+          "In place of --key, values of an index's leading columns, such as {\"order_id\":7}.")
+  private @Nullable String whereText;
+
+  @Option(
+      names = "--reads",
+      paramLabel = "JSON",
+      description =
+          "In place of --table, several reads from one state, such as"
+              + " [{\"table\":\"shop.items\",\"where\":{\"order_id\":7}}].")
+  private @Nullable String readsText;
 
   @Option(
       names = "--timeout",
@@ -64,14 +86,41 @@ public final class ReadCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException {
     checkUsage(timeout.toMillis() > 0, "--timeout must be at least 1ms");
+    checkUsage(
+        readsText == null
+            ? table != null && keyTexts.isEmpty() != (whereText == null)
+            : table == null && keyTexts.isEmpty() && whereText == null,
+        "specify either --table with --key or --where, or --reads");
     try (TidemarkClient client =
         TidemarkClient.connect(
             clientConfig.load(), ClientOptions.DEFAULTS.withRequestTimeout(timeout))) {
-      TableSchema schema = client.read(token, table, List.of()).schema();
-      List<Key> keys =
-          parseArgument(() -> keyTexts.stream().map(text -> parseKey(text, schema)).toList());
-      printResult(formatResult(client.read(token, table, keys)));
+      StringWriter text = new StringWriter();
+      try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
+        if (readsText == null) {
+          ReadResultJson.writeResult(
+              generator, readTable(client, requireNonNull(table)), int64Options.getFormat());
+        } else {
+          ReadRequestJson reads = ReadRequestJson.parseArray(readsText.getBytes(UTF_8));
+          List<ReadRequest> requests =
+              reads.toRequests(client.read(token, reads.getSchemaRequests()));
+          ReadResultJson.writeResult(
+              generator, client.read(token, requests), int64Options.getFormat());
+        }
+      }
+      printResult(text.toString());
     }
+  }
+
+  private ReadResult readTable(TidemarkClient client, TableName name) throws InterruptedException {
+    TableSchema schema = client.read(token, name, List.of()).schema();
+    ReadRequest request =
+        parseArgument(
+            () ->
+                whereText == null
+                    ? ReadRequest.of(
+                        name, keyTexts.stream().map(text -> parseKey(text, schema)).toList())
+                    : ReadRequest.ofWhere(name, RowJson.parseWhere(whereText, schema)));
+    return client.read(token, List.of(request)).results().get(0);
   }
 
   private static Key parseKey(String text, TableSchema schema) {
@@ -86,13 +135,5 @@ public final class ReadCommand extends BaseCommand {
     } catch (KeyMismatchException e) {
       throw TidemarkException.ofInvalidArgument(e);
     }
-  }
-
-  private String formatResult(ReadResult result) throws IOException {
-    StringWriter text = new StringWriter();
-    try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
-      ReadResultJson.writeResult(generator, result, int64Options.getFormat());
-    }
-    return text.toString();
   }
 }

@@ -61,14 +61,24 @@ public final class RowJson {
 
   /** Parses one JSON object as {@link #readKey} does. */
   public static Key parseKey(String json, TableSchema schema) {
+    return parseValues(json, schema, false);
+  }
+
+  /** Parses one JSON object as {@link #readWhere} does. */
+  public static Key parseWhere(String json, TableSchema schema) {
+    return parseValues(json, schema, true);
+  }
+
+  private static Key parseValues(String json, TableSchema schema, boolean isWhere) {
+    String name = isWhere ? "'where'" : "key";
     try (JsonParser parser = JSON_FACTORY.createParser(json)) {
-      Key key = readKey(parser, schema);
+      Key key = isWhere ? readWhere(parser, schema) : readKey(parser, schema);
       if (parser.nextToken() != null) {
-        throw new IllegalArgumentException("key has content after its JSON object");
+        throw new IllegalArgumentException(name + " has content after its JSON object");
       }
       return key;
     } catch (IOException e) {
-      throw new IllegalArgumentException("key is not valid JSON: " + e.getMessage(), e);
+      throw new IllegalArgumentException(name + " is not valid JSON: " + e.getMessage(), e);
     }
   }
 

@@ -1,5 +1,9 @@
 package io.tidemark.server.binary;
 
+import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.protocol.wire.FrameType;
+import java.util.List;
+import io.tidemark.protocol.wire.MultiReadCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -18,38 +22,38 @@ import io.tidemark.server.read.ShardReader;
 import io.tidemark.server.security.Principal;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the READ frames of one connection. Confined to its event loop. */
+/** Answers the READ and MULTI_READ frames of one connection. Confined to its event loop. */
 final class ConnectionReads {
   private static final int MAX_IDENTIFIER_LENGTH = 64;
 
   private final class WaitingRead extends GatedRequest.Read {
     private final int id;
+    private final byte frameType;
+    private final Token token;
+    private final int waitTimeoutMs;
     private final ShardReader reader;
     private final long currentHistoryId;
-    private final boolean hasEarlierHistory;
 
-    WaitingRead(
-        ReadFrames frames,
-        ShardReader reader,
-        Message.DefineTable definition,
-        long currentHistoryId) {
-      super(
-          ConnectionReads.this.principal,
-          frames.getPosition(),
-          frames.getTimeoutMs(),
-          definition.table(),
-          frames.copyKeys(definition.keyColumns()));
-      this.id = frames.getId();
+    WaitingRead(int id, byte frameType, MultiReadCodec.MultiRead read, ShardReader reader, long currentHistoryId) {
+      super(ConnectionReads.this.principal, read.token().position(), read.timeoutMs(), read.requests());
+      this.id = id;
+      this.frameType = frameType;
+      this.token = read.token();
+      this.waitTimeoutMs = read.timeoutMs();
       this.reader = reader;
       this.currentHistoryId = currentHistoryId;
-      this.hasEarlierHistory = frames.getHistoryId() != currentHistoryId;
     }
 
     @Override
-    protected void onRows(RowSet rows) {
+    protected void onRows(List<RowSet> results) {
       try {
         reader.checkNoForkSince(currentHistoryId);
-        if (hasEarlierHistory) {
+        if (frameType == FrameType.MULTI_READ) {
+          connection.sendResults(id, currentHistoryId, results);
+          return;
+        }
+        RowSet rows = results.get(0);
+        if (token.historyId() != currentHistoryId) {
           // A READ_RESULT has no history id, so this notice gives that of its position.
           connection.sendMessage(
               new Message.WaitResult(
@@ -61,7 +65,7 @@ final class ConnectionReads {
       }
     }
 
-    @Override
+@Override
     protected void onFailure(TidemarkException error) {
       failRead(id, reader, error);
     }
@@ -119,7 +123,29 @@ final class ConnectionReads {
     }
   }
 
-  /** Consumes at least one frame, and stops early if the output is congested. */
+  /** Answers one complete MULTI_READ frame, or fails only that request. */
+void handleMultiRead(ByteBuf frame) {
+ int id = Frames.getId(frame, frame.readerIndex());
+ ShardReader reader = null;
+ try {
+  MultiReadCodec.MultiRead read = MultiReadCodec.readRequest(frame, this::getDefinition);
+  Token token = read.token();
+  ReadDispatcher dispatcher = group.getDispatcher(token.shard());
+  reader = dispatcher.getReader();
+  long currentHistoryId = reader.checkShard(token.shard());
+  reader.admitRead(ReadRequest.countKeys(read.requests()));
+  List<RowSet> results = token.historyId() == currentHistoryId ? reader.tryRead(token.position(), read.requests()) : null;
+  if (results != null) {
+   connection.sendResults(id, currentHistoryId, results);
+  } else {
+   submitRead(new WaitingRead(id, FrameType.MULTI_READ, read, reader, currentHistoryId), dispatcher);
+  }
+ } catch (TidemarkException e) {
+  failRead(id, reader, e);
+ }
+}
+
+/** Consumes at least one frame, and stops early if the output is congested. */
   private void answerBatch(ReadFrames frames) {
     ShardReader reader = null;
     ReadDispatcher dispatcher;
@@ -129,6 +155,9 @@ final class ConnectionReads {
       dispatcher = group.getDispatcher(frames.getShard());
       reader = dispatcher.getReader();
       definition = getDefinition(frames.getTableId());
+if (definition.isWhere()) {
+throw TidemarkException.of(ErrorCode.INVALID_REQUEST, "table id " + definition.tableId() + " needs a MULTI_READ frame");
+}
       currentHistoryId = reader.checkShard(frames.getShard());
     } catch (TidemarkException e) {
       do {
@@ -154,35 +183,30 @@ final class ConnectionReads {
     try {
       int keyCount = frames.getKeyCount();
       reader.admitRead(keyCount);
-      if (frames.getHistoryId() != currentHistoryId) {
-        submitEarlierRead(
-            frames, new WaitingRead(frames, reader, definition, currentHistoryId), dispatcher);
-        return;
-      }
-      EncodedRows rows = batch.tryRead(frames.getPosition(), frames.getFirstKeyIndex(), keyCount);
-      if (rows != null) {
-        connection.sendRows(frames.getId(), rows);
-      } else {
-        dispatcher.submitRequest(new WaitingRead(frames, reader, definition, currentHistoryId));
-      }
-    } catch (TidemarkException e) {
+      EncodedRows rows = frames.getHistoryId() == currentHistoryId ? batch.tryRead(frames.getPosition(), frames.getFirstKeyIndex(), keyCount) : null;
+if (rows != null) {
+ connection.sendRows(frames.getId(), rows);
+} else {
+ MultiReadCodec.MultiRead read = frames.copyRead(definition);
+ submitRead(new WaitingRead(frames.getId(), FrameType.READ, read, reader, currentHistoryId), dispatcher);
+}
+} catch (TidemarkException e) {
       failRead(frames.getId(), reader, e);
     }
   }
 
-  /** Submits a read whose token is not of the current history, once that token proves valid. */
-  private void submitEarlierRead(ReadFrames frames, WaitingRead read, ReadDispatcher dispatcher) {
-    if (dispatcher.getReader().verifyToken(frames.getHistoryId(), frames.getPosition())) {
-      dispatcher.submitRequest(read);
-      return;
-    }
-    Token token =
-        Token.endOf(frames.getHistoryId(), frames.getShard(), Math.max(0, frames.getPosition()));
-    group
+  /** Submits a read once its token proves valid. */
+private void submitRead(WaitingRead read, ReadDispatcher dispatcher) {
+Token token = read.token;
+if (dispatcher.getReader().verifyToken(token.historyId(), token.position())) {
+ dispatcher.submitRequest(read);
+ return;
+}
+group
         .getShard(token.shard())
         .waits()
         .awaitToken(
-            principal, new Message.WaitForToken(frames.getId(), token, frames.getTimeoutMs()))
+            principal, new Message.WaitForToken(read.id, token, read.waitTimeoutMs))
         .whenComplete(
             (unused, failure) ->
                 group.executeTask(

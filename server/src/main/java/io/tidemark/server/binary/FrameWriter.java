@@ -1,5 +1,7 @@
 package io.tidemark.server.binary;
 
+import io.tidemark.server.cache.RowSet;
+import io.tidemark.protocol.wire.MultiReadCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -37,9 +39,8 @@ final class FrameWriter {
   }
 
   void writeRows(int requestId, EncodedRows rows) {
-    int rowCount = rows.getRowCount();
-    long payloadBytes = rows.countBytes() + (long) rowCount * ReadResultCodec.ROW_HEADER_BYTES;
-    writeSchemaOnce(rows.schema());
+    long payloadBytes = measureRows(rows);
+writeSchemaOnce(rows.schema());
     long fingerprint = rows.schema().getFingerprint();
     ReadResultCodec.writeHeader(
         output.getBuffer(),
@@ -48,12 +49,24 @@ final class FrameWriter {
         fingerprint,
         rows.isCacheable(),
         payloadBytes);
-    for (int index = 0; index < rowCount; index++) {
-      appendRow(rows.getArray(index), rows.getOffset(index), rows.getLength(index));
-    }
-  }
+    appendRows(rows);
+}
 
-  /** Writes one EVENTS frame and returns its length. */
+/** Writes one MULTI_READ_RESULT frame. */
+void writeResults(int requestId, long historyId, List<RowSet> results) {
+ long payloadBytes = 0;
+ for (RowSet rows : results) {
+  writeSchemaOnce(rows.schema());
+  payloadBytes += MultiReadCodec.ROWS_HEADER_BYTES + measureRows(rows);
+ }
+ MultiReadCodec.writeResultHeader(output.getBuffer(), requestId, historyId, results.get(0).position(), payloadBytes);
+ for (RowSet rows : results) {
+  MultiReadCodec.writeRowsHeader(output.getBuffer(), rows.schema().getFingerprint(), rows.isCacheable(), rows.getRowCount());
+  appendRows(rows);
+ }
+}
+
+/** Writes one EVENTS frame and returns its length. */
   int writeEvents(int subscriptionId, Delivery delivery, Capabilities client) {
     List<TableSchema> schemas = delivery.getSchemas();
     for (int index = 0; index < schemas.size(); index++) {
@@ -76,7 +89,17 @@ final class FrameWriter {
     return frameBytes;
   }
 
-  /** Appends a row, or the marker of an absent row if {@code array} is null. */
+  private static long measureRows(EncodedRows rows) {
+ return rows.countBytes() + (long) rows.getRowCount() * ReadResultCodec.ROW_HEADER_BYTES;
+}
+
+private void appendRows(EncodedRows rows) {
+ for (int index = 0; index < rows.getRowCount(); index++) {
+  appendRow(rows.getArray(index), rows.getOffset(index), rows.getLength(index));
+ }
+}
+
+/** Appends a row, or the marker of an absent row if {@code array} is null. */
   private void appendRow(byte @Nullable [] array, int offset, int length) {
     if (array == null) {
       ReadResultCodec.writeRow(output.getBuffer(), null);

@@ -1,5 +1,9 @@
 package io.tidemark.server.binary;
 
+import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.wire.MultiReadCodec;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.wire.ReadRequestCodec;
@@ -96,9 +100,11 @@ final class ReadFrames {
     return ReadRequestCodec.getKeyCount(bytes, frameIndex);
   }
 
-  List<Key> copyKeys(List<String> keyColumns) {
+  /** Returns the current frame in a form that outlives the batch. */
+MultiReadCodec.MultiRead copyRead(Message.DefineTable definition) {
+List<String> keyColumns = definition.keyColumns();
     List<Key> keys = ReadRequestCodec.copyKeys(bytes, frameIndex);
     keys.replaceAll(key -> key.withColumnNames(keyColumns));
-    return keys;
+    return new MultiReadCodec.MultiRead(Token.endOf(getHistoryId(), getShard(), getPosition()), getTimeoutMs(), List.of(new ReadRequest(definition.table(), keyColumns, keys, false)));
   }
 }

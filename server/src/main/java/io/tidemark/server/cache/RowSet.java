@@ -1,5 +1,6 @@
 package io.tidemark.server.cache;
 
+import java.util.List;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableSchema;
@@ -36,4 +37,13 @@ public record RowSet(
     Row row = rows[rowIndex];
     return row == null ? 0 : row.getLength();
   }
+
+/** Returns the total encoded size of {@code results}. */
+public static long countBytes(List<RowSet> results) {
+long byteCount = 0;
+for (RowSet rows : results) {
+byteCount += rows.countBytes();
+}
+return byteCount;
+}
 }

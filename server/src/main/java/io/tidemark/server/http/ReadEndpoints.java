@@ -1,5 +1,8 @@
 package io.tidemark.server.http;
 
+import io.tidemark.protocol.MultiReadResult;
+import java.util.stream.Stream;
+import io.tidemark.protocol.json.ReadRequestJson;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.client.VisiblePosition;
@@ -37,26 +40,27 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
   CompletableFuture<ApiResponse> handleRead(ApiRequest request) {
     request.checkParameterNames(List.of("int64"));
     Int64Format int64Format = request.getInt64Format();
-    JsonBody body = request.parseBody(List.of("token", "table", "keys", "timeout_ms"));
+    JsonBody body = request.parseBody(List.of("token", "table", "keys", "where", "reads", "timeout_ms"));
     Token token = parseToken(body.getString("token"));
-    TableName table =
-        ApiRequest.parseValue("table", () -> TableName.parse(body.getString("table")));
-    body.checkArray("keys");
-    Duration timeout = parseTimeout(body);
+    boolean hasReads = body.hasField("reads");
+if (hasReads && Stream.of("table", "keys", "where").anyMatch(body::hasField)) {
+ throw ApiRequest.createInvalidError("with 'reads', the fields 'table', 'keys' and 'where' belong in its elements");
+}
+ReadRequestJson selections = ReadRequestJson.parseBody(request.getBody(), hasReads);
+Duration timeout = parseTimeout(body);
     shards.checkServing();
     long startTimeNs = System.nanoTime();
     // JSON keys name their columns, so a read of zero keys first fetches the schema.
-    return readRows(request, token, table, List.of(), timeout)
+    return readRows(request, token, selections.getSchemaRequests(), timeout)
         .thenComposeAsync(
             described ->
                 readRows(
                     request,
                     token,
-                    table,
-                    parseKeys(request.getBody(), described.schema()),
+                    selections.toRequests(described),
                     timeout.minusNanos(System.nanoTime() - startTimeNs)),
             request.getExecutor())
-        .thenApplyAsync(result -> formatRows(result, int64Format), request.getExecutor());
+        .thenApplyAsync(result -> formatRows(result, hasReads, int64Format), request.getExecutor());
   }
 
   CompletableFuture<ApiResponse> handleWait(ApiRequest request) {
@@ -84,14 +88,13 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
                 }));
   }
 
-  private CompletableFuture<ReadResult> readRows(
-      ApiRequest request, Token token, TableName table, List<Key> keys, Duration timeout) {
+  private CompletableFuture<MultiReadResult> readRows(ApiRequest request, Token token, List<ReadRequest> requests, Duration timeout) {
     return routeRequest(
         token.shard(),
         () ->
-            reads.read(request.getPrincipal(), token, table, keys, Math.max(0, timeout.toMillis())),
+            reads.read(request.getPrincipal(), token, requests, Math.max(0, timeout.toMillis())),
         () ->
-            shards.getClient(request).readAsync(token, table, keys, getForwardingTimeout(timeout)));
+            shards.getClient(request).readAsync(token, requests, getForwardingTimeout(timeout)));
   }
 
   /**
@@ -161,33 +164,12 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
     return timeout.compareTo(MIN_FORWARDING_TIMEOUT) < 0 ? MIN_FORWARDING_TIMEOUT : timeout;
   }
 
-  /** Parses the keys from the body's text, because a JSON tree would round decimal numbers. */
-  private static List<Key> parseKeys(byte[] body, TableSchema schema) {
-    List<Key> keys = new ArrayList<>();
-    try (JsonParser parser = Json.MAPPER.createParser(body)) {
-      parser.nextToken();
-      while (!"keys".equals(parser.nextFieldName())) {
-        parser.nextToken();
-        parser.skipChildren();
-      }
-      parser.nextToken();
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        keys.add(RowJson.readKey(parser, schema));
-      }
-      return ReadRequest.of(schema.getTable(), keys).keys();
-    } catch (KeyMismatchException e) {
-      throw TidemarkException.ofInvalidArgument(e);
-    } catch (IOException | IllegalArgumentException e) {
-      throw ApiRequest.createInvalidError("keys[" + keys.size() + "]: " + e.getMessage());
-    }
-  }
-
-  private static ApiResponse formatRows(ReadResult result, Int64Format int64Format) {
-    ApiResponse.JsonWriter writer =
-        generator -> ReadResultJson.writeResult(generator, result, int64Format);
-    long rowBytes =
-        result.rows().stream().mapToLong(row -> row == null ? 0 : row.getLength()).sum();
-    return rowBytes < LARGE_RESULT_BYTES
+  private static ApiResponse formatRows(MultiReadResult response, boolean hasReads, Int64Format int64Format) {
+ApiResponse.JsonWriter writer = hasReads
+  ? generator -> ReadResultJson.writeResult(generator, response, int64Format)
+  : generator -> ReadResultJson.writeResult(generator, response.results().get(0), int64Format);
+long rowBytes = response.results().stream().flatMap(result -> result.rows().stream()).mapToLong(row -> row == null ? 0 : row.getLength()).sum();
+return rowBytes < LARGE_RESULT_BYTES
         ? ApiResponse.writeJson(writer)
         : new ApiResponse.LargeJson(writer);
   }

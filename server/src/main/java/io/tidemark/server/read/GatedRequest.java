@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
@@ -59,26 +60,26 @@ public abstract class GatedRequest implements ReadGate.Waiter {
   public abstract static class Read extends GatedRequest {
     private static final int KEY_OVERHEAD_BYTES = 56;
 
-    final TableName table;
-    final List<Key> keys;
+    final List<ReadRequest> requests;
 
-    protected Read(
-        Principal principal, long position, long timeoutMs, TableName table, List<Key> keys) {
-      super(principal, position, timeoutMs);
-      this.table = table;
-      this.keys = keys;
-    }
+protected Read(Principal principal, long position, long timeoutMs, List<ReadRequest> requests) {
+ super(principal, position, timeoutMs);
+ this.requests = requests;
+}
 
-    /** Receives the rows. */
-    protected abstract void onRows(RowSet rows);
+/** Receives one result per request, all from one state and with one position. */
+protected abstract void onRows(List<RowSet> results);
 
-    @Override
+@Override
     final long estimateBytes() {
       long byteCount = super.estimateBytes();
-      for (int index = 0; index < keys.size(); index++) {
-        byteCount += KEY_OVERHEAD_BYTES + keys.get(index).getLength();
-      }
-      return byteCount;
+      for (ReadRequest request : requests) {
+ byteCount += KEY_OVERHEAD_BYTES;
+ for (Key key : request.keys()) {
+  byteCount += KEY_OVERHEAD_BYTES + key.getLength();
+ }
+}
+return byteCount;
     }
   }
 }

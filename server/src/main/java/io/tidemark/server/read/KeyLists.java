@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableSchema;
@@ -10,18 +11,14 @@ import java.util.List;
 final class KeyLists {
   private KeyLists() {}
 
-  /**
-   * Returns {@code keys} in the form in which rows hold them, or throws {@code INVALID_REQUEST}.
-   */
-  static List<Key> normalizeKeys(TableSchema schema, List<Key> keys) {
-    try {
-      List<Key> normalized = new ArrayList<>(keys.size());
-      for (Key key : keys) {
-        normalized.add(schema.normalizeKey(key));
-      }
-      return normalized.equals(keys) ? keys : normalized;
-    } catch (IllegalArgumentException e) {
-      throw TidemarkException.ofInvalidArgument(e);
-    }
-  }
+/** Returns {@code request} with values in the form in which rows hold them, or throws {@code INVALID_REQUEST}. */
+static ReadRequest normalizeRequest(TableSchema schema, ReadRequest request) {
+ try {
+  return request.isWhere()
+    ? ReadRequest.ofWhere(request.table(), schema.normalizeWhere(request.keys().get(0)))
+    : ReadRequest.of(request.table(), request.keys().stream().map(schema::normalizeKey).toList());
+ } catch (IllegalArgumentException e) {
+  throw TidemarkException.ofInvalidArgument(e);
+ }
+}
 }

@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
@@ -36,22 +37,29 @@ final class QuarantineGate {
     }
   }
 
-  /**
-   * Throws if a query of {@code keys} is futile, and returns the argument for {@link #checkResult}.
-   */
-  long checkQuery(TableName table, List<Key> keys) {
-    long releaseCount = quarantine.getReleaseCount();
-    Set<Key> quarantinedKeys = findQuarantinedKeys(table);
-    if (quarantinedKeys != null && keys.stream().anyMatch(quarantinedKeys::contains)) {
-      throw createRowError(table);
-    }
-    return releaseCount;
+  /** Throws if a query is futile, and returns the argument for {@link #checkResults}. */
+long checkQuery(List<ReadRequest> requests) {
+ long releaseCount = quarantine.getReleaseCount();
+ for (ReadRequest request : requests) {
+  Set<Key> quarantinedKeys = findQuarantinedKeys(request);
+  if (quarantinedKeys != null && request.keys().stream().anyMatch(quarantinedKeys::contains)) {
+   throw createRowError(request.table());
   }
+ }
+ return releaseCount;
+}
 
-  /** Throws if any of {@code rows} may have been quarantined since {@link #checkQuery}. */
-  void checkResult(List<Key> keys, RowSet rows, long releaseCount) {
-    TableName table = rows.schema().getTable();
-    Set<Key> quarantinedKeys = findQuarantinedKeys(table);
+/** Throws if any row of {@code results} may have been quarantined since {@link #checkQuery}. */
+void checkResults(List<ReadRequest> requests, List<RowSet> results, long releaseCount) {
+ for (int index = 0; index < requests.size(); index++) {
+  checkResult(requests.get(index), results.get(index), releaseCount);
+ }
+}
+
+private void checkResult(ReadRequest request, RowSet rows, long releaseCount) {
+ TableName table = request.table();
+ List<Key> keys = request.keys();
+Set<Key> quarantinedKeys = findQuarantinedKeys(request);
     for (int index = 0; quarantinedKeys != null && index < keys.size(); index++) {
       Row row = rows.rows()[index];
       // Under a collation, an absent key can equal a quarantined one that has other bytes.
@@ -70,13 +78,14 @@ final class QuarantineGate {
     }
   }
 
-  /** Returns null if {@code table} is not quarantined, and throws if all of its rows are. */
-  private @Nullable Set<Key> findQuarantinedKeys(TableName table) {
+  /** Returns null if the table is not quarantined. Throws if all of its rows are, or if one is that could match a {@code where}. */
+private @Nullable Set<Key> findQuarantinedKeys(ReadRequest request) {
+TableName table = request.table();
     QuarantineMark mark = quarantine.findMark(table);
     if (mark == null || isPrimary()) {
       return null;
     }
-    if (mark.keys() == null) {
+    if (mark.keys() == null || request.isWhere()) {
       throw QuarantinedException.createError("table " + table);
     }
     return mark.keys();

@@ -1,5 +1,7 @@
 package io.tidemark.server.read;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.row.TableName;
@@ -29,16 +31,16 @@ final class QueryQueue {
    */
   private static final int MAX_QUEUE_LENGTH_PER_CONNECTION = 3 * MAX_BATCH_KEYS;
 
-  private record QueueId(Principal principal, TableName table, List<String> keyColumns) {
-    QueueId(Principal principal, ReadRequest request) {
-      this(principal, request.table(), request.keyColumns());
-    }
-  }
+  private record QueueId(Principal principal, Set<QueryShape> shapes) {
+ static QueueId of(Principal principal, List<ReadRequest> requests) {
+  return new QueueId(principal, requests.stream().map(QueryShape::of).collect(Collectors.toSet()));
+ }
+}
 
-  /** One read request and the requests that wait for its result. */
+/** The requests of one read, and the callbacks that wait for their results. */
   static final class Query {
-    final ReadRequest request;
-    final Principal principal;
+    final List<ReadRequest> requests;
+private final QueueId queueId;
     final Queue<QueryScheduler.Callback> callbacks = new ArrayDeque<>(1);
 
     /** The highest token position of the callbacks. */
@@ -52,17 +54,13 @@ final class QueryQueue {
     /** Whether the query must run alone, because a batch that included it was invalid. */
     boolean isIsolated;
 
-    private Query(ReadRequest request, Principal principal) {
-      this.request = request;
-      this.principal = principal;
-    }
+    private Query(List<ReadRequest> requests, QueueId queueId) {
+this.requests = requests;
+this.queueId = queueId;
+}
+}
 
-    private QueueId getQueueId() {
-      return new QueueId(principal, request);
-    }
-  }
-
-  private final Map<ReadRequest, Query> joinableQueries = new HashMap<>();
+  private final Map<List<ReadRequest>, Query> joinableQueries = new HashMap<>();
   private final Map<QueueId, Queue<Query>> queues = new LinkedHashMap<>();
   private final FairLimit keyLimit;
 
@@ -72,17 +70,18 @@ final class QueryQueue {
 
   /** Returns a query that reads {@code minPosition} or later, or null if the queue is full. */
   @Nullable Query findOrAddQuery(
-      Principal principal, ReadRequest request, long minPosition, int concurrency) {
-    Query query = joinableQueries.get(request);
+      Principal principal, List<ReadRequest> requests, long minPosition, int concurrency) {
+    Query query = joinableQueries.get(requests);
     // A running query may have taken its snapshot before minPosition became visible.
     if (query == null || (query.isRunning && query.startPosition < minPosition)) {
-      Queue<Query> queue = queues.get(new QueueId(principal, request));
+      QueueId queueId = QueueId.of(principal, requests);
+Queue<Query> queue = queues.get(queueId);
       if ((queue != null && queue.size() / concurrency >= MAX_QUEUE_LENGTH_PER_CONNECTION)
-          || !keyLimit.tryAcquire(principal, getWeight(request))) {
+          || !keyLimit.tryAcquire(principal, getWeight(requests))) {
         return null;
       }
-      query = new Query(request, principal);
-      joinableQueries.put(request, query);
+      query = new Query(requests, queueId);
+      joinableQueries.put(requests, query);
       enqueueQuery(query);
     }
     query.minPosition = Math.max(query.minPosition, minPosition);
@@ -91,13 +90,13 @@ final class QueryQueue {
 
   void enqueueQuery(Query query) {
     query.isRunning = false;
-    queues.computeIfAbsent(query.getQueueId(), id -> new ArrayDeque<>()).add(query);
+    queues.computeIfAbsent(query.queueId, id -> new ArrayDeque<>()).add(query);
   }
 
   /** Removes a query that has left its queue. */
   void removeQuery(Query query) {
-    joinableQueries.remove(query.request, query);
-    keyLimit.release(query.principal, getWeight(query.request));
+    joinableQueries.remove(query.requests, query);
+    keyLimit.release(query.queueId.principal(), getWeight(query.requests));
   }
 
   boolean hasQueuedQuery() {
@@ -109,7 +108,7 @@ final class QueryQueue {
   }
 
   /**
-   * Marks queries of one table as running from {@code startPosition}, and returns them. It drops
+   * Marks queries of equal shapes as running from {@code startPosition}, and returns them. It drops
    * the queries that no request waits for, so the result can be empty.
    */
   List<Query> takeBatch(long startPosition) {
@@ -117,7 +116,7 @@ final class QueryQueue {
     List<Query> batch = new ArrayList<>();
     int keyCount = 0;
     for (QueueId id : List.copyOf(queues.keySet())) {
-      if (!id.table().equals(firstId.table()) || !id.keyColumns().equals(firstId.keyColumns())) {
+      if (!id.shapes().equals(firstId.shapes())) {
         continue;
       }
       Queue<Query> queue = requireNonNull(queues.get(id));
@@ -130,7 +129,7 @@ final class QueryQueue {
         }
         query.isRunning = true;
         query.startPosition = startPosition;
-        keyCount += getWeight(query.request);
+        keyCount += getWeight(query.requests);
         batch.add(query);
       }
       if (queue.size() < previousLength) {
@@ -144,7 +143,7 @@ final class QueryQueue {
     return batch.isEmpty()
         || (!query.isIsolated
             && !batch.get(0).isIsolated
-            && keyCount + getWeight(query.request) <= MAX_BATCH_KEYS);
+            && keyCount + getWeight(query.requests) <= MAX_BATCH_KEYS);
   }
 
   private void moveQueueToEnd(QueueId id, Queue<Query> queue) {
@@ -154,7 +153,11 @@ final class QueryQueue {
     }
   }
 
-  private static int getWeight(ReadRequest request) {
-    return Math.max(1, request.keys().size());
+  private static int getWeight(List<ReadRequest> requests) {
+int weight = 0;
+for (ReadRequest request : requests) {
+weight += Math.max(1, request.keys().size());
+}
+return weight;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.ErrorCode;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryScheduler {
   /** Receives a result or an error, exactly one of them, on any thread. It must not block. */
   public interface Callback {
-    void onLoaded(@Nullable RowSet rows, @Nullable TidemarkException error);
+    void onLoaded(@Nullable List<RowSet> rows, @Nullable TidemarkException error);
   }
 
   /** A request that waits for a query. */
@@ -73,18 +74,18 @@ public final class QueryScheduler {
   }
 
   /**
-   * Reads {@code keys} from one state at or after {@code minPosition}, which must be visible.
+   * Reads {@code requests} from one state at or after {@code minPosition}, which must be visible.
    *
    * @throws TidemarkException with {@code OVERLOADED} if the queue is full
    */
   public Registration submitQuery(
-      Principal principal, TableName table, List<Key> keys, long minPosition, Callback callback) {
+      Principal principal, List<ReadRequest> requests, long minPosition, Callback callback) {
     int concurrency = maxConcurrency.getAsInt();
     Query query;
     boolean canStartBatch;
     synchronized (this) {
       query =
-          queue.findOrAddQuery(principal, ReadRequest.of(table, keys), minPosition, concurrency);
+          queue.findOrAddQuery(principal, requests, minPosition, concurrency);
       if (query == null) {
         throw TidemarkException.of(
             ErrorCode.OVERLOADED,
@@ -147,17 +148,13 @@ public final class QueryScheduler {
   }
 
   private void startBatch(List<Query> batch) {
-    Map<Key, Integer> indexesByKey = new LinkedHashMap<>(2 * batch.size());
-    for (Query query : batch) {
-      query.request.keys().forEach(key -> indexesByKey.putIfAbsent(key, indexesByKey.size()));
-    }
-    CacheFill fill =
-        cache.beginFill(batch.get(0).request.table(), List.copyOf(indexesByKey.keySet()));
-    loadRows(fill)
-        .whenComplete(
+    MergedRequests merged = new MergedRequests(batch.stream().flatMap(query -> query.requests.stream()).toList());
+List<CacheFill> fills = merged.getRequests().stream().map(this::beginFill).toList();
+loadRows(merged.getRequests(), fills.get(0))
+.whenComplete(
             (rows, failure) -> {
               try {
-                completeBatch(batch, fill, indexesByKey, rows, failure);
+                completeBatch(batch, merged, fills, rows, failure);
               } catch (RuntimeException | Error e) {
                 abortBatch(batch, e);
               }
@@ -166,24 +163,36 @@ public final class QueryScheduler {
             });
   }
 
-  private void completeBatch(
-      List<Query> batch,
-      CacheFill fill,
-      Map<Key, Integer> indexesByKey,
-      RowSet rows,
-      @Nullable Throwable failure) {
-    boolean isSameServer =
-        failure == null ? cache.completeFill(fill, rows) : cache.abandonFill(fill);
-    if (!isSameServer || !isCoveredBy(batch, fill)) {
-      failBatch(batch, createRestartError());
+  private CacheFill beginFill(ReadRequest request) {
+ return cache.beginFill(request.table(), request.isWhere() ? List.of() : request.keys());
+}
+
+/** The load has started from the position of the first fill, which is the lowest. */
+private void completeFills(List<ReadRequest> requests, List<CacheFill> fills, List<RowSet> rows) {
+ long lowerBound = fills.get(0).startPosition;
+ for (int index = 0; index < fills.size(); index++) {
+  ReadRequest request = requests.get(index);
+  if (request.isWhere()) {
+   cache.completeWhereFill(fills.get(index), request.keys().get(0), rows.get(index), lowerBound);
+  } else {
+   cache.completeFill(fills.get(index), rows.get(index), lowerBound);
+  }
+ }
+}
+
+private void completeBatch(List<Query> batch, MergedRequests merged, List<CacheFill> fills, List<RowSet> rows, @Nullable Throwable failure) {
+boolean isSameServer = cache.abandonFill(fills.get(0));
+if (!isSameServer || !isCoveredBy(batch, fills.get(0))) {
+failBatch(batch, createRestartError());
     } else if (failure != null) {
       failBatch(batch, convertFailure(failure));
     } else {
-      List<RowSet> results =
-          batch.stream()
-              .map(query -> selectRows(rows, query.request.keys(), indexesByKey))
-              .toList();
-      removeQueries(batch);
+      completeFills(merged.getRequests(), fills, rows);
+List<List<RowSet>> results = new ArrayList<>(batch.size());
+for (Query query : batch) {
+ results.add(query.requests.stream().map(request -> merged.selectRows(rows, request)).toList());
+}
+removeQueries(batch);
       for (int index = 0; index < batch.size(); index++) {
         runCallbacks(batch.get(index), results.get(index), null);
       }
@@ -200,16 +209,16 @@ public final class QueryScheduler {
   }
 
   private static void runCallbacks(
-      Query query, @Nullable RowSet rows, @Nullable TidemarkException error) {
+      Query query, @Nullable List<RowSet> rows, @Nullable TidemarkException error) {
     TaskGuard.forEachGuarded(query.callbacks, callback -> callback.onLoaded(rows, error));
   }
 
-  private CompletableFuture<RowSet> loadRows(CacheFill fill) {
+  private CompletableFuture<List<RowSet>> loadRows(List<ReadRequest> requests, CacheFill fill) {
     if (fill.startPosition == Watermark.VOID) {
       return CompletableFuture.failedFuture(createRestartError());
     }
     try {
-      return loader.loadRows(fill.table, fill.keys, fill.startPosition, fill.schemaEpoch);
+      return loader.loadRows(requests, fill.startPosition, fill.schemaEpoch);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -245,15 +254,8 @@ public final class QueryScheduler {
     batch.forEach(queue::removeQuery);
   }
 
-  private static RowSet selectRows(RowSet all, List<Key> keys, Map<Key, Integer> indexesByKey) {
-    @Nullable Row[] rows = new Row[keys.size()];
-    for (int index = 0; index < rows.length; index++) {
-      rows[index] = all.rows()[requireNonNull(indexesByKey.get(keys.get(index)))];
-    }
-    return new RowSet(all.schema(), all.cachePolicy(), rows, all.position());
-  }
-
-  private static TidemarkException convertFailure(Throwable failure) {
+  
+private static TidemarkException convertFailure(Throwable failure) {
     Throwable cause = TidemarkException.unwrapFailure(failure);
     return cause instanceof TidemarkException error
         ? error

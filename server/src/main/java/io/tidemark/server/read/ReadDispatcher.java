@@ -1,5 +1,8 @@
 package io.tidemark.server.read;
 
+import io.tidemark.protocol.wire.ReadRequest;
+import java.util.ArrayList;
+import io.tidemark.testkit.history.HistoryRecord.Read;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.ErrorCode;
@@ -35,7 +38,7 @@ public final class ReadDispatcher implements AutoCloseable {
     GatedRequest.@Nullable Read read;
 
     QueryScheduler.@Nullable Registration registration;
-    @Nullable RowSet rows;
+    @Nullable List<RowSet> rows;
     @Nullable TidemarkException error;
     final long releaseCount;
 
@@ -58,7 +61,7 @@ public final class ReadDispatcher implements AutoCloseable {
     }
 
     @Override
-    public void onLoaded(@Nullable RowSet loadedRows, @Nullable TidemarkException loadError) {
+    public void onLoaded(@Nullable List<RowSet> loadedRows, @Nullable TidemarkException loadError) {
       if (loadedRows == null || resultBudget.tryRetain(loadedRows)) {
         rows = loadedRows;
         error = loadError;
@@ -182,10 +185,10 @@ public final class ReadDispatcher implements AutoCloseable {
   }
 
   private void serveRead(GatedRequest.Read read, long visiblePosition) {
-    RowSet rows;
+List<RowSet> rows;
     try {
       reader.checkServing();
-      rows = reader.findCachedRows(read.getPosition(), read.table, read.keys);
+      rows = reader.tryRead(read.getPosition(), read.requests);
       if (rows == null) {
         rows = resolveMiss(read, visiblePosition);
       }
@@ -201,36 +204,37 @@ public final class ReadDispatcher implements AutoCloseable {
   /**
    * Returns the rows if the normalized keys are cached; otherwise queries MySQL or waits for it.
    */
-  private @Nullable RowSet resolveMiss(GatedRequest.Read read, long visiblePosition) {
-    RowSet definition = reader.cache.findRows(read.table, List.of(), read.getPosition());
-    List<Key> keys =
-        definition == null ? read.keys : KeyLists.normalizeKeys(definition.schema(), read.keys);
-    RowSet rows =
-        keys.equals(read.keys) ? null : reader.findCachedRows(read.getPosition(), read.table, keys);
-    if (rows == null && read.getPosition() > visiblePosition) {
+  private @Nullable List<RowSet> resolveMiss(GatedRequest.Read read, long visiblePosition) {
+List<ReadRequest> requests = new ArrayList<>(read.requests.size());
+for (ReadRequest request : read.requests) {
+ RowSet definition = reader.cache.findRows(request.table(), List.of(), read.getPosition());
+ requests.add(definition == null ? request : KeyLists.normalizeRequest(definition.schema(), request));
+}
+List<RowSet> rows = requests.equals(read.requests) ? null : reader.tryRead(read.getPosition(), requests);
+if (rows == null && read.getPosition() > visiblePosition) {
       awaitVisible(read);
     } else if (rows == null) {
-      Miss miss = new Miss(read, reader.quarantineGate.checkQuery(read.table, keys));
+      Miss miss = new Miss(read, reader.quarantineGate.checkQuery(requests));
       miss.registration =
-          reader.scheduler.submitQuery(read.principal, read.table, keys, read.getPosition(), miss);
+          reader.scheduler.submitQuery(read.principal, requests, read.getPosition(), miss);
       read.deadlineNs = reader.clockNs.getAsLong() + reader.settings.queryTimeout().toNanos();
       pendingMisses.add(miss);
-      reader.recordMiss(keys.size());
+      reader.recordMiss(ReadRequest.countKeys(requests));
       scheduleDeadlineCheck();
     }
     return rows;
   }
 
   private void answerMiss(Miss miss, GatedRequest.Read read) {
-    RowSet rows = miss.rows;
+List<RowSet> rows = miss.rows;
     if (rows == null) {
       failRequest(read, requireNonNull(miss.error));
       return;
     }
     try {
       reader.checkServing();
-      reader.quarantineGate.checkResult(read.keys, rows, miss.releaseCount);
-      rows.checkSize(reader.settings.maxResultBytes());
+      reader.quarantineGate.checkResults(read.requests, rows, miss.releaseCount);
+      reader.checkSize(read.requests, rows);
     } catch (TidemarkException e) {
       failRequest(read, e);
       return;
@@ -238,7 +242,7 @@ public final class ReadDispatcher implements AutoCloseable {
     answerRead(read, rows);
   }
 
-  private void answerRead(GatedRequest.Read read, RowSet rows) {
+  private void answerRead(GatedRequest.Read read, List<RowSet> rows) {
     releaseRequest(read);
     if (ReadMetrics.drawSample()) {
       reader.metrics.recordLatency(reader.clockNs.getAsLong() - read.submitTimeNs);

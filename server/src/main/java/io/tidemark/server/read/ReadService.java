@@ -1,5 +1,7 @@
 package io.tidemark.server.read;
 
+import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
@@ -17,11 +19,10 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ReadService {
   /**
-   * Reads {@code keys} from one committed state at or after {@code token}. A read of zero keys
+   * Reads {@code requests} from one committed state at or after {@code token}. A read of zero keys
    * returns only the table's schema.
    */
-  CompletableFuture<ReadResult> read(
-      Principal principal, Token token, TableName table, List<Key> keys, long timeoutMs);
+  CompletableFuture<MultiReadResult> read(Principal principal, Token token, List<ReadRequest> requests, long timeoutMs);
 
   /** Completes once the local MySQL shows {@code token}, with a token of its visible position. */
   CompletableFuture<Token> awaitToken(Principal principal, Token token, long timeoutMs);

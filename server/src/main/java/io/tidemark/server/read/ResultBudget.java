@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import java.util.List;
 import io.tidemark.server.cache.RowSet;
 import java.util.IdentityHashMap;
 
@@ -12,7 +13,7 @@ final class ResultBudget {
   private static final int MAX_UNCOUNTED_BYTES = 1 << 10;
 
   private final long capacityBytes;
-  private final IdentityHashMap<RowSet, Integer> referenceCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<List<RowSet>, Integer> referenceCounts = new IdentityHashMap<>();
   private long usedBytes;
 
   ResultBudget(long capacityBytes) {
@@ -20,8 +21,8 @@ final class ResultBudget {
   }
 
   /** Returns false if other results already use {@code capacityBytes}. */
-  boolean tryRetain(RowSet rows) {
-    long byteCount = rows.countBytes();
+  boolean tryRetain(List<RowSet> rows) {
+    long byteCount = RowSet.countBytes(rows);
     if (byteCount <= MAX_UNCOUNTED_BYTES) {
       return true;
     }
@@ -37,8 +38,8 @@ final class ResultBudget {
   }
 
   /** Undoes one successful {@link #tryRetain}. */
-  void release(RowSet rows) {
-    long byteCount = rows.countBytes();
+  void release(List<RowSet> rows) {
+    long byteCount = RowSet.countBytes(rows);
     if (byteCount <= MAX_UNCOUNTED_BYTES) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.cache.RowSet;
@@ -9,12 +10,11 @@ import java.util.concurrent.CompletableFuture;
 /** Reads rows that the cache lacks: from MySQL on a node, from a node on a gateway. Thread-safe. */
 public interface RowLoader {
   /**
-   * Reads {@code keys} from one committed state at or after {@code minPosition}, without blocking.
+   * Reads one result per request, all from one committed state at or after {@code minPosition}, without blocking.
    * The future fails with a {@code TidemarkException}.
    *
    * @param schemaEpoch changes after each DDL up to {@code minPosition}; a table description may be
    *     reused only within one epoch
    */
-  CompletableFuture<RowSet> loadRows(
-      TableName table, List<Key> keys, long minPosition, long schemaEpoch);
+  CompletableFuture<List<RowSet>> loadRows(List<ReadRequest> requests, long minPosition, long schemaEpoch);
 }

@@ -1,5 +1,9 @@
 package io.tidemark.server.read;
 
+import io.tidemark.mysql.query.ResultLimit;
+import io.tidemark.protocol.wire.ReadRequest;
+import java.util.ArrayList;
+import io.tidemark.protocol.row.Row;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.ErrorCode;
@@ -149,16 +153,45 @@ public final class ShardReader {
     }
   }
 
-  @Nullable RowSet findCachedRows(long position, TableName table, List<Key> keys) {
-    RowSet rows = cache.findRows(table, keys, position);
-    if (rows != null) {
-      rows.checkSize(settings.maxResultBytes());
-      metrics.recordHits(keys.isEmpty() ? 0 : 1);
-    }
-    return rows;
-  }
+  /** Like {@link #tryRead(long, TableName, List)}, for one result per request from one state. */
+public @Nullable List<RowSet> tryRead(long position, List<ReadRequest> requests) {
+ List<RowSet> results = cache.readAtomically(() -> findLeadingHits(position, requests));
+ if (results.size() < requests.size()) {
+  return null;
+ }
+ checkSize(requests, results);
+ metrics.recordHits(Math.min(1, ReadRequest.countKeys(requests)));
+ return results;
+}
 
-  /** Returns the policy under which {@code table} is cached now; NONE if it is not. */
+/** Returns the cached results of the requests before the first miss. */
+private List<RowSet> findLeadingHits(long position, List<ReadRequest> requests) {
+ List<RowSet> results = new ArrayList<>(requests.size());
+ for (ReadRequest request : requests) {
+  RowSet rows = request.isWhere() ? cache.findWhere(request.table(), request.keys().get(0), position) : cache.findRows(request.table(), request.keys(), position);
+  if (rows == null) {
+   break;
+  }
+  results.add(rows);
+ }
+ return results;
+}
+
+/** Throws {@code REQUEST_TOO_LARGE} if the results of one read together exceed a limit. */
+void checkSize(List<ReadRequest> requests, List<RowSet> results) {
+ ResultLimit limit = new ResultLimit(settings.maxResultBytes());
+ for (int index = 0; index < results.size(); index++) {
+  for (Row row : results.get(index).rows()) {
+   if (row != null && requests.get(index).isWhere()) {
+    limit.addMatch(row);
+   } else if (row != null) {
+    limit.addRow(row);
+   }
+  }
+ }
+}
+
+/** Returns the policy under which {@code table} is cached now; NONE if it is not. */
   public CachePolicy findCachePolicy(TableName table) {
     RowSet definition = cache.findRows(table, List.of(), 0);
     return definition == null ? CachePolicy.NONE : definition.cachePolicy();

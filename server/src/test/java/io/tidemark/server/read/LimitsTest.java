@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,7 +41,7 @@ class LimitsTest {
   @Test
   void resultBudgetCountsASharedResultOnce() {
     ResultBudget budget = new ResultBudget(15_000);
-    RowSet shared = createResult(10_000);
+    List<RowSet> shared = createResult(10_000);
     assertThat(budget.tryRetain(shared)).isTrue();
     assertThat(countSuccesses(() -> budget.tryRetain(createResult(10_000)))).isOne();
     assertThat(budget.tryRetain(shared)).isTrue();
@@ -52,9 +53,9 @@ class LimitsTest {
     assertThat(budget.tryRetain(createResult(1 << 20))).isTrue();
   }
 
-  private static RowSet createResult(int valueBytes) {
+  private static List<RowSet> createResult(int valueBytes) {
     Row[] rows = {Row.of(TestShard.SCHEMA, 1L, "x".repeat(valueBytes))};
-    return new RowSet(TestShard.SCHEMA, CachePolicy.NONE, rows, 0);
+    return List.of(new RowSet(TestShard.SCHEMA, CachePolicy.NONE, rows, 0));
   }
 
   private static int countSuccesses(BooleanSupplier attempt) {

@@ -64,7 +64,7 @@ class QuerySchedulerTest {
     AtomicLong clockNs = new AtomicLong();
     var scheduler = new QueryScheduler(shard.reader.cache, shard, () -> 4, 1_000, clockNs::get);
     for (long id = 0; id < 40; id++) {
-      scheduler.submitQuery(PRINCIPAL, TABLE, createKeys(id), 0, (rows, error) -> {});
+      scheduler.submitQuery(PRINCIPAL, TestShard.createRequests(createKeys(id)), 0, (rows, error) -> {});
       clockNs.addAndGet(200_000);
     }
 
@@ -109,8 +109,7 @@ class QuerySchedulerTest {
   void failingCallbackAffectsNoOtherRequest() {
     shard.reader.scheduler.submitQuery(
         PRINCIPAL,
-        TABLE,
-        createKeys(1),
+        TestShard.createRequests(createKeys(1)),
         0,
         (rows, error) -> {
           throw new IllegalStateException("injected");
@@ -148,12 +147,11 @@ class QuerySchedulerTest {
   private QueryScheduler.Registration submitQuery(Principal principal, long position, long... ids) {
     return shard.reader.scheduler.submitQuery(
         principal,
-        TABLE,
-        createKeys(ids),
+        TestShard.createRequests(createKeys(ids)),
         position,
         (rows, error) -> {
           if (rows != null) {
-            results.add(rows);
+            results.addAll(rows);
           } else {
             errors.add(error.getCode());
           }

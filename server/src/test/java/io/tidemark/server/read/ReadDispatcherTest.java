@@ -137,10 +137,10 @@ class ReadDispatcherTest {
   private CompletableFuture<Row> submitRead(long position, long... ids) {
     CompletableFuture<Row> result = new CompletableFuture<>();
     dispatcher.submitRequest(
-        new GatedRequest.Read(PRINCIPAL, position, 60_000, TABLE, createKeys(ids)) {
+        new GatedRequest.Read(PRINCIPAL, position, 60_000, TestShard.createRequests(createKeys(ids))) {
           @Override
-          protected void onRows(RowSet rows) {
-            result.complete(rows.rows()[0]);
+          protected void onRows(List<RowSet> results) {
+result.complete(results.get(0).rows()[0]);
           }
 
           @Override

@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import io.tidemark.protocol.wire.ReadRequest;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.mysql.catalog.CachePolicy;
@@ -88,7 +89,11 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
         1);
   }
 
-  public static List<Key> createKeys(long... ids) {
+  public static List<ReadRequest> createRequests(List<Key> keys) {
+return List.of(ReadRequest.of(TABLE, keys));
+}
+
+public static List<Key> createKeys(long... ids) {
     return Arrays.stream(ids).mapToObj(id -> Key.of(id)).toList();
   }
 
@@ -151,11 +156,10 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   }
 
   @Override
-  public CompletableFuture<RowSet> loadRows(
-      TableName table, List<Key> keys, long minPosition, long schemaEpoch) {
-    Load load = new Load(keys, schemaEpoch, new CompletableFuture<>());
+  public CompletableFuture<List<RowSet>> loadRows(List<ReadRequest> requests, long minPosition, long schemaEpoch) {
+    Load load = new Load(requests.get(0).keys(), schemaEpoch, new CompletableFuture<>());
     loads.add(load);
-    return load.result();
+    return load.result().thenApply(List::of);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.server.simulation;
 
+import io.tidemark.protocol.wire.ReadRequest;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.NodeRole;
@@ -61,7 +62,7 @@ final class SimulatedReadPath implements ShardCopy {
         new ShardReader(
             this,
             this::decodeTransaction,
-            (table, keys, minPosition, schemaEpoch) -> queryRows(keys),
+            (requests, minPosition, schemaEpoch) -> queryRows(requests.get(0).keys()).thenApply(List::of),
             SETTINGS,
             scheduler::getTimeNs,
             new CompositeMeterRegistry());
@@ -91,9 +92,10 @@ final class SimulatedReadPath implements ShardCopy {
   /** Reads as a listener does, checks the answer, and passes on the response token's position. */
   void readRows(int position, List<Key> keys, LongConsumer tokenReceiver) {
     GatedRequest.Read request =
-        new GatedRequest.Read(PRINCIPAL, position, TIMEOUT_MS, TABLE, keys) {
+        new GatedRequest.Read(PRINCIPAL, position, TIMEOUT_MS, List.of(ReadRequest.of(TABLE, keys))) {
           @Override
-          protected void onRows(RowSet rows) {
+          protected void onRows(List<RowSet> results) {
+RowSet rows = results.get(0);
             // A quarantined replica that has become primary serves what it has.
             if (getRole() != NodeRole.PRIMARY
                 || !Arrays.equals(rows.rows(), WRONG_TABLE.selectRows(keys))) {
