@@ -5,7 +5,15 @@ CREATE TABLE IF NOT EXISTS shop.orders (
   total DECIMAL(10, 2) NOT NULL,
   status VARCHAR(20) NOT NULL
 );
+CREATE TABLE IF NOT EXISTS shop.items (
+  id BIGINT PRIMARY KEY,
+  order_id BIGINT NOT NULL,
+  in_stock BOOLEAN NOT NULL,
+  INDEX (order_id)
+);
 CREATE TABLE IF NOT EXISTS shop.payments (
-  order_id BIGINT PRIMARY KEY,
-  amount DECIMAL(10, 2) NOT NULL
+  id BIGINT PRIMARY KEY,
+  order_id BIGINT NOT NULL,
+  amount DECIMAL(10, 2) NOT NULL,
+  INDEX (order_id)
 );

@@ -19,6 +19,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
+from collections.abc import Iterator
 from typing import Any
 
 GROUP = "order-printer"
@@ -28,6 +29,7 @@ SESSION_TIMEOUT_S = 3.0
 HEARTBEAT_INTERVAL_S = 1.0
 COMMIT_INTERVAL_S = 1.0
 RETRY_DELAY_S = 0.1
+BATCH_BYTES = 65536
 
 JsonObject = dict[str, Any]
 
@@ -82,12 +84,24 @@ class HttpApi:
         time.sleep(RETRY_DELAY_S)
 
 
-def handle_event(api: HttpApi, event: JsonObject) -> None:
-    if event.get("key") is not None:
-        request = {"token": event["token"], "table": TABLE, "keys": [event["key"]]}
-        order = api.post_json("/v1/read", request)["rows"][0]
-        status = "deleted" if order is None else order["status"]
-        print(f"order {event['key']['id']}: {status}\n", end="", flush=True)
+def read_batches(response: Any) -> Iterator[list[JsonObject]]:
+    """Yield the events that have arrived together, without waiting for more."""
+    partial_line = bytearray()
+    while chunk := response.read1(BATCH_BYTES):
+        partial_line += chunk
+        if b"\n" in chunk:
+            *lines, partial_line = partial_line.split(b"\n")
+            yield [parse_response(bytes(line)) for line in lines]
+
+
+def handle_events(api: HttpApi, events: list[JsonObject]) -> None:
+    """Read all rows with one request. The last token covers the earlier events."""
+    keys = [event["key"] for event in events if event.get("key") is not None]
+    if keys:
+        request = {"token": events[-1]["token"], "table": TABLE, "keys": keys}
+        for key, order in zip(keys, api.post_json("/v1/read", request)["rows"], strict=True):
+            status = "deleted" if order is None else order["status"]
+            print(f"order {key['id']}: {status}\n", end="", flush=True)
 
 
 class ShardWorker(threading.Thread):
@@ -124,13 +138,12 @@ class ShardWorker(threading.Thread):
     def consume_stream(self) -> None:
         query = urllib.parse.urlencode({"shard": self.shard, "table": TABLE, "from": self.offset})
         commit_time = time.monotonic()
-        with self.api.open_response(f"/v1/events?{query}") as lines:
-            for line in lines:
-                event = parse_response(line)
+        with self.api.open_response(f"/v1/events?{query}") as response:
+            for events in read_batches(response):
                 if time.monotonic() >= self.lease_expiry:
                     raise OwnershipLostError(f"the lease of shard {self.shard} has expired")
-                handle_event(self.api, event)
-                self.offset = event.get("cursor", event["token"])
+                handle_events(self.api, events)
+                self.offset = events[-1].get("cursor", events[-1]["token"])
                 commit = {**self.ownership, "offset": self.offset}
                 if self.is_release_requested:
                     self.api.post_json("/v1/groups/release", commit)

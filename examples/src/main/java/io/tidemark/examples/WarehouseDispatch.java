@@ -10,26 +10,29 @@ import io.tidemark.client.JdbcOptions;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ChangeEvent;
-import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dispatches each order that is paid in full, and none that was refunded first. Instances share the
- * shards as a consumer group.
+ * Dispatches each order that is paid in full and in stock, and none that was refunded first.
+ * Instances share the shards as a consumer group.
  *
- * <p>An order and its payment can commit in either order, so a change of either starts a check. A
+ * <p>An order, its items and its payments can commit in any order, so each change starts a check. A
  * read cannot exclude a later refund, so only a conditional update on the primary decides. The
  * event of that update sends the instruction, which therefore survives a crash and a commit with an
  * unknown outcome. It can repeat, so the warehouse must treat the order id as an idempotency key.
@@ -37,14 +40,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WarehouseDispatch implements EventHandler {
   private static final TableName ORDERS = TableName.parse("shop.orders");
+  private static final String ITEMS = "shop.items";
   private static final String PAYMENTS = "shop.payments";
   private static final String CLAIM_SQL =
       """
-      UPDATE shop.orders JOIN shop.payments ON order_id = id SET status = 'DISPATCHED'
-      WHERE id = ? AND status = 'PAID' AND amount >= total
+      UPDATE shop.orders SET status = 'DISPATCHED'
+      WHERE id = ? AND status = 'PAID'
+        AND total <= (SELECT IFNULL(SUM(amount), 0) FROM shop.payments WHERE order_id = orders.id)
+        AND NOT EXISTS (SELECT 1 FROM shop.items WHERE order_id = orders.id AND NOT in_stock)
       """;
 
-  /** Sets an order to {@code DISPATCHED} on the primary, if it is still paid in full. */
+  /** Sets an order to {@code DISPATCHED} on the primary, if it is still paid and in stock. */
   interface OrderClaimer {
     void claimOrder(int shard, long orderId) throws SQLException;
   }
@@ -92,21 +98,40 @@ public final class WarehouseDispatch implements EventHandler {
         && hasStatus(event.after(), "DISPATCHED")
         && !hasStatus(event.before(), "DISPATCHED")) {
       warehouse.accept("dispatch order " + key.getLong(0));
-    } else {
+    } else if (event.table().equals(ORDERS)) {
       checkOrder(event.token(), key.getLong(0));
+    } else {
+      // An update can move a child from one order to another.
+      for (long orderId :
+          Stream.of(event.before(), event.after())
+              .filter(Objects::nonNull)
+              .map(row -> row.getLong("order_id"))
+              .distinct()
+              .toList()) {
+        checkOrder(event.token(), orderId);
+      }
     }
   }
 
   /** Reads from a replica, so that the primary sees only the orders that are worth a claim. */
   private void checkOrder(Token token, long orderId) throws InterruptedException, SQLException {
-    ReadResult result = client.read(token, ORDERS, List.of(Key.of(orderId)));
-    Row order = result.getFirstRow();
+    MultiReadResult result =
+        client.read(
+            token,
+            List.of(
+                ReadRequest.of(ORDERS, List.of(Key.of(orderId))),
+                ReadRequest.ofWhere(ITEMS, "order_id", orderId),
+                ReadRequest.ofWhere(PAYMENTS, "order_id", orderId)));
+    Row order = result.getFirstRow(0);
     if (order == null || !hasStatus(order, "PAID")) {
       return;
     }
-    Row payment = client.readRow(result.token(), PAYMENTS, Key.of(orderId));
-    BigDecimal amount = payment == null ? null : payment.getBigDecimal("amount");
-    if (amount != null && amount.compareTo(order.getBigDecimal("total")) >= 0) {
+    boolean isInStock = result.getRows(1).stream().allMatch(item -> item.getInt("in_stock") != 0);
+    BigDecimal paidAmount =
+        result.getRows(2).stream()
+            .map(payment -> payment.getBigDecimal("amount"))
+            .reduce(BigDecimal.ZERO, BigDecimal::add);
+    if (isInStock && paidAmount.compareTo(order.getBigDecimal("total")) >= 0) {
       claimer.claimOrder(token.shard(), orderId);
     } else {
       warehouse.accept("hold order " + orderId);

@@ -11,6 +11,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Shows how to test a consumer without a cluster. */
@@ -28,23 +29,53 @@ class ExamplesTest {
       new TableSchema(
           TableName.parse("shop.payments"),
           List.of(
+              Column.of("id", ColumnType.BIGINT),
               Column.of("order_id", ColumnType.BIGINT),
               new Column("amount", ColumnType.DECIMAL, false, false, 10, 2)),
           List.of(0));
 
-  private final InMemoryClient client = new InMemoryClient(1, ORDERS, PAYMENTS);
+  private static final TableSchema ITEMS =
+      new TableSchema(
+          TableName.parse("shop.items"),
+          List.of(
+              Column.of("id", ColumnType.BIGINT),
+              Column.of("order_id", ColumnType.BIGINT),
+              Column.of("in_stock", ColumnType.TINYINT)),
+          List.of(0));
+
+  private final InMemoryClient client = new InMemoryClient(1, ORDERS, ITEMS, PAYMENTS);
 
   private final List<String> instructions = new ArrayList<>();
   private final List<Long> claimedIds = new ArrayList<>();
   private final WarehouseDispatch dispatch =
       new WarehouseDispatch(client, (shard, orderId) -> claimedIds.add(orderId), instructions::add);
 
+  @BeforeEach
+  void addIndexes() {
+    client.addIndex("shop.items", "order_id");
+    client.addIndex("shop.payments", "order_id");
+  }
+
+  @Test
+  void holdsAnOrderUntilAllItsItemsAreInStock() throws Exception {
+    client.putRow(0, "shop.payments", 1, 1, "20.00");
+    client.putRow(0, "shop.items", 10, 1, 1);
+    client.putRow(0, "shop.items", 11, 1, 0);
+    client.putRow(0, "shop.items", 20, 2, 0);
+    dispatch.handleEvent(client.putRow(0, "shop.orders", 1, "lamp", "20.00", "PAID"));
+    assertThat(claimedIds).isEmpty();
+
+    dispatch.handleEvent(client.putRow(0, "shop.items", 11, 1, 1));
+
+    assertThat(claimedIds).containsExactly(1L);
+  }
+
   @Test
   void claimsAnOrderOnceItsPaymentIsComplete() throws Exception {
     dispatch.handleEvent(client.putRow(0, "shop.orders", 1, "lamp", "20.00", "PAID"));
-    dispatch.handleEvent(client.putRow(0, "shop.payments", 1, "5.00"));
+    dispatch.handleEvent(client.putRow(0, "shop.payments", 1, 1, "5.00"));
     assertThat(claimedIds).isEmpty();
-    dispatch.handleEvent(client.putRow(0, "shop.payments", 1, "20.00"));
+    dispatch.handleEvent(client.putRow(0, "shop.payments", 2, 1, "15.00"));
     assertThat(claimedIds).containsExactly(1L);
     assertThat(instructions).containsOnly("hold order 1");
   }

@@ -55,7 +55,8 @@ class ExamplesIT {
         0,
         "BEGIN",
         "UPDATE shop.orders SET status = 'PAID' WHERE id = 1",
-        "INSERT shop.payments VALUES (1, 20)",
+        "INSERT shop.items VALUES (10, 1, TRUE)",
+        "INSERT shop.payments VALUES (1, 1, 5), (2, 1, 15)",
         "COMMIT",
         "INSERT shop.orders VALUES (2, 'blue lamp', 30, 'PAID')");
     waitForLine(dispatch, "dispatch order 1");

@@ -237,8 +237,8 @@ class GroupFaultIT {
               // Each payment is half of the total, and precedes or follows its order.
               for (int count = 0; count < 3; count++) {
                 statement.execute(
-                    "INSERT shop.payments VALUES (%d, 10) ON DUPLICATE KEY UPDATE amount = amount + 10"
-                        .formatted(id + writerRandom.nextInt(-20, 5)));
+                    "INSERT shop.payments VALUES (%d, %d, 10)"
+                        .formatted(3 * id + count, id + writerRandom.nextInt(-20, 5)));
               }
               statement.execute(
                   "UPDATE shop.orders SET status = 'REFUNDED' WHERE status = 'PAID' AND id % 2 = 0 AND id = "
@@ -264,13 +264,13 @@ class GroupFaultIT {
     assertThat(
             cluster.queryRows(
                 primary,
-                "SELECT DISTINCT status FROM shop.orders JOIN shop.payments ON order_id = id WHERE amount >= total"))
+                "SELECT DISTINCT status FROM shop.orders WHERE (SELECT SUM(amount) FROM shop.payments WHERE order_id = orders.id) >= total"))
         .containsExactlyInAnyOrder("DISPATCHED", "REFUNDED");
     assertThat(Files.readAllLines(outputFile).stream().filter(line -> line.startsWith("dispatch")))
         .hasSameElementsAs(
             cluster.queryRows(
                 primary,
-                "SELECT 'dispatch order', id FROM shop.orders JOIN shop.payments ON order_id = id WHERE amount >= total AND status <> 'REFUNDED'"));
+                "SELECT 'dispatch order', id FROM shop.orders WHERE (SELECT SUM(amount) FROM shop.payments WHERE order_id = orders.id) >= total AND status <> 'REFUNDED'"));
   }
 
   private void injectFault(Fault fault) throws Exception {

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.mysql.query.RowStream;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
@@ -19,13 +21,20 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.ReadRequest;
+import java.io.IOException;
 import java.io.StringWriter;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Reads one node's rows, with SQL or with tokens over HTTP. Not thread-safe. */
 public final class CopyReader implements AutoCloseable {
@@ -60,6 +69,49 @@ public final class CopyReader implements AutoCloseable {
     return TableReader.describeTable(connection, table).getSchema();
   }
 
+  /** Returns the first column of each index of {@code table}. */
+  public Set<String> listLeadingColumns(TableName table) throws SQLException {
+    Set<String> columns = new TreeSet<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result =
+            statement.executeQuery(
+                "SHOW INDEX FROM "
+                    + table.toSql()
+                    + " WHERE Seq_in_index = 1 AND Column_name IS NOT NULL")) {
+      while (result.next()) {
+        columns.add(result.getString("Column_name"));
+      }
+    }
+    return columns;
+  }
+
+  /** Like {@link #readRows}, for one request with a single-column {@code where} in each read. */
+  public static List<List<Row>> readWhere(
+      TestCluster cluster,
+      NodeStatus node,
+      Token token,
+      Map<TableName, TableSchema> schemas,
+      List<ReadRequest> requests)
+      throws Exception {
+    ObjectNode body = JSON.createObjectNode().put("token", token.toString());
+    ArrayNode reads = body.putArray("reads");
+    for (ReadRequest request : requests) {
+      reads
+          .addObject()
+          .put("table", request.table().toString())
+          .putObject("where")
+          .putPOJO(request.keyColumns().get(0), request.keys().get(0).getValues().get(0));
+    }
+    List<List<Row>> results = new ArrayList<>();
+    try (JsonParser parser = postRead(cluster, node, JSON.writeValueAsString(body))) {
+      seekArray(parser);
+      for (ReadRequest request : requests) {
+        results.add(parseRows(parser, schemas.get(request.table())));
+      }
+    }
+    return results;
+  }
+
   /** Returns the row of each key, or null. A refusal is thrown as the Java client would. */
   public static List<Row> readRows(
       TestCluster cluster, NodeStatus node, Token token, TableSchema schema, List<Key> keys)
@@ -76,19 +128,32 @@ public final class CopyReader implements AutoCloseable {
       generator.writeEndArray();
       generator.writeEndObject();
     }
-    HttpResponse<String> response = cluster.postJson(node.id(), "/v1/read", request.toString());
+    try (JsonParser parser = postRead(cluster, node, request.toString())) {
+      return parseRows(parser, schema);
+    }
+  }
+
+  private static JsonParser postRead(TestCluster cluster, NodeStatus node, String body)
+      throws Exception {
+    HttpResponse<String> response = cluster.postJson(node.id(), "/v1/read", body);
     if (response.statusCode() != 200) {
       String code = JSON.readTree(response.body()).findPath("code").asText();
       throw TidemarkException.of(ErrorCode.valueOf(code), response.body());
     }
+    return JSON.createParser(response.body());
+  }
+
+  private static void seekArray(JsonParser parser) throws IOException {
+    while (parser.nextToken() != JsonToken.START_ARRAY) {
+      assertThat(parser.hasCurrentToken()).as("the response has rows").isTrue();
+    }
+  }
+
+  private static List<Row> parseRows(JsonParser parser, TableSchema schema) throws IOException {
+    seekArray(parser);
     List<Row> rows = new ArrayList<>();
-    try (JsonParser parser = JSON.createParser(response.body())) {
-      while (parser.nextToken() != JsonToken.START_ARRAY) {
-        assertThat(parser.hasCurrentToken()).as("the response has rows").isTrue();
-      }
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        rows.add(parser.hasToken(JsonToken.VALUE_NULL) ? null : RowJson.readRow(parser, schema));
-      }
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      rows.add(parser.hasToken(JsonToken.VALUE_NULL) ? null : RowJson.readRow(parser, schema));
     }
     return rows;
   }

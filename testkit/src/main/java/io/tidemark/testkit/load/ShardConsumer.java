@@ -22,6 +22,7 @@ import io.tidemark.testkit.load.Measurements.Counter;
 import io.tidemark.testkit.load.Measurements.Timer;
 import io.tidemark.testkit.workload.BenchSchema;
 import io.tidemark.testkit.workload.OrderVersions;
+import io.tidemark.testkit.workload.RelatedRows;
 import io.tidemark.testkit.workload.Traffic;
 import java.util.Collections;
 import java.util.List;
@@ -68,6 +69,7 @@ final class ShardConsumer {
   private final int shard;
   private final ConsumerKind kind;
   private final boolean readsOldRows;
+  private final @Nullable RelatedRows relatedRows;
   private final ReadBackChecker<Object> checker;
 
   /** Null if events have their rows, in which case {@link #checker} compares rows, not versions. */
@@ -101,6 +103,10 @@ final class ShardConsumer {
     readsOldRows =
         kind.getTimer() == Timer.READ_BACK
             && context.settings().traffic().contains(Traffic.OLD_READS);
+    relatedRows =
+        context.settings().traffic().contains(Traffic.RELATED_READS)
+            ? RelatedRows.of(context.schema())
+            : null;
     name = HistoryRecord.JAVA_CONSUMER_PREFIX + consumerIndex;
     checker = new ReadBackChecker<>(shard, context.violations());
     auditor =
@@ -236,8 +242,7 @@ final class ShardConsumer {
             checker.addEvent(rowId, position, expected),
             transactionScheduledUs,
             receivedUs);
-    client
-        .readAsync(event)
+    readRow(event, rowId)
         .whenComplete(
             (result, error) -> {
               if (error != null) {
@@ -257,6 +262,28 @@ final class ShardConsumer {
         || (readsOldRows && position % OLD_READ_INTERVAL == 0)) {
       readCustomer(event.token(), transactionScheduledUs);
     }
+  }
+
+  /** With {@link Traffic#RELATED_READS}, an order is read and checked with its children. */
+  private CompletableFuture<ReadResult> readRow(ChangeEvent event, RowId rowId) {
+    RelatedRows related = relatedRows;
+    if (related == null || !rowId.table().equals(BenchSchema.ORDERS)) {
+      return client.readAsync(event);
+    }
+    return client
+        .readAsync(event.token(), related.createRequests(Objects.requireNonNull(event.key())))
+        .thenApply(
+            result -> {
+              if (!related.isConsistent(result, rowId.id())) {
+                context
+                    .violations()
+                    .add(
+                        Promise.FRESH_READS,
+                        shard,
+                        "the related rows of " + rowId + " are no committed state: " + result);
+              }
+              return result.results().get(0);
+            });
   }
 
   /** Returns whether {@code error} rightly says that a migration has renamed the table. */

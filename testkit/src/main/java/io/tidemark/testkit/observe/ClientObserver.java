@@ -2,9 +2,11 @@ package io.tidemark.testkit.observe;
 
 import io.tidemark.client.JdbcClient;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.testkit.history.HistoryRecord;
 import io.tidemark.testkit.history.RowId;
 import io.tidemark.testkit.history.RowImage;
@@ -13,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,10 +64,40 @@ final class ClientObserver {
             startUs);
         shard.publishChange(result.token(), change.row());
         shard.countCase(name + "_reads");
+        recordRelatedRead(client, planner.selectChange());
       } catch (TidemarkException e) {
         recordRefusal(e);
       }
     }
+  }
+
+  /**
+   * Reads an order and its children from one state, each by key or by a {@code where} on its id.
+   */
+  private void recordRelatedRead(TidemarkClient client, ObservedShard.ObservedChange change)
+      throws InterruptedException {
+    List<RowId> rows = ReadPlanner.listRelatedRows(change.row());
+    List<ReadRequest> requests = new ArrayList<>();
+    for (RowId row : rows) {
+      String table = shard.schema().getTable(row.table()).toString();
+      requests.add(
+          ThreadLocalRandom.current().nextBoolean()
+              ? ReadRequest.of(table, Key.of(row.id()))
+              : ReadRequest.ofWhere(table, "id", row.id()));
+    }
+    long startUs = shard.clock().getTimeUs();
+    MultiReadResult result = client.read(change.token(), requests);
+    List<@Nullable RowImage> images = new ArrayList<>();
+    for (ReadResult part : result.results()) {
+      part.rows().forEach(row -> images.add(BenchSchema.toImage(row)));
+      if (part.rows().isEmpty()) {
+        images.add(null);
+      }
+    }
+    shard.recordRead(
+        name, result.nodeId(), change.token(), rows, images, result.token().position(), startUs);
+    shard.publishChange(result.token(), change.row());
+    shard.countCase(name + "_related_reads");
   }
 
   void recordSqlReads(JdbcClient jdbc) throws InterruptedException {

@@ -3,6 +3,8 @@ package io.tidemark.testkit.observe;
 import io.tidemark.protocol.Token;
 import io.tidemark.testkit.history.RowId;
 import io.tidemark.testkit.load.RunClock;
+import io.tidemark.testkit.workload.BenchSchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
@@ -52,6 +54,15 @@ final class ReadPlanner {
     return LongStream.of(changedRow.id(), 2, 3, lastId)
         .mapToObj(id -> new RowId(changedRow.table(), id))
         .toList();
+  }
+
+  /** Returns the order of {@code row}, and every payment and shipment that it can have. */
+  static List<RowId> listRelatedRows(RowId row) {
+    long orderId = row.id() / Math.max(1, BenchSchema.countIdsPerOrder(row.table()));
+    List<RowId> rows = new ArrayList<>(List.of(new RowId(BenchSchema.ORDERS, orderId)));
+    rows.addAll(BenchSchema.listChildren(BenchSchema.PAYMENTS, orderId));
+    rows.addAll(BenchSchema.listChildren(BenchSchema.SHIPMENTS, orderId));
+    return rows;
   }
 
   /** Returns an absent row that no earlier read has cached. */

@@ -29,6 +29,10 @@ final class ContactColumns {
       expected = Key.of(layout.generateValues(id).stream().skip(1).toArray()).toByteArray();
       encodedValues.set(index, expected);
     }
+    return hasSuffix(row, expected);
+  }
+
+  static boolean hasSuffix(Row row, byte[] expected) {
     int end = row.getOffset() + row.getLength();
     return row.getLength() >= expected.length
         && Arrays.equals(row.getArray(), end - expected.length, end, expected, 0, expected.length);
