@@ -1,12 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.protocol.row.Row;
-import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.TableSchema;
-import io.tidemark.protocol.row.Column;
-import io.tidemark.protocol.row.TableName;
-import io.tidemark.protocol.row.ColumnType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +8,14 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.ReadRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,19 +62,24 @@ class InMemoryClientTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.KEY_MISMATCH);
   }
 
-@Test
-void whereNeedsAnIndexAndReturnsRowsInKeyOrder() throws Exception {
- TableSchema items = new TableSchema(TableName.parse("shop.items"), List.of(Column.of("id", ColumnType.INT), Column.of("order_id", ColumnType.INT)), List.of(0));
- try (InMemoryClient itemClient = new InMemoryClient(1, items)) {
-  itemClient.putRow(0, "shop.items", 10, 7);
-  itemClient.putRow(0, "shop.items", 9, 7);
-  Token token = itemClient.putRow(0, "shop.items", 1, 8).token();
-  List<ReadRequest> reads = List.of(ReadRequest.ofWhere("shop.items", "ORDER_ID", "7"));
-  assertThatThrownBy(() -> itemClient.read(token, reads)).hasMessageContaining("B-tree index");
+  @Test
+  void whereNeedsAnIndexAndReturnsRowsInKeyOrder() throws Exception {
+    TableSchema items =
+        new TableSchema(
+            TableName.parse("shop.items"),
+            List.of(Column.of("id", ColumnType.INT), Column.of("order_id", ColumnType.INT)),
+            List.of(0));
+    try (InMemoryClient itemClient = new InMemoryClient(1, items)) {
+      itemClient.putRow(0, "shop.items", 10, 7);
+      itemClient.putRow(0, "shop.items", 9, 7);
+      Token token = itemClient.putRow(0, "shop.items", 1, 8).token();
+      List<ReadRequest> reads = List.of(ReadRequest.ofWhere("shop.items", "ORDER_ID", "7"));
+      assertThatThrownBy(() -> itemClient.read(token, reads)).hasMessageContaining("B-tree index");
 
-  itemClient.addIndex("shop.items", "order_id");
+      itemClient.addIndex("shop.items", "order_id");
 
-  assertThat(itemClient.read(token, reads).getRows(0)).containsExactly(Row.of(items, 9, 7), Row.of(items, 10, 7));
- }
-}
+      assertThat(itemClient.read(token, reads).getRows(0))
+          .containsExactly(Row.of(items, 9, 7), Row.of(items, 10, 7));
+    }
+  }
 }

@@ -1,8 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.RetryableException;
-import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.protocol.row.Key;
 import static io.tidemark.client.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,8 +8,11 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.wire.ReadRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,14 +73,21 @@ class NetworkClientTest {
   }
 
   @Test
-void relatedReadNamesTheCapabilityThatOldNodesLack() throws Exception {
- List<ReadRequest> reads = List.of(ReadRequest.ofWhere("shop.orders", "id", 5));
+  void relatedReadNamesTheCapabilityThatOldNodesLack() throws Exception {
+    List<ReadRequest> reads = List.of(ReadRequest.ofWhere("shop.orders", "id", 5));
 
- assertThatThrownBy(() -> client.readAsync(EVENT.token(), reads, Duration.ofSeconds(3)).get()).hasCauseInstanceOf(RetryableException.class).hasMessageContaining("lacks MULTI_READ");
- assertThat(client.read(EVENT.token(), List.of(ReadRequest.of("shop.orders", Key.of(5)))).getRows(0)).hasSize(1);
-}
+    assertThatThrownBy(() -> client.readAsync(EVENT.token(), reads, Duration.ofSeconds(3)).get())
+        .hasCauseInstanceOf(RetryableException.class)
+        .hasMessageContaining("lacks MULTI_READ");
+    assertThat(
+            client
+                .read(EVENT.token(), List.of(ReadRequest.of("shop.orders", Key.of(5))))
+                .getRows(0))
+        .hasSize(1);
+  }
 
-@Test void readsA64MegabyteRow() throws Exception {
+  @Test
+  void readsA64MegabyteRow() throws Exception {
     String status = "x".repeat(64 << 20);
     nodes.forEach(node -> node.status = status);
     assertThat(client.readRow(EVENT).getString("status").equals(status)).isTrue();

@@ -1,14 +1,16 @@
 package io.tidemark.client;
 
-import java.util.Random;
-import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.protocol.row.Key;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tidemark.protocol.wire.Message;
+
+import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.ReadRequest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
 class TableIdsTest {
   @Test
   void allIdsOfOneFrameStayBoundWhenIdsAreReused() {
@@ -18,14 +20,22 @@ class TableIdsTest {
     for (int round = 0; round < 50; round++) {
       List<ReadRequest> requests = new ArrayList<>();
       for (int count = random.nextInt(ReadRequest.MAX_READ_COUNT); count >= 0; count--) {
-        requests.add(new ReadRequest(new TableName("shop", "t" + random.nextInt(500)), List.of("c" + random.nextInt(3)), List.of(Key.of(1)), random.nextBoolean()));
+        requests.add(
+            new ReadRequest(
+                new TableName("shop", "t" + random.nextInt(500)),
+                List.of("c" + random.nextInt(3)),
+                List.of(Key.of(1)),
+                random.nextBoolean()));
       }
 
       int[] ids = tableIds.defineTables(requests);
 
       for (int index = 0; index < ids.length; index++) {
         ReadRequest request = requests.get(index);
-        assertThat(bindings[ids[index]]).isEqualTo(new Message.DefineTable(ids[index], request.table(), request.keyColumns(), request.isWhere()));
+        assertThat(bindings[ids[index]])
+            .isEqualTo(
+                new Message.DefineTable(
+                    ids[index], request.table(), request.keyColumns(), request.isWhere()));
       }
     }
   }

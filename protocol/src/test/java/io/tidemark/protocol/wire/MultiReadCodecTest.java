@@ -1,32 +1,42 @@
 package io.tidemark.protocol.wire;
 
-import io.tidemark.protocol.TidemarkException;
-import java.util.Random;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.Token;
-import java.util.Arrays;
-import org.junit.jupiter.api.Test;
-import java.util.Collections;
-import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.netty.buffer.ByteBuf;
-import io.tidemark.protocol.row.TableName;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
 class MultiReadCodecTest {
   private static final TableName TABLE = TableName.parse("shop.items");
   private static final List<Message.DefineTable> DEFINITIONS =
-      List.of(new Message.DefineTable(0, TABLE), new Message.DefineTable(1, TABLE, List.of("order_id"), true));
+      List.of(
+          new Message.DefineTable(0, TABLE),
+          new Message.DefineTable(1, TABLE, List.of("order_id"), true));
 
   @Test
   void randomRequestsRoundTripAndCorruptOnesFailCleanly() {
     Random random = new Random(1);
     for (int round = 0; round < 2000; round++) {
       int[] tableIds = random.ints(random.nextInt(1, 6), 0, 2).toArray();
-      List<ReadRequest> requests = Arrays.stream(tableIds).mapToObj(id -> id == 0
-          ? ReadRequest.of(TABLE, random.longs(random.nextInt(4)).mapToObj(Key::of).toList())
-          : ReadRequest.ofWhere("shop.items", "order_id", random.nextLong())).toList();
+      List<ReadRequest> requests =
+          Arrays.stream(tableIds)
+              .mapToObj(
+                  id ->
+                      id == 0
+                          ? ReadRequest.of(
+                              TABLE, random.longs(random.nextInt(4)).mapToObj(Key::of).toList())
+                          : ReadRequest.ofWhere("shop.items", "order_id", random.nextLong()))
+              .toList();
       var read = new MultiReadCodec.MultiRead(Token.endOf(7, 3, round), round, requests);
       ByteBuf frame = Unpooled.buffer();
       MultiReadCodec.writeRequest(frame, 9, read, tableIds);
@@ -46,7 +56,8 @@ class MultiReadCodecTest {
     ReadRequest request = ReadRequest.ofWhere("shop.items", "name", "x".repeat(60_000));
     MultiReadCodec.checkRequests(Collections.nCopies(17, request));
 
-    assertThatThrownBy(() -> MultiReadCodec.checkRequests(Collections.nCopies(18, request))).hasMessageContaining("exceeds a limit");
+    assertThatThrownBy(() -> MultiReadCodec.checkRequests(Collections.nCopies(18, request)))
+        .hasMessageContaining("exceeds a limit");
   }
 
   private static MultiReadCodec.MultiRead decodeRequest(ByteBuf frame) {

@@ -14,10 +14,12 @@ import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.server.cache.EncodedRows;
+import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.delivery.EventSink;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.Delivery;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -166,6 +168,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     }
   }
 
+  /** Like {@link #sendRows}, for the results of a MULTI_READ. */
+  void sendResults(int requestId, long historyId, List<RowSet> results) {
+    if (!isClosed) {
+      admitResult(RowSet.countBytes(results));
+      writer.writeResults(requestId, historyId, results);
+    }
+  }
+
   private void admitResult(long resultBytes) {
     long pendingBytes = output.getPendingBytes();
     if (pendingBytes > MAX_PENDING_RESULT_BYTES
@@ -285,6 +295,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
       return true;
     }
     input.consumeBytes(frameBytes);
+    if (session != null && Frames.getType(buffer, frameIndex) == FrameType.MULTI_READ) {
+      session.reads.handleMultiRead(buffer.slice(frameIndex, frameBytes));
+      return true;
+    }
     Message message = MessageCodec.readMessage(buffer.slice(frameIndex, frameBytes));
     if (session == null) {
       authenticateClient(message);

@@ -1,9 +1,5 @@
 package io.tidemark.server.binary;
 
-import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.protocol.wire.FrameType;
-import java.util.List;
-import io.tidemark.protocol.wire.MultiReadCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -11,8 +7,11 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MultiReadCodec;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.EncodedRows;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.read.GatedRequest;
@@ -20,6 +19,7 @@ import io.tidemark.server.read.ReadBatch;
 import io.tidemark.server.read.ReadDispatcher;
 import io.tidemark.server.read.ShardReader;
 import io.tidemark.server.security.Principal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the READ and MULTI_READ frames of one connection. Confined to its event loop. */
@@ -34,8 +34,17 @@ final class ConnectionReads {
     private final ShardReader reader;
     private final long currentHistoryId;
 
-    WaitingRead(int id, byte frameType, MultiReadCodec.MultiRead read, ShardReader reader, long currentHistoryId) {
-      super(ConnectionReads.this.principal, read.token().position(), read.timeoutMs(), read.requests());
+    WaitingRead(
+        int id,
+        byte frameType,
+        MultiReadCodec.MultiRead read,
+        ShardReader reader,
+        long currentHistoryId) {
+      super(
+          ConnectionReads.this.principal,
+          read.token().position(),
+          read.timeoutMs(),
+          read.requests());
       this.id = id;
       this.frameType = frameType;
       this.token = read.token();
@@ -65,7 +74,7 @@ final class ConnectionReads {
       }
     }
 
-@Override
+    @Override
     protected void onFailure(TidemarkException error) {
       failRead(id, reader, error);
     }
@@ -124,28 +133,32 @@ final class ConnectionReads {
   }
 
   /** Answers one complete MULTI_READ frame, or fails only that request. */
-void handleMultiRead(ByteBuf frame) {
- int id = Frames.getId(frame, frame.readerIndex());
- ShardReader reader = null;
- try {
-  MultiReadCodec.MultiRead read = MultiReadCodec.readRequest(frame, this::getDefinition);
-  Token token = read.token();
-  ReadDispatcher dispatcher = group.getDispatcher(token.shard());
-  reader = dispatcher.getReader();
-  long currentHistoryId = reader.checkShard(token.shard());
-  reader.admitRead(ReadRequest.countKeys(read.requests()));
-  List<RowSet> results = token.historyId() == currentHistoryId ? reader.tryRead(token.position(), read.requests()) : null;
-  if (results != null) {
-   connection.sendResults(id, currentHistoryId, results);
-  } else {
-   submitRead(new WaitingRead(id, FrameType.MULTI_READ, read, reader, currentHistoryId), dispatcher);
+  void handleMultiRead(ByteBuf frame) {
+    int id = Frames.getId(frame, frame.readerIndex());
+    ShardReader reader = null;
+    try {
+      MultiReadCodec.MultiRead read = MultiReadCodec.readRequest(frame, this::getDefinition);
+      Token token = read.token();
+      ReadDispatcher dispatcher = group.getDispatcher(token.shard());
+      reader = dispatcher.getReader();
+      long currentHistoryId = reader.checkShard(token.shard());
+      reader.admitRead(ReadRequest.countKeys(read.requests()));
+      List<RowSet> results =
+          token.historyId() == currentHistoryId
+              ? reader.tryRead(token.position(), read.requests())
+              : null;
+      if (results != null) {
+        connection.sendResults(id, currentHistoryId, results);
+      } else {
+        submitRead(
+            new WaitingRead(id, FrameType.MULTI_READ, read, reader, currentHistoryId), dispatcher);
+      }
+    } catch (TidemarkException e) {
+      failRead(id, reader, e);
+    }
   }
- } catch (TidemarkException e) {
-  failRead(id, reader, e);
- }
-}
 
-/** Consumes at least one frame, and stops early if the output is congested. */
+  /** Consumes at least one frame, and stops early if the output is congested. */
   private void answerBatch(ReadFrames frames) {
     ShardReader reader = null;
     ReadDispatcher dispatcher;
@@ -155,9 +168,11 @@ void handleMultiRead(ByteBuf frame) {
       dispatcher = group.getDispatcher(frames.getShard());
       reader = dispatcher.getReader();
       definition = getDefinition(frames.getTableId());
-if (definition.isWhere()) {
-throw TidemarkException.of(ErrorCode.INVALID_REQUEST, "table id " + definition.tableId() + " needs a MULTI_READ frame");
-}
+      if (definition.isWhere()) {
+        throw TidemarkException.of(
+            ErrorCode.INVALID_REQUEST,
+            "table id " + definition.tableId() + " needs a MULTI_READ frame");
+      }
       currentHistoryId = reader.checkShard(frames.getShard());
     } catch (TidemarkException e) {
       do {
@@ -183,30 +198,34 @@ throw TidemarkException.of(ErrorCode.INVALID_REQUEST, "table id " + definition.t
     try {
       int keyCount = frames.getKeyCount();
       reader.admitRead(keyCount);
-      EncodedRows rows = frames.getHistoryId() == currentHistoryId ? batch.tryRead(frames.getPosition(), frames.getFirstKeyIndex(), keyCount) : null;
-if (rows != null) {
- connection.sendRows(frames.getId(), rows);
-} else {
- MultiReadCodec.MultiRead read = frames.copyRead(definition);
- submitRead(new WaitingRead(frames.getId(), FrameType.READ, read, reader, currentHistoryId), dispatcher);
-}
-} catch (TidemarkException e) {
+      EncodedRows rows =
+          frames.getHistoryId() == currentHistoryId
+              ? batch.tryRead(frames.getPosition(), frames.getFirstKeyIndex(), keyCount)
+              : null;
+      if (rows != null) {
+        connection.sendRows(frames.getId(), rows);
+      } else {
+        MultiReadCodec.MultiRead read = frames.copyRead(definition);
+        submitRead(
+            new WaitingRead(frames.getId(), FrameType.READ, read, reader, currentHistoryId),
+            dispatcher);
+      }
+    } catch (TidemarkException e) {
       failRead(frames.getId(), reader, e);
     }
   }
 
   /** Submits a read once its token proves valid. */
-private void submitRead(WaitingRead read, ReadDispatcher dispatcher) {
-Token token = read.token;
-if (dispatcher.getReader().verifyToken(token.historyId(), token.position())) {
- dispatcher.submitRequest(read);
- return;
-}
-group
+  private void submitRead(WaitingRead read, ReadDispatcher dispatcher) {
+    Token token = read.token;
+    if (dispatcher.getReader().verifyToken(token.historyId(), token.position())) {
+      dispatcher.submitRequest(read);
+      return;
+    }
+    group
         .getShard(token.shard())
         .waits()
-        .awaitToken(
-            principal, new Message.WaitForToken(read.id, token, read.waitTimeoutMs))
+        .awaitToken(principal, new Message.WaitForToken(read.id, token, read.waitTimeoutMs))
         .whenComplete(
             (unused, failure) ->
                 group.executeTask(

@@ -1,7 +1,5 @@
 package io.tidemark.server.binary;
 
-import io.tidemark.server.cache.RowSet;
-import io.tidemark.protocol.wire.MultiReadCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -14,8 +12,10 @@ import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
 import io.tidemark.server.cache.EncodedRows;
+import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.stream.Delivery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ final class FrameWriter {
 
   void writeRows(int requestId, EncodedRows rows) {
     long payloadBytes = measureRows(rows);
-writeSchemaOnce(rows.schema());
+    writeSchemaOnce(rows.schema());
     long fingerprint = rows.schema().getFingerprint();
     ReadResultCodec.writeHeader(
         output.getBuffer(),
@@ -50,23 +50,28 @@ writeSchemaOnce(rows.schema());
         rows.isCacheable(),
         payloadBytes);
     appendRows(rows);
-}
+  }
 
-/** Writes one MULTI_READ_RESULT frame. */
-void writeResults(int requestId, long historyId, List<RowSet> results) {
- long payloadBytes = 0;
- for (RowSet rows : results) {
-  writeSchemaOnce(rows.schema());
-  payloadBytes += MultiReadCodec.ROWS_HEADER_BYTES + measureRows(rows);
- }
- MultiReadCodec.writeResultHeader(output.getBuffer(), requestId, historyId, results.get(0).position(), payloadBytes);
- for (RowSet rows : results) {
-  MultiReadCodec.writeRowsHeader(output.getBuffer(), rows.schema().getFingerprint(), rows.isCacheable(), rows.getRowCount());
-  appendRows(rows);
- }
-}
+  /** Writes one MULTI_READ_RESULT frame. */
+  void writeResults(int requestId, long historyId, List<RowSet> results) {
+    long payloadBytes = 0;
+    for (RowSet rows : results) {
+      writeSchemaOnce(rows.schema());
+      payloadBytes += MultiReadCodec.ROWS_HEADER_BYTES + measureRows(rows);
+    }
+    MultiReadCodec.writeResultHeader(
+        output.getBuffer(), requestId, historyId, results.get(0).position(), payloadBytes);
+    for (RowSet rows : results) {
+      MultiReadCodec.writeRowsHeader(
+          output.getBuffer(),
+          rows.schema().getFingerprint(),
+          rows.isCacheable(),
+          rows.getRowCount());
+      appendRows(rows);
+    }
+  }
 
-/** Writes one EVENTS frame and returns its length. */
+  /** Writes one EVENTS frame and returns its length. */
   int writeEvents(int subscriptionId, Delivery delivery, Capabilities client) {
     List<TableSchema> schemas = delivery.getSchemas();
     for (int index = 0; index < schemas.size(); index++) {
@@ -90,16 +95,16 @@ void writeResults(int requestId, long historyId, List<RowSet> results) {
   }
 
   private static long measureRows(EncodedRows rows) {
- return rows.countBytes() + (long) rows.getRowCount() * ReadResultCodec.ROW_HEADER_BYTES;
-}
+    return rows.countBytes() + (long) rows.getRowCount() * ReadResultCodec.ROW_HEADER_BYTES;
+  }
 
-private void appendRows(EncodedRows rows) {
- for (int index = 0; index < rows.getRowCount(); index++) {
-  appendRow(rows.getArray(index), rows.getOffset(index), rows.getLength(index));
- }
-}
+  private void appendRows(EncodedRows rows) {
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      appendRow(rows.getArray(index), rows.getOffset(index), rows.getLength(index));
+    }
+  }
 
-/** Appends a row, or the marker of an absent row if {@code array} is null. */
+  /** Appends a row, or the marker of an absent row if {@code array} is null. */
   private void appendRow(byte @Nullable [] array, int offset, int length) {
     if (array == null) {
       ReadResultCodec.writeRow(output.getBuffer(), null);

@@ -1,11 +1,11 @@
 package io.tidemark.server.binary;
 
-import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.protocol.wire.Message;
-import io.tidemark.protocol.Token;
-import io.tidemark.protocol.wire.MultiReadCodec;
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MultiReadCodec;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.server.cache.CacheLookup;
 import java.util.List;
@@ -101,10 +101,13 @@ final class ReadFrames {
   }
 
   /** Returns the current frame in a form that outlives the batch. */
-MultiReadCodec.MultiRead copyRead(Message.DefineTable definition) {
-List<String> keyColumns = definition.keyColumns();
+  MultiReadCodec.MultiRead copyRead(Message.DefineTable definition) {
+    List<String> keyColumns = definition.keyColumns();
     List<Key> keys = ReadRequestCodec.copyKeys(bytes, frameIndex);
     keys.replaceAll(key -> key.withColumnNames(keyColumns));
-    return new MultiReadCodec.MultiRead(Token.endOf(getHistoryId(), getShard(), getPosition()), getTimeoutMs(), List.of(new ReadRequest(definition.table(), keyColumns, keys, false)));
+    return new MultiReadCodec.MultiRead(
+        Token.endOf(getHistoryId(), getShard(), getPosition()),
+        getTimeoutMs(),
+        List.of(new ReadRequest(definition.table(), keyColumns, keys, false)));
   }
 }

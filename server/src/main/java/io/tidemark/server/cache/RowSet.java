@@ -1,9 +1,9 @@
 package io.tidemark.server.cache;
 
-import java.util.List;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableSchema;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +38,12 @@ public record RowSet(
     return row == null ? 0 : row.getLength();
   }
 
-/** Returns the total encoded size of {@code results}. */
-public static long countBytes(List<RowSet> results) {
-long byteCount = 0;
-for (RowSet rows : results) {
-byteCount += rows.countBytes();
-}
-return byteCount;
-}
+  /** Returns the total encoded size of {@code results}. */
+  public static long countBytes(List<RowSet> results) {
+    long byteCount = 0;
+    for (RowSet rows : results) {
+      byteCount += rows.countBytes();
+    }
+    return byteCount;
+  }
 }

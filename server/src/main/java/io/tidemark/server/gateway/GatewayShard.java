@@ -11,9 +11,9 @@ import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.binary.ServedShard;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.delivery.RelaySubscription;
@@ -149,21 +149,26 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   }
 
   @Override
-  public CompletableFuture<RowSet> loadRows(
-      TableName table, List<Key> keys, long minPosition, long schemaEpoch) {
+  public CompletableFuture<List<RowSet>> loadRows(
+      List<ReadRequest> requests, long minPosition, long schemaEpoch) {
     Duration timeout = reader.getSettings().queryTimeout();
     Token token = reader.createToken(minPosition);
     return upstream
         .readClient()
-        .readAsync(token, table, keys, timeout)
-        .thenApply(result -> checkHistory(result, token))
+        .readAsync(token, requests, timeout)
         .thenApply(
-            result ->
-                new RowSet(
-                    result.schema(),
-                    inferCachePolicy(result),
-                    result.rows().toArray(new Row[0]),
-                    result.token().position()));
+            response ->
+                response.results().stream()
+                    .map(result -> toRowSet(checkHistory(result, token)))
+                    .toList());
+  }
+
+  private static RowSet toRowSet(ReadResult result) {
+    return new RowSet(
+        result.schema(),
+        inferCachePolicy(result),
+        result.rows().toArray(new Row[0]),
+        result.token().position());
   }
 
   private static ReadResult checkHistory(ReadResult result, Token requestToken) {

@@ -1,32 +1,20 @@
 package io.tidemark.server.http;
 
-import io.tidemark.protocol.MultiReadResult;
-import java.util.stream.Stream;
-import io.tidemark.protocol.json.ReadRequestJson;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.client.VisiblePosition;
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.protocol.ReadResult;
-import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Int64Format;
-import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.json.ReadResultJson;
-import io.tidemark.protocol.json.RowJson;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.KeyMismatchException;
-import io.tidemark.protocol.row.TableName;
-import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.protocol.wire.ReadRequestJson;
 import io.tidemark.server.read.ReadService;
 import io.tidemark.server.watermark.QuarantinedException;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Handles {@code POST /v1/read} and {@code POST /v1/wait}. Thread-safe. */
 record ReadEndpoints(ReadService reads, ShardDirectory shards) {
@@ -40,14 +28,16 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
   CompletableFuture<ApiResponse> handleRead(ApiRequest request) {
     request.checkParameterNames(List.of("int64"));
     Int64Format int64Format = request.getInt64Format();
-    JsonBody body = request.parseBody(List.of("token", "table", "keys", "where", "reads", "timeout_ms"));
+    JsonBody body =
+        request.parseBody(List.of("token", "table", "keys", "where", "reads", "timeout_ms"));
     Token token = parseToken(body.getString("token"));
     boolean hasReads = body.hasField("reads");
-if (hasReads && Stream.of("table", "keys", "where").anyMatch(body::hasField)) {
- throw ApiRequest.createInvalidError("with 'reads', the fields 'table', 'keys' and 'where' belong in its elements");
-}
-ReadRequestJson selections = ReadRequestJson.parseBody(request.getBody(), hasReads);
-Duration timeout = parseTimeout(body);
+    if (hasReads && Stream.of("table", "keys", "where").anyMatch(body::hasField)) {
+      throw ApiRequest.createInvalidError(
+          "with 'reads', the fields 'table', 'keys' and 'where' belong in its elements");
+    }
+    ReadRequestJson selections = ReadRequestJson.parseBody(request.getBody(), hasReads);
+    Duration timeout = parseTimeout(body);
     shards.checkServing();
     long startTimeNs = System.nanoTime();
     // JSON keys name their columns, so a read of zero keys first fetches the schema.
@@ -88,13 +78,12 @@ Duration timeout = parseTimeout(body);
                 }));
   }
 
-  private CompletableFuture<MultiReadResult> readRows(ApiRequest request, Token token, List<ReadRequest> requests, Duration timeout) {
+  private CompletableFuture<MultiReadResult> readRows(
+      ApiRequest request, Token token, List<ReadRequest> requests, Duration timeout) {
     return routeRequest(
         token.shard(),
-        () ->
-            reads.read(request.getPrincipal(), token, requests, Math.max(0, timeout.toMillis())),
-        () ->
-            shards.getClient(request).readAsync(token, requests, getForwardingTimeout(timeout)));
+        () -> reads.read(request.getPrincipal(), token, requests, Math.max(0, timeout.toMillis())),
+        () -> shards.getClient(request).readAsync(token, requests, getForwardingTimeout(timeout)));
   }
 
   /**
@@ -164,12 +153,19 @@ Duration timeout = parseTimeout(body);
     return timeout.compareTo(MIN_FORWARDING_TIMEOUT) < 0 ? MIN_FORWARDING_TIMEOUT : timeout;
   }
 
-  private static ApiResponse formatRows(MultiReadResult response, boolean hasReads, Int64Format int64Format) {
-ApiResponse.JsonWriter writer = hasReads
-  ? generator -> ReadResultJson.writeResult(generator, response, int64Format)
-  : generator -> ReadResultJson.writeResult(generator, response.results().get(0), int64Format);
-long rowBytes = response.results().stream().flatMap(result -> result.rows().stream()).mapToLong(row -> row == null ? 0 : row.getLength()).sum();
-return rowBytes < LARGE_RESULT_BYTES
+  private static ApiResponse formatRows(
+      MultiReadResult response, boolean hasReads, Int64Format int64Format) {
+    ApiResponse.JsonWriter writer =
+        hasReads
+            ? generator -> ReadResultJson.writeResult(generator, response, int64Format)
+            : generator ->
+                ReadResultJson.writeResult(generator, response.results().get(0), int64Format);
+    long rowBytes =
+        response.results().stream()
+            .flatMap(result -> result.rows().stream())
+            .mapToLong(row -> row == null ? 0 : row.getLength())
+            .sum();
+    return rowBytes < LARGE_RESULT_BYTES
         ? ApiResponse.writeJson(writer)
         : new ApiResponse.LargeJson(writer);
   }

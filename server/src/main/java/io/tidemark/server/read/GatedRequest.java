@@ -1,9 +1,8 @@
 package io.tidemark.server.read;
 
-import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.security.Principal;
 import java.util.List;
@@ -62,24 +61,24 @@ public abstract class GatedRequest implements ReadGate.Waiter {
 
     final List<ReadRequest> requests;
 
-protected Read(Principal principal, long position, long timeoutMs, List<ReadRequest> requests) {
- super(principal, position, timeoutMs);
- this.requests = requests;
-}
+    protected Read(Principal principal, long position, long timeoutMs, List<ReadRequest> requests) {
+      super(principal, position, timeoutMs);
+      this.requests = requests;
+    }
 
-/** Receives one result per request, all from one state and with one position. */
-protected abstract void onRows(List<RowSet> results);
+    /** Receives one result per request, all from one state and with one position. */
+    protected abstract void onRows(List<RowSet> results);
 
-@Override
+    @Override
     final long estimateBytes() {
       long byteCount = super.estimateBytes();
       for (ReadRequest request : requests) {
- byteCount += KEY_OVERHEAD_BYTES;
- for (Key key : request.keys()) {
-  byteCount += KEY_OVERHEAD_BYTES + key.getLength();
- }
-}
-return byteCount;
+        byteCount += KEY_OVERHEAD_BYTES;
+        for (Key key : request.keys()) {
+          byteCount += KEY_OVERHEAD_BYTES + key.getLength();
+        }
+      }
+      return byteCount;
     }
   }
 }

@@ -5,13 +5,13 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.task.GuardedScheduler;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.FairLimit;
@@ -21,6 +21,7 @@ import io.tidemark.server.log.LogPrefix;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -82,13 +83,13 @@ public final class LocalReadService implements ReadService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<ReadResult> read(
-      Principal principal, Token token, TableName table, List<Key> keys, long timeoutMs) {
-    CompletableFuture<ReadResult> result = new CompletableFuture<>();
+  public CompletableFuture<MultiReadResult> read(
+      Principal principal, Token token, List<ReadRequest> requests, long timeoutMs) {
+    CompletableFuture<MultiReadResult> result = new CompletableFuture<>();
     GatedRequest.Read request =
-        new GatedRequest.Read(principal, token.position(), timeoutMs, table, List.copyOf(keys)) {
+        new GatedRequest.Read(principal, token.position(), timeoutMs, requests) {
           @Override
-          protected void onRows(RowSet rows) {
+          protected void onRows(List<RowSet> rows) {
             runOrFail(result, () -> result.complete(createResult(token, rows)));
           }
 
@@ -100,10 +101,10 @@ public final class LocalReadService implements ReadService, AutoCloseable {
     runOrFail(
         result,
         () -> {
-          ShardReader.checkPermission(principal, table);
+          requests.forEach(read -> ShardReader.checkPermission(principal, read.table()));
           checkToken(token);
-          reader.admitRead(keys.size());
-          RowSet rows = reader.tryRead(token.position(), table, keys);
+          reader.admitRead(ReadRequest.countKeys(requests));
+          List<RowSet> rows = reader.tryRead(token.position(), requests);
           if (rows != null) {
             request.onRows(rows);
           } else {
@@ -230,13 +231,19 @@ public final class LocalReadService implements ReadService, AutoCloseable {
     }
   }
 
-  private ReadResult createResult(Token requestToken, RowSet rows) {
-    return new ReadResult(
-        Collections.unmodifiableList(Arrays.asList(rows.rows())),
-        rows.schema(),
-        createResultToken(requestToken, rows.position()),
-        copy.nodeId(),
-        rows.isCacheable());
+  private MultiReadResult createResult(Token requestToken, List<RowSet> rowSets) {
+    Token token = createResultToken(requestToken, rowSets.get(0).position());
+    List<ReadResult> results = new ArrayList<>(rowSets.size());
+    for (RowSet rows : rowSets) {
+      results.add(
+          new ReadResult(
+              Collections.unmodifiableList(Arrays.asList(rows.rows())),
+              rows.schema(),
+              token,
+              copy.nodeId(),
+              rows.isCacheable()));
+    }
+    return new MultiReadResult(results, token, copy.nodeId());
   }
 
   private void checkToken(Token token) {

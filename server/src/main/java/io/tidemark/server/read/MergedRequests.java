@@ -1,15 +1,17 @@
 package io.tidemark.server.read;
 
-import java.util.Map;
-import io.tidemark.protocol.wire.ReadRequest;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.server.cache.RowSet;
 import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.server.cache.RowSet;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The requests of several reads as one load: one request for all keys of a {@link QueryShape}, and
  * each distinct {@code where} once. Immutable after construction.
@@ -27,12 +29,22 @@ final class MergedRequests {
         whereIndexes.putIfAbsent(request, whereIndexes.size());
       } else {
         Map<Key, Integer> rowIndexes =
-            keyGroups.computeIfAbsent(QueryShape.of(request), shape -> new KeyGroup(keyGroups.size(), new LinkedHashMap<>())).rowIndexes();
+            keyGroups
+                .computeIfAbsent(
+                    QueryShape.of(request),
+                    shape -> new KeyGroup(keyGroups.size(), new LinkedHashMap<>()))
+                .rowIndexes();
         request.keys().forEach(key -> rowIndexes.putIfAbsent(key, rowIndexes.size()));
       }
     }
-    keyGroups.forEach((shape, group) ->
-        requests.add(new ReadRequest(shape.table(), shape.keyColumns(), List.copyOf(group.rowIndexes().keySet()), false)));
+    keyGroups.forEach(
+        (shape, group) ->
+            requests.add(
+                new ReadRequest(
+                    shape.table(),
+                    shape.keyColumns(),
+                    List.copyOf(group.rowIndexes().keySet()),
+                    false)));
     requests.addAll(whereIndexes.keySet());
   }
 

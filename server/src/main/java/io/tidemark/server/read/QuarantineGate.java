@@ -1,12 +1,12 @@
 package io.tidemark.server.read;
 
-import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.ValueKind;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.watermark.QuarantineMark;
 import io.tidemark.server.watermark.QuarantineSet;
@@ -38,28 +38,28 @@ final class QuarantineGate {
   }
 
   /** Throws if a query is futile, and returns the argument for {@link #checkResults}. */
-long checkQuery(List<ReadRequest> requests) {
- long releaseCount = quarantine.getReleaseCount();
- for (ReadRequest request : requests) {
-  Set<Key> quarantinedKeys = findQuarantinedKeys(request);
-  if (quarantinedKeys != null && request.keys().stream().anyMatch(quarantinedKeys::contains)) {
-   throw createRowError(request.table());
+  long checkQuery(List<ReadRequest> requests) {
+    long releaseCount = quarantine.getReleaseCount();
+    for (ReadRequest request : requests) {
+      Set<Key> quarantinedKeys = findQuarantinedKeys(request);
+      if (quarantinedKeys != null && request.keys().stream().anyMatch(quarantinedKeys::contains)) {
+        throw createRowError(request.table());
+      }
+    }
+    return releaseCount;
   }
- }
- return releaseCount;
-}
 
-/** Throws if any row of {@code results} may have been quarantined since {@link #checkQuery}. */
-void checkResults(List<ReadRequest> requests, List<RowSet> results, long releaseCount) {
- for (int index = 0; index < requests.size(); index++) {
-  checkResult(requests.get(index), results.get(index), releaseCount);
- }
-}
+  /** Throws if any row of {@code results} may have been quarantined since {@link #checkQuery}. */
+  void checkResults(List<ReadRequest> requests, List<RowSet> results, long releaseCount) {
+    for (int index = 0; index < requests.size(); index++) {
+      checkResult(requests.get(index), results.get(index), releaseCount);
+    }
+  }
 
-private void checkResult(ReadRequest request, RowSet rows, long releaseCount) {
- TableName table = request.table();
- List<Key> keys = request.keys();
-Set<Key> quarantinedKeys = findQuarantinedKeys(request);
+  private void checkResult(ReadRequest request, RowSet rows, long releaseCount) {
+    TableName table = request.table();
+    List<Key> keys = request.keys();
+    Set<Key> quarantinedKeys = findQuarantinedKeys(request);
     for (int index = 0; quarantinedKeys != null && index < keys.size(); index++) {
       Row row = rows.rows()[index];
       // Under a collation, an absent key can equal a quarantined one that has other bytes.
@@ -78,9 +78,12 @@ Set<Key> quarantinedKeys = findQuarantinedKeys(request);
     }
   }
 
-  /** Returns null if the table is not quarantined. Throws if all of its rows are, or if one is that could match a {@code where}. */
-private @Nullable Set<Key> findQuarantinedKeys(ReadRequest request) {
-TableName table = request.table();
+  /**
+   * Returns null if the table is not quarantined. Throws if all of its rows are, or if one is that
+   * could match a {@code where}.
+   */
+  private @Nullable Set<Key> findQuarantinedKeys(ReadRequest request) {
+    TableName table = request.table();
     QuarantineMark mark = quarantine.findMark(table);
     if (mark == null || isPrimary()) {
       return null;

@@ -1,10 +1,7 @@
 package io.tidemark.server.read;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.security.Principal;
@@ -15,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +31,16 @@ final class QueryQueue {
   private static final int MAX_QUEUE_LENGTH_PER_CONNECTION = 3 * MAX_BATCH_KEYS;
 
   private record QueueId(Principal principal, Set<QueryShape> shapes) {
- static QueueId of(Principal principal, List<ReadRequest> requests) {
-  return new QueueId(principal, requests.stream().map(QueryShape::of).collect(Collectors.toSet()));
- }
-}
+    static QueueId of(Principal principal, List<ReadRequest> requests) {
+      return new QueueId(
+          principal, requests.stream().map(QueryShape::of).collect(Collectors.toSet()));
+    }
+  }
 
-/** The requests of one read, and the callbacks that wait for their results. */
+  /** The requests of one read, and the callbacks that wait for their results. */
   static final class Query {
     final List<ReadRequest> requests;
-private final QueueId queueId;
+    private final QueueId queueId;
     final Queue<QueryScheduler.Callback> callbacks = new ArrayDeque<>(1);
 
     /** The highest token position of the callbacks. */
@@ -55,10 +55,10 @@ private final QueueId queueId;
     boolean isIsolated;
 
     private Query(List<ReadRequest> requests, QueueId queueId) {
-this.requests = requests;
-this.queueId = queueId;
-}
-}
+      this.requests = requests;
+      this.queueId = queueId;
+    }
+  }
 
   private final Map<List<ReadRequest>, Query> joinableQueries = new HashMap<>();
   private final Map<QueueId, Queue<Query>> queues = new LinkedHashMap<>();
@@ -75,7 +75,7 @@ this.queueId = queueId;
     // A running query may have taken its snapshot before minPosition became visible.
     if (query == null || (query.isRunning && query.startPosition < minPosition)) {
       QueueId queueId = QueueId.of(principal, requests);
-Queue<Query> queue = queues.get(queueId);
+      Queue<Query> queue = queues.get(queueId);
       if ((queue != null && queue.size() / concurrency >= MAX_QUEUE_LENGTH_PER_CONNECTION)
           || !keyLimit.tryAcquire(principal, getWeight(requests))) {
         return null;
@@ -154,10 +154,10 @@ Queue<Query> queue = queues.get(queueId);
   }
 
   private static int getWeight(List<ReadRequest> requests) {
-int weight = 0;
-for (ReadRequest request : requests) {
-weight += Math.max(1, request.keys().size());
-}
-return weight;
+    int weight = 0;
+    for (ReadRequest request : requests) {
+      weight += Math.max(1, request.keys().size());
+    }
+    return weight;
   }
 }

@@ -1,13 +1,7 @@
 package io.tidemark.server.read;
 
-import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.Row;
-import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.CacheFill;
@@ -16,9 +10,8 @@ import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.read.QueryQueue.Query;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermark;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -84,8 +77,7 @@ public final class QueryScheduler {
     Query query;
     boolean canStartBatch;
     synchronized (this) {
-      query =
-          queue.findOrAddQuery(principal, requests, minPosition, concurrency);
+      query = queue.findOrAddQuery(principal, requests, minPosition, concurrency);
       if (query == null) {
         throw TidemarkException.of(
             ErrorCode.OVERLOADED,
@@ -148,10 +140,11 @@ public final class QueryScheduler {
   }
 
   private void startBatch(List<Query> batch) {
-    MergedRequests merged = new MergedRequests(batch.stream().flatMap(query -> query.requests.stream()).toList());
-List<CacheFill> fills = merged.getRequests().stream().map(this::beginFill).toList();
-loadRows(merged.getRequests(), fills.get(0))
-.whenComplete(
+    MergedRequests merged =
+        new MergedRequests(batch.stream().flatMap(query -> query.requests.stream()).toList());
+    List<CacheFill> fills = merged.getRequests().stream().map(this::beginFill).toList();
+    loadRows(merged.getRequests(), fills.get(0))
+        .whenComplete(
             (rows, failure) -> {
               try {
                 completeBatch(batch, merged, fills, rows, failure);
@@ -164,35 +157,42 @@ loadRows(merged.getRequests(), fills.get(0))
   }
 
   private CacheFill beginFill(ReadRequest request) {
- return cache.beginFill(request.table(), request.isWhere() ? List.of() : request.keys());
-}
-
-/** The load has started from the position of the first fill, which is the lowest. */
-private void completeFills(List<ReadRequest> requests, List<CacheFill> fills, List<RowSet> rows) {
- long lowerBound = fills.get(0).startPosition;
- for (int index = 0; index < fills.size(); index++) {
-  ReadRequest request = requests.get(index);
-  if (request.isWhere()) {
-   cache.completeWhereFill(fills.get(index), request.keys().get(0), rows.get(index), lowerBound);
-  } else {
-   cache.completeFill(fills.get(index), rows.get(index), lowerBound);
+    return cache.beginFill(request.table(), request.isWhere() ? List.of() : request.keys());
   }
- }
-}
 
-private void completeBatch(List<Query> batch, MergedRequests merged, List<CacheFill> fills, List<RowSet> rows, @Nullable Throwable failure) {
-boolean isSameServer = cache.abandonFill(fills.get(0));
-if (!isSameServer || !isCoveredBy(batch, fills.get(0))) {
-failBatch(batch, createRestartError());
+  /** The load has started from the position of the first fill, which is the lowest. */
+  private void completeFills(List<ReadRequest> requests, List<CacheFill> fills, List<RowSet> rows) {
+    long lowerBound = fills.get(0).startPosition;
+    for (int index = 0; index < fills.size(); index++) {
+      ReadRequest request = requests.get(index);
+      if (request.isWhere()) {
+        cache.completeWhereFill(
+            fills.get(index), request.keys().get(0), rows.get(index), lowerBound);
+      } else {
+        cache.completeFill(fills.get(index), rows.get(index), lowerBound);
+      }
+    }
+  }
+
+  private void completeBatch(
+      List<Query> batch,
+      MergedRequests merged,
+      List<CacheFill> fills,
+      List<RowSet> rows,
+      @Nullable Throwable failure) {
+    boolean isSameServer = cache.abandonFill(fills.get(0));
+    if (!isSameServer || !isCoveredBy(batch, fills.get(0))) {
+      failBatch(batch, createRestartError());
     } else if (failure != null) {
       failBatch(batch, convertFailure(failure));
     } else {
       completeFills(merged.getRequests(), fills, rows);
-List<List<RowSet>> results = new ArrayList<>(batch.size());
-for (Query query : batch) {
- results.add(query.requests.stream().map(request -> merged.selectRows(rows, request)).toList());
-}
-removeQueries(batch);
+      List<List<RowSet>> results = new ArrayList<>(batch.size());
+      for (Query query : batch) {
+        results.add(
+            query.requests.stream().map(request -> merged.selectRows(rows, request)).toList());
+      }
+      removeQueries(batch);
       for (int index = 0; index < batch.size(); index++) {
         runCallbacks(batch.get(index), results.get(index), null);
       }
@@ -254,8 +254,7 @@ removeQueries(batch);
     batch.forEach(queue::removeQuery);
   }
 
-  
-private static TidemarkException convertFailure(Throwable failure) {
+  private static TidemarkException convertFailure(Throwable failure) {
     Throwable cause = TidemarkException.unwrapFailure(failure);
     return cause instanceof TidemarkException error
         ? error

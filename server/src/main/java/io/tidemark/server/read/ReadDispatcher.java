@@ -1,17 +1,15 @@
 package io.tidemark.server.read;
 
-import io.tidemark.protocol.wire.ReadRequest;
-import java.util.ArrayList;
-import io.tidemark.testkit.history.HistoryRecord.Read;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -185,7 +183,7 @@ public final class ReadDispatcher implements AutoCloseable {
   }
 
   private void serveRead(GatedRequest.Read read, long visiblePosition) {
-List<RowSet> rows;
+    List<RowSet> rows;
     try {
       reader.checkServing();
       rows = reader.tryRead(read.getPosition(), read.requests);
@@ -205,13 +203,15 @@ List<RowSet> rows;
    * Returns the rows if the normalized keys are cached; otherwise queries MySQL or waits for it.
    */
   private @Nullable List<RowSet> resolveMiss(GatedRequest.Read read, long visiblePosition) {
-List<ReadRequest> requests = new ArrayList<>(read.requests.size());
-for (ReadRequest request : read.requests) {
- RowSet definition = reader.cache.findRows(request.table(), List.of(), read.getPosition());
- requests.add(definition == null ? request : KeyLists.normalizeRequest(definition.schema(), request));
-}
-List<RowSet> rows = requests.equals(read.requests) ? null : reader.tryRead(read.getPosition(), requests);
-if (rows == null && read.getPosition() > visiblePosition) {
+    List<ReadRequest> requests = new ArrayList<>(read.requests.size());
+    for (ReadRequest request : read.requests) {
+      RowSet definition = reader.cache.findRows(request.table(), List.of(), read.getPosition());
+      requests.add(
+          definition == null ? request : KeyLists.normalizeRequest(definition.schema(), request));
+    }
+    List<RowSet> rows =
+        requests.equals(read.requests) ? null : reader.tryRead(read.getPosition(), requests);
+    if (rows == null && read.getPosition() > visiblePosition) {
       awaitVisible(read);
     } else if (rows == null) {
       Miss miss = new Miss(read, reader.quarantineGate.checkQuery(requests));
@@ -226,7 +226,7 @@ if (rows == null && read.getPosition() > visiblePosition) {
   }
 
   private void answerMiss(Miss miss, GatedRequest.Read read) {
-List<RowSet> rows = miss.rows;
+    List<RowSet> rows = miss.rows;
     if (rows == null) {
       failRequest(read, requireNonNull(miss.error));
       return;

@@ -1,12 +1,9 @@
 package io.tidemark.server.read;
 
-import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.security.Principal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +19,8 @@ public interface ReadService {
    * Reads {@code requests} from one committed state at or after {@code token}. A read of zero keys
    * returns only the table's schema.
    */
-  CompletableFuture<MultiReadResult> read(Principal principal, Token token, List<ReadRequest> requests, long timeoutMs);
+  CompletableFuture<MultiReadResult> read(
+      Principal principal, Token token, List<ReadRequest> requests, long timeoutMs);
 
   /** Completes once the local MySQL shows {@code token}, with a token of its visible position. */
   CompletableFuture<Token> awaitToken(Principal principal, Token token, long timeoutMs);

@@ -1,8 +1,8 @@
 package io.tidemark.server.read;
 
-import java.util.List;
 import io.tidemark.server.cache.RowSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 
 /**
  * Bounds the memory of query results that wait for a dispatcher's thread. A result that several

@@ -1,17 +1,16 @@
 package io.tidemark.server.read;
 
-import io.tidemark.mysql.query.ResultLimit;
-import io.tidemark.protocol.wire.ReadRequest;
-import java.util.ArrayList;
-import io.tidemark.protocol.row.Row;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.query.ResultLimit;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.CacheLookup;
 import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
@@ -19,6 +18,7 @@ import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.RateLimiter;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermarks;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
@@ -154,44 +154,47 @@ public final class ShardReader {
   }
 
   /** Like {@link #tryRead(long, TableName, List)}, for one result per request from one state. */
-public @Nullable List<RowSet> tryRead(long position, List<ReadRequest> requests) {
- List<RowSet> results = cache.readAtomically(() -> findLeadingHits(position, requests));
- if (results.size() < requests.size()) {
-  return null;
- }
- checkSize(requests, results);
- metrics.recordHits(Math.min(1, ReadRequest.countKeys(requests)));
- return results;
-}
-
-/** Returns the cached results of the requests before the first miss. */
-private List<RowSet> findLeadingHits(long position, List<ReadRequest> requests) {
- List<RowSet> results = new ArrayList<>(requests.size());
- for (ReadRequest request : requests) {
-  RowSet rows = request.isWhere() ? cache.findWhere(request.table(), request.keys().get(0), position) : cache.findRows(request.table(), request.keys(), position);
-  if (rows == null) {
-   break;
+  public @Nullable List<RowSet> tryRead(long position, List<ReadRequest> requests) {
+    List<RowSet> results = cache.readAtomically(() -> findLeadingHits(position, requests));
+    if (results.size() < requests.size()) {
+      return null;
+    }
+    checkSize(requests, results);
+    metrics.recordHits(Math.min(1, ReadRequest.countKeys(requests)));
+    return results;
   }
-  results.add(rows);
- }
- return results;
-}
 
-/** Throws {@code REQUEST_TOO_LARGE} if the results of one read together exceed a limit. */
-void checkSize(List<ReadRequest> requests, List<RowSet> results) {
- ResultLimit limit = new ResultLimit(settings.maxResultBytes());
- for (int index = 0; index < results.size(); index++) {
-  for (Row row : results.get(index).rows()) {
-   if (row != null && requests.get(index).isWhere()) {
-    limit.addMatch(row);
-   } else if (row != null) {
-    limit.addRow(row);
-   }
+  /** Returns the cached results of the requests before the first miss. */
+  private List<RowSet> findLeadingHits(long position, List<ReadRequest> requests) {
+    List<RowSet> results = new ArrayList<>(requests.size());
+    for (ReadRequest request : requests) {
+      RowSet rows =
+          request.isWhere()
+              ? cache.findWhere(request.table(), request.keys().get(0), position)
+              : cache.findRows(request.table(), request.keys(), position);
+      if (rows == null) {
+        break;
+      }
+      results.add(rows);
+    }
+    return results;
   }
- }
-}
 
-/** Returns the policy under which {@code table} is cached now; NONE if it is not. */
+  /** Throws {@code REQUEST_TOO_LARGE} if the results of one read together exceed a limit. */
+  void checkSize(List<ReadRequest> requests, List<RowSet> results) {
+    ResultLimit limit = new ResultLimit(settings.maxResultBytes());
+    for (int index = 0; index < results.size(); index++) {
+      for (Row row : results.get(index).rows()) {
+        if (row != null && requests.get(index).isWhere()) {
+          limit.addMatch(row);
+        } else if (row != null) {
+          limit.addRow(row);
+        }
+      }
+    }
+  }
+
+  /** Returns the policy under which {@code table} is cached now; NONE if it is not. */
   public CachePolicy findCachePolicy(TableName table) {
     RowSet definition = cache.findRows(table, List.of(), 0);
     return definition == null ? CachePolicy.NONE : definition.cachePolicy();

@@ -1,24 +1,26 @@
 package io.tidemark.server.read;
 
-import io.tidemark.protocol.row.Key;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.mysql.query.ReadTransaction;
+import io.tidemark.mysql.query.ResultLimit;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.server.cache.RowSet;
-import io.tidemark.protocol.row.Row;
-import java.util.Map;
-import io.tidemark.mysql.query.ResultLimit;
-import java.sql.Connection;
-import java.util.ArrayList;
-import java.util.List;
-import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.mysql.query.ReadTransaction;
-import static java.util.Objects.requireNonNull;
-import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.server.cache.RowSet;
+import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs the statements that read several requests from one committed state: one statement per {@link
  * QueryShape}, in a transaction if there are several requests. Not thread-safe.
@@ -29,7 +31,8 @@ final class SqlRead {
   private final ResultLimit limit;
   private final Map<ReadRequest, @Nullable Row[]> rowsByRequest = new HashMap<>();
 
-  SqlRead(Connection connection, Map<TableName, TableDescription> descriptions, long maxResultBytes) {
+  SqlRead(
+      Connection connection, Map<TableName, TableDescription> descriptions, long maxResultBytes) {
     this.connection = connection;
     this.descriptions = descriptions;
     limit = new ResultLimit(maxResultBytes);
@@ -49,7 +52,11 @@ final class SqlRead {
   /** Returns the rows that {@link #runQueries} has read for {@code request}. */
   RowSet getRows(ReadRequest request, long position) {
     TableDescription description = getDescription(request);
-    return new RowSet(description.getSchema(), description.getCachePolicy(), requireNonNull(rowsByRequest.get(request)), position);
+    return new RowSet(
+        description.getSchema(),
+        description.getCachePolicy(),
+        requireNonNull(rowsByRequest.get(request)),
+        position);
   }
 
   private void selectRows(List<ReadRequest> requests) throws SQLException {
@@ -57,9 +64,14 @@ final class SqlRead {
     try {
       for (ReadRequest request : requests) {
         if (request.isWhere()) {
-          whereGroups.computeIfAbsent(QueryShape.of(request), shape -> new ArrayList<>()).add(request);
+          whereGroups
+              .computeIfAbsent(QueryShape.of(request), shape -> new ArrayList<>())
+              .add(request);
         } else {
-          rowsByRequest.put(request, TableReader.readRows(connection, getDescription(request), request.keys(), limit).toArray(new Row[0]));
+          rowsByRequest.put(
+              request,
+              TableReader.readRows(connection, getDescription(request), request.keys(), limit)
+                  .toArray(new Row[0]));
         }
       }
       for (List<ReadRequest> group : whereGroups.values()) {
@@ -72,7 +84,8 @@ final class SqlRead {
 
   private void selectWhere(List<ReadRequest> group) throws SQLException {
     List<Key> values = group.stream().map(request -> request.keys().get(0)).toList();
-    List<List<Row>> results = TableReader.readWhere(connection, getDescription(group.get(0)), values, limit);
+    List<List<Row>> results =
+        TableReader.readWhere(connection, getDescription(group.get(0)), values, limit);
     for (int index = 0; index < group.size(); index++) {
       rowsByRequest.put(group.get(index), results.get(index).toArray(new Row[0]));
     }

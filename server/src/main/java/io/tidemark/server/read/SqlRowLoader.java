@@ -11,10 +11,9 @@ import io.tidemark.mysql.query.TableReader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.LargeRowAdmission;
@@ -22,12 +21,13 @@ import io.tidemark.server.query.QueryPools;
 import io.tidemark.server.query.RowSizeGuard;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads rows from the local MySQL, with one pooled connection per worker thread. Thread-safe. */
 final class SqlRowLoader implements RowLoader, AutoCloseable {
@@ -65,10 +65,10 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<RowSet> loadRows(
-      TableName table, List<Key> keys, long minPosition, long schemaEpoch) {
-    DescriptionId id = new DescriptionId(table, schemaEpoch);
-    return CompletableFuture.supplyAsync(() -> queryWithRetries(id, keys, minPosition), workers);
+  public CompletableFuture<List<RowSet>> loadRows(
+      List<ReadRequest> requests, long minPosition, long schemaEpoch) {
+    return CompletableFuture.supplyAsync(
+        () -> queryWithRetries(requests, minPosition, schemaEpoch), workers);
   }
 
   @Override
@@ -77,15 +77,27 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
     pool.close();
   }
 
-  private RowSet queryWithRetries(DescriptionId id, List<Key> keys, long minPosition) {
+  private List<RowSet> queryWithRetries(
+      List<ReadRequest> requests, long minPosition, long schemaEpoch) {
+    List<DescriptionId> ids =
+        requests.stream()
+            .map(request -> new DescriptionId(request.table(), schemaEpoch))
+            .distinct()
+            .toList();
     for (int attempt = 1; ; attempt++) {
       try (var unused = RowSizeGuard.startQuery(largeRows);
           Connection connection = pool.getConnection()) {
-        return handOffLargeRows(queryRows(connection, id, keys, minPosition));
+        return queryRows(connection, ids, requests, minPosition).stream()
+            .map(this::handOffLargeRows)
+            .toList();
       } catch (SQLException e) {
-        descriptions.invalidate(id);
+        descriptions.invalidateAll(ids);
         if (!(e instanceof SchemaChangedException) || attempt == MAX_ATTEMPT_COUNT) {
-          String message = "the query on " + id.table() + " failed: " + e.getMessage();
+          String message =
+              "the query on "
+                  + ids.stream().map(DescriptionId::table).toList()
+                  + " failed: "
+                  + e.getMessage();
           throw RowSizeGuard.findRefusal(e)
               .orElseGet(() -> TidemarkException.of(ErrorCode.UNAVAILABLE, message, e));
         }
@@ -102,25 +114,39 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
     return rows;
   }
 
-  private RowSet queryRows(
-      Connection connection, DescriptionId id, List<Key> keys, long minPosition)
+  private List<RowSet> queryRows(
+      Connection connection, List<DescriptionId> ids, List<ReadRequest> requests, long minPosition)
       throws SQLException {
-    TableDescription description = descriptions.getIfPresent(id);
-    if (description == null) {
-      description = describeTable(connection, id.table());
-      descriptions.put(id, description);
+    Map<TableName, TableDescription> tables = new LinkedHashMap<>();
+    for (DescriptionId id : ids) {
+      TableDescription description = descriptions.getIfPresent(id);
+      if (description == null) {
+        description = describeTable(connection, id.table());
+        descriptions.put(id, description);
+      }
+      tables.put(id.table(), description);
     }
-    TableSchema schema = description.getSchema();
-    List<@Nullable Row> rows =
-        TableReader.readRows(
-            connection, description, KeyLists.normalizeKeys(schema, keys), maxResultBytes);
+    SqlRead read = new SqlRead(connection, tables, maxResultBytes);
+    read.runQueries(requests);
     long upperBound = queryBound.readUpperBound(connection);
     // Result metadata does not reveal every DDL, such as one that adds an invisible column.
-    if (mayContainDdl(minPosition, upperBound)
-        && !describeTable(connection, id.table()).getSchema().equals(schema)) {
-      throw new SchemaChangedException(id.table(), null);
+    if (mayContainDdl(minPosition, upperBound)) {
+      for (TableDescription description : tables.values()) {
+        checkUnchanged(connection, description);
+      }
     }
-    return new RowSet(schema, description.getCachePolicy(), rows.toArray(new Row[0]), upperBound);
+    return requests.stream().map(request -> read.getRows(request, upperBound)).toList();
+  }
+
+  /** The policy has the collations by which a {@code where} result was sorted. */
+  private static void checkUnchanged(Connection connection, TableDescription description)
+      throws SQLException {
+    TableName table = description.getSchema().getTable();
+    TableDescription current = describeTable(connection, table);
+    if (!current.getSchema().equals(description.getSchema())
+        || !current.getCachePolicy().equals(description.getCachePolicy())) {
+      throw new SchemaChangedException(table, null);
+    }
   }
 
   private boolean mayContainDdl(long afterPosition, long lastPosition) {

@@ -21,6 +21,8 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.wire.Capabilities;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MultiReadCodec;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.server.binary.RawClient.Response;
 import io.tidemark.server.limit.MemoryBudget;
@@ -193,6 +195,22 @@ class BinaryServerTest {
     assertReadFails(client, token, Collections.nCopies(11, Key.of(1)), ErrorCode.REQUEST_TOO_LARGE);
     client.addMessage(new Message.DefineTable(0, new TableName("payroll", "salaries")));
     assertReadFails(client, token, key, ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void multiReadChecksThePermissionOfEachTable() throws IOException {
+    RawClient client = connectClient("key");
+    ReadRequest salaries = ReadRequest.of("payroll.salaries", Key.of(1));
+    client.addMessage(new Message.DefineTable(1, salaries.table()));
+    var read =
+        new MultiReadCodec.MultiRead(
+            Token.endOf(TestShard.HISTORY_ID, 0, 0),
+            0,
+            List.of(ReadRequest.of(TABLE, List.of()), salaries));
+
+    MultiReadCodec.writeRequest(client.getOutput(), 1, read, new int[] {0, 1});
+
+    assertThat(client.receiveResponse().getErrorCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tidemark.server.read;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.RateLimiter;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;

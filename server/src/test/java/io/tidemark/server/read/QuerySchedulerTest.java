@@ -2,7 +2,6 @@ package io.tidemark.server.read;
 
 import static io.tidemark.server.read.TestShard.PRINCIPAL;
 import static io.tidemark.server.read.TestShard.SCHEMA;
-import static io.tidemark.server.read.TestShard.TABLE;
 import static io.tidemark.server.read.TestShard.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,7 +63,8 @@ class QuerySchedulerTest {
     AtomicLong clockNs = new AtomicLong();
     var scheduler = new QueryScheduler(shard.reader.cache, shard, () -> 4, 1_000, clockNs::get);
     for (long id = 0; id < 40; id++) {
-      scheduler.submitQuery(PRINCIPAL, TestShard.createRequests(createKeys(id)), 0, (rows, error) -> {});
+      scheduler.submitQuery(
+          PRINCIPAL, TestShard.createRequests(createKeys(id)), 0, (rows, error) -> {});
       clockNs.addAndGet(200_000);
     }
 

@@ -137,10 +137,11 @@ class ReadDispatcherTest {
   private CompletableFuture<Row> submitRead(long position, long... ids) {
     CompletableFuture<Row> result = new CompletableFuture<>();
     dispatcher.submitRequest(
-        new GatedRequest.Read(PRINCIPAL, position, 60_000, TestShard.createRequests(createKeys(ids))) {
+        new GatedRequest.Read(
+            PRINCIPAL, position, 60_000, TestShard.createRequests(createKeys(ids))) {
           @Override
           protected void onRows(List<RowSet> results) {
-result.complete(results.get(0).rows()[0]);
+            result.complete(results.get(0).rows()[0]);
           }
 
           @Override

@@ -119,15 +119,17 @@ class RowCacheTest {
                     assertThat(error.isRetryable()).isTrue();
                   } else {
                     assertThat(LongStream.rangeClosed(position, rows.get(0).position()))
-                        .anyMatch(state -> Arrays.equals(shard.getRows(state, keys), rows.get(0).rows()));
+                        .anyMatch(
+                            state -> Arrays.equals(shard.getRows(state, keys), rows.get(0).rows()));
                   }
                 });
     RowSet cached = shard.reader.tryRead(position, TABLE, keys);
     if (cached != null) {
-      callback.onLoaded(cached, null);
+      callback.onLoaded(List.of(cached), null);
       assertThat(cached.rows()).isEqualTo(shard.getRows(readable, keys));
     } else if (position <= visible) {
-      shard.reader.scheduler.submitQuery(PRINCIPAL, TestShard.createRequests(keys), position, callback);
+      shard.reader.scheduler.submitQuery(
+          PRINCIPAL, TestShard.createRequests(keys), position, callback);
     }
   }
 
@@ -176,7 +178,8 @@ class RowCacheTest {
   @Test
   void admitsOnlyUnchangedKeysAndOnlyOnceTheUpperBoundIsVisible() {
     TestShard shard = new TestShard();
-    shard.reader.scheduler.submitQuery(PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, (rows, error) -> {});
+    shard.reader.scheduler.submitQuery(
+        PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, (rows, error) -> {});
     long position = shard.feedChange("new", 2);
     shard.completeLoad(shard.loads.remove(), 0);
     assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
@@ -251,7 +254,8 @@ class RowCacheTest {
     TestShard shard = new TestShard();
     shard.watermarks().primaryVisible().advance(shard.logChange("new", 2));
 
-    shard.reader.scheduler.submitQuery(PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, (rows, error) -> {});
+    shard.reader.scheduler.submitQuery(
+        PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, (rows, error) -> {});
     shard.completeLoad(shard.loads.remove(), 0);
 
     assertThat(shard.reader.tryRead(1, TABLE, createKeys(1, 2)).rows())
@@ -265,7 +269,8 @@ class RowCacheTest {
     shard.logChange("new", 2);
     IntStream.range(0, 3_000).forEach(index -> shard.logChange("other", 3));
 
-    shard.reader.scheduler.submitQuery(PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, (rows, error) -> {});
+    shard.reader.scheduler.submitQuery(
+        PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, (rows, error) -> {});
     shard.completeLoad(shard.loads.remove(), 0);
 
     assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
@@ -278,14 +283,16 @@ class RowCacheTest {
     TestShard shard = new TestShard();
     long ddlPosition = shard.logTruncate();
     shard.watermarks().primaryVisible().advance(ddlPosition);
-    shard.reader.scheduler.submitQuery(PRINCIPAL, TestShard.createRequests(createKeys(1)), 0, (rows, error) -> {});
+    shard.reader.scheduler.submitQuery(
+        PRINCIPAL, TestShard.createRequests(createKeys(1)), 0, (rows, error) -> {});
     TestShard.Load loadBeforeDdl = shard.loads.remove();
     shard.completeLoad(loadBeforeDdl, 0);
     assertThat(shard.reader.tryRead(ddlPosition, TABLE, List.of())).as("the old schema").isNull();
 
     shard.watermarks().fed().advance(ddlPosition);
     shard.watermarks().publishVisible(ddlPosition);
-    shard.reader.scheduler.submitQuery(PRINCIPAL, TestShard.createRequests(createKeys(1)), 1, (rows, error) -> {});
+    shard.reader.scheduler.submitQuery(
+        PRINCIPAL, TestShard.createRequests(createKeys(1)), 1, (rows, error) -> {});
 
     assertThat(shard.loads.remove().schemaEpoch()).isNotEqualTo(loadBeforeDdl.schemaEpoch());
   }
@@ -305,7 +312,8 @@ class RowCacheTest {
   void doesNotAdmitAKeyThatIsNotInItsStoredForm() {
     TestShard shard = new TestShard();
     List<Key> textKey = List.of(Key.of("1"));
-    shard.reader.scheduler.submitQuery(PRINCIPAL, TestShard.createRequests(textKey), 0, (rows, error) -> {});
+    shard.reader.scheduler.submitQuery(
+        PRINCIPAL, TestShard.createRequests(textKey), 0, (rows, error) -> {});
     shard.completeLoad(shard.loads.remove(), 0);
     shard.commitChange("a", 1);
     assertThat(shard.reader.tryRead(1, TABLE, textKey)).isNull();

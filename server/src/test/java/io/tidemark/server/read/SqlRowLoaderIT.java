@@ -55,7 +55,7 @@ class SqlRowLoaderIT {
   }
 
   private static RowSet loadRow(SqlRowLoader loader) {
-    return loader.loadRows(TestShard.TABLE, TestShard.createKeys(1), 0, 0).join();
+    return loader.loadRows(TestShard.createRequests(TestShard.createKeys(1)), 0, 0).join().get(0);
   }
 
   private static void assertRefused(SqlRowLoader loader, String reason) {

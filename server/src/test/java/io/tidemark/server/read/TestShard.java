@@ -1,6 +1,5 @@
 package io.tidemark.server.read;
 
-import io.tidemark.protocol.wire.ReadRequest;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.mysql.catalog.CachePolicy;
@@ -12,6 +11,7 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.CacheEffect;
 import io.tidemark.server.change.CacheEffect.InvalidateTable;
@@ -90,10 +90,10 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   }
 
   public static List<ReadRequest> createRequests(List<Key> keys) {
-return List.of(ReadRequest.of(TABLE, keys));
-}
+    return List.of(ReadRequest.of(TABLE, keys));
+  }
 
-public static List<Key> createKeys(long... ids) {
+  public static List<Key> createKeys(long... ids) {
     return Arrays.stream(ids).mapToObj(id -> Key.of(id)).toList();
   }
 
@@ -156,7 +156,8 @@ public static List<Key> createKeys(long... ids) {
   }
 
   @Override
-  public CompletableFuture<List<RowSet>> loadRows(List<ReadRequest> requests, long minPosition, long schemaEpoch) {
+  public CompletableFuture<List<RowSet>> loadRows(
+      List<ReadRequest> requests, long minPosition, long schemaEpoch) {
     Load load = new Load(requests.get(0).keys(), schemaEpoch, new CompletableFuture<>());
     loads.add(load);
     return load.result().thenApply(List::of);

@@ -1,6 +1,5 @@
 package io.tidemark.server.simulation;
 
-import io.tidemark.protocol.wire.ReadRequest;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.NodeRole;
@@ -8,6 +7,7 @@ import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.CacheEffect;
 import io.tidemark.server.change.CacheEffect.PutRow;
@@ -62,7 +62,8 @@ final class SimulatedReadPath implements ShardCopy {
         new ShardReader(
             this,
             this::decodeTransaction,
-            (requests, minPosition, schemaEpoch) -> queryRows(requests.get(0).keys()).thenApply(List::of),
+            (requests, minPosition, schemaEpoch) ->
+                queryRows(requests.get(0).keys()).thenApply(List::of),
             SETTINGS,
             scheduler::getTimeNs,
             new CompositeMeterRegistry());
@@ -92,10 +93,11 @@ final class SimulatedReadPath implements ShardCopy {
   /** Reads as a listener does, checks the answer, and passes on the response token's position. */
   void readRows(int position, List<Key> keys, LongConsumer tokenReceiver) {
     GatedRequest.Read request =
-        new GatedRequest.Read(PRINCIPAL, position, TIMEOUT_MS, List.of(ReadRequest.of(TABLE, keys))) {
+        new GatedRequest.Read(
+            PRINCIPAL, position, TIMEOUT_MS, List.of(ReadRequest.of(TABLE, keys))) {
           @Override
           protected void onRows(List<RowSet> results) {
-RowSet rows = results.get(0);
+            RowSet rows = results.get(0);
             // A quarantined replica that has become primary serves what it has.
             if (getRole() != NodeRole.PRIMARY
                 || !Arrays.equals(rows.rows(), WRONG_TABLE.selectRows(keys))) {

@@ -1,4 +1,4 @@
-package io.tidemark.protocol.json;
+package io.tidemark.protocol.wire;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,11 +7,12 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
-import io.tidemark.protocol.wire.ReadRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ public final class ReadRequestJson {
 
   /** Parses a UTF-8 object with either {@code reads} or the fields of one read, among others. */
   public static ReadRequestJson parseBody(byte[] json, boolean hasReads) {
-    try (JsonParser parser = RowJson.JSON_FACTORY.createParser(json)) {
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
       parser.nextToken();
       if (!hasReads) {
         return new ReadRequestJson(json, List.of(readSelection(parser, "")));
@@ -53,7 +54,7 @@ public final class ReadRequestJson {
 
   /** Parses a UTF-8 array of reads. */
   public static ReadRequestJson parseArray(byte[] json) {
-    try (JsonParser parser = RowJson.JSON_FACTORY.createParser(json)) {
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
       List<Selection> selections = readSelections(parser);
       if (parser.nextToken() != null) {
         throw createError("reads", "has content after its JSON array");
@@ -87,8 +88,7 @@ public final class ReadRequestJson {
   private ReadRequest toRequest(Selection selection, TableSchema schema) {
     List<Key> keys = new ArrayList<>();
     int offset = selection.offset();
-    try (JsonParser parser =
-        RowJson.JSON_FACTORY.createParser(json, offset, json.length - offset)) {
+    try (JsonParser parser = Json.MAPPER.createParser(json, offset, json.length - offset)) {
       if (selection.isWhere()) {
         return ReadRequest.ofWhere(selection.table(), RowJson.readWhere(parser, schema));
       }
