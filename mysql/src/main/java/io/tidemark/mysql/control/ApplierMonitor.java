@@ -4,9 +4,9 @@ import io.tidemark.mysql.control.AdminSession.ResultRow;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +24,6 @@ public final class ApplierMonitor {
   /** A failed checksum, an event that cannot be queued, and an oversized packet. */
   private static final Set<Integer> EVENT_ERROR_CODES = Set.of(13115, 13122, 13125);
 
-  private static final int ER_CANNOT_CONVERT_STRING = 3854;
   private static final String APPLIER_USER = "system user";
   private static final Set<String> INTERNAL_USERS =
       Set.of(APPLIER_USER, "event_scheduler", MysqlAccounts.NODE_USER, MysqlAccounts.CLONE_USER);
@@ -131,61 +130,33 @@ public final class ApplierMonitor {
     }
   }
 
-  public boolean isWaitingForLock() throws SQLException {
-    List<ResultRow> appliers = listApplierSessions();
-    if (appliers.stream().anyMatch(row -> row.get("State").matches("Waiting for .* lock"))) {
-      return true;
+  /**
+   * Kills the user connections that hold a lock for which the applier waits. If it waits for a lock
+   * of no connection, rolls back the readers' XA transactions instead.
+   */
+  public void removeBlockers() throws SQLException {
+    Map<Long, String> usersById = ApplierBlockers.findBlockers(session, timeout);
+    if (usersById.isEmpty() && isWaitingForLock()) {
+      rollBackReaderTransactions();
     }
-    Optional<Set<String>> waitingIds = readTransactionSessionIds("trx_state = 'LOCK WAIT'");
-    if (waitingIds.isPresent()) {
-      return appliers.stream().map(row -> row.get("Id")).anyMatch(waitingIds.get()::contains);
+    usersById.values().removeAll(INTERNAL_USERS);
+    for (Map.Entry<Long, String> blocker : usersById.entrySet()) {
+      LOGGER.warn(
+          "Killing connection {} of {}: the applier waits for its lock",
+          blocker.getKey(),
+          blocker.getValue());
+      session.killConnection(timeout, blocker.getKey());
     }
-    String sql = "SHOW GLOBAL STATUS LIKE 'Innodb_row_lock_current_waits'";
-    return !session.execute(timeout, sql).get(0).get("Value").equals("0");
   }
 
-  /**
-   * Kills the user connections that can hold the lock for which the applier waits: those in a
-   * transaction older than {@code stallDuration}, or all if there is none, as after {@code LOCK
-   * TABLES}. MySQL names the holder only with the performance schema enabled.
-   */
-  public void killBlockers(Duration stallDuration) throws SQLException {
-    List<ResultRow> users =
-        session.listSessions(timeout, row -> !INTERNAL_USERS.contains(row.get("User")));
-    Set<String> oldIds =
-        readTransactionSessionIds(
-                "trx_started <= CONVERT_TZ(NOW(), @@time_zone, 'SYSTEM') - INTERVAL ? SECOND",
-                stallDuration.toSeconds())
-            .orElse(Set.of());
-    List<ResultRow> oldUsers =
-        users.stream().filter(row -> oldIds.contains(row.get("Id"))).toList();
-    for (ResultRow blocker : oldUsers.isEmpty() ? users : oldUsers) {
-      LOGGER.warn(
-          "Killing connection {} of {}: the applier waits for a lock",
-          blocker.get("Id"),
-          blocker.get("User"));
-      session.killConnection(timeout, Long.parseLong(blocker.get("Id")));
-    }
+  private boolean isWaitingForLock() throws SQLException {
+    String sql =
+        "SELECT 1 FROM performance_schema.metadata_locks WHERE lock_status = 'PENDING'"
+            + " UNION SELECT 1 FROM performance_schema.data_lock_waits";
+    return !session.execute(timeout, sql).isEmpty();
   }
 
   private List<ResultRow> listApplierSessions() throws SQLException {
     return session.listSessions(timeout, row -> row.get("User").equals(APPLIER_USER));
-  }
-
-  /** The result is absent while a transaction's statement has a character outside utf8mb3. */
-  private Optional<Set<String>> readTransactionSessionIds(String condition, Object... parameters)
-      throws SQLException {
-    String sql = "SELECT trx_mysql_thread_id AS id FROM information_schema.innodb_trx WHERE ";
-    try {
-      return Optional.of(
-          session.execute(timeout, sql + condition, parameters).stream()
-              .map(row -> row.get("id"))
-              .collect(Collectors.toSet()));
-    } catch (SQLException e) {
-      if (e.getErrorCode() != ER_CANNOT_CONVERT_STRING) {
-        throw e;
-      }
-      return Optional.empty();
-    }
   }
 }

@@ -112,17 +112,9 @@ final class HealthCheck {
       lastVisiblePosition = visiblePosition;
       lastProgressNs = System.nanoTime();
     } else if (System.nanoTime() - lastProgressNs > MAX_APPLIER_STALL.toNanos()) {
-      unblockApplier();
+      applier.removeBlockers();
       lastProgressNs = System.nanoTime();
     }
-  }
-
-  private void unblockApplier() throws SQLException, DatabaseException {
-    if (!applier.isWaitingForLock()) {
-      return;
-    }
-    applier.rollBackReaderTransactions();
-    applier.killBlockers(MAX_APPLIER_STALL);
   }
 
   private void scaleApplier() throws SQLException {

@@ -3,14 +3,10 @@ package io.tidemark.server.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.Duration;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,29 +40,62 @@ class ApplierMonitorIT extends ReplicationFixture {
     assertThat(monitor.findStopReason()).isEmpty();
   }
 
-  @Test
-  void examinesSessionsWhoseStatementHasASupplementaryCharacter() throws Exception {
-    AdminSession session = replica.mysql.getSession();
-    var monitor = new ApplierMonitor(session, ReplicatedServer.TIMEOUT);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "BEGIN; TABLE locked | ALTER TABLE locked ADD note INT",
+        "BEGIN; SELECT * FROM locked FOR SHARE | DELETE FROM locked",
+        "LOCK TABLES locked READ | DELETE FROM locked",
+        "HANDLER locked OPEN | TRUNCATE locked",
+        "XA START 'r'; TABLE locked; XA END 'r'; XA PREPARE 'r' | TRUNCATE locked"
+      })
+  void killsOnlyTheSessionThatBlocksTheApplier(String lockingSql, String blockedSql)
+      throws Exception {
+    write(
+        "DROP TABLE IF EXISTS shop.locked, shop.other",
+        "CREATE TABLE shop.locked (id INT KEY)",
+        "CREATE TABLE shop.other (id INT KEY)",
+        "INSERT shop.locked VALUES (1)");
+    replica.awaitCaughtUp();
     replica.mysql.getAdmin().setOffline(false, ReplicatedServer.TIMEOUT);
-    try (Connection connection = replica.mysql.getApplicationEndpoint().openConnection();
-        Statement statement = connection.createStatement()) {
-      statement.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT");
-      FutureTask<Boolean> query = new FutureTask<>(() -> statement.execute("DO '😀', SLEEP(60)"));
+    var monitor = new ApplierMonitor(replica.mysql.getSession(), ReplicatedServer.TIMEOUT);
+    // A reader of the same table blocks only DDL.
+    String readerSql = "BEGIN; TABLE " + (blockedSql.startsWith("DELETE") ? "locked" : "other");
+    try (Connection reader = openSession(readerSql);
+        Connection blocker = openSession(lockingSql)) {
+      // MySQL cannot show this statement in information_schema.
+      FutureTask<Boolean> query =
+          new FutureTask<>(() -> blocker.createStatement().execute("DO '😀', SLEEP(100)"));
       new Thread(query).start();
+      write("USE shop", blockedSql);
+
       ReplicatedServer.waitUntil(
-          () ->
-              !session
-                  .listSessions(
-                      ReplicatedServer.TIMEOUT, row -> row.get("State").equals("User sleep"))
-                  .isEmpty());
+          () -> {
+            assertThat(monitor.findStopReason()).isEmpty();
+            monitor.removeBlockers();
+            return replica
+                .mysql
+                .getAdmin()
+                .readExecutedGtids()
+                .equals(log.getCommitted().getEnd().gtidSet());
+          });
 
-      assertThat(monitor.findStopReason()).isEmpty();
-      assertThat(monitor.isWaitingForLock()).isFalse();
-      monitor.killBlockers(Duration.ZERO);
-
-      assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
+      assertThat(reader.isValid(0)).isTrue();
+      if (!lockingSql.startsWith("XA")) {
+        assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
+      }
+      blocker.abort(Runnable::run);
     }
+  }
+
+  private Connection openSession(String script) throws SQLException {
+    Connection connection = replica.mysql.getApplicationEndpoint().openConnection();
+    for (String sql : ("USE shop;" + script).split(";", -1)) {
+      connection.createStatement().execute(sql);
+    }
+    return connection;
   }
 
   private String readStatusQueryCount() throws SQLException {
