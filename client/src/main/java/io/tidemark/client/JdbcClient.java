@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.ClientConfig.MysqlAccount;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.task.GuardedScheduler;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -10,11 +11,11 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Provides ordinary JDBC connections: to a shard's primary for writers, and to a replica that shows
@@ -22,14 +23,14 @@ import org.slf4j.LoggerFactory;
  * Connector/J on the class path. Thread-safe.
  */
 public final class JdbcClient implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(JdbcClient.class);
 
   private final ClientConfig config;
   private final JdbcOptions options;
   private final MysqlConnector connector;
   private final NetworkClient client;
   private final Map<Integer, DataSource> primaryDataSources = new ConcurrentHashMap<>();
-  private final Map<String, DataSource> replicaDataSources = new ConcurrentHashMap<>();
+  private final Map<String, ReplicaMonitor> replicasByAddress = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService timer = new GuardedScheduler("tidemark-jdbc-timer", 1);
 
   private JdbcClient(Supplier<ClientConfig> configs, JdbcOptions options) {
     this.config = configs.get();
@@ -83,13 +84,14 @@ public final class JdbcClient implements AutoCloseable {
 
   /**
    * Opens a connection to a server that shows the position of {@code token}. The server is a
-   * replica unless no replica can serve.
+   * replica unless no replica can serve. If it stops answering, this call and the connection fail
+   * within 2 s with an SQLSTATE of class 08; then call this method again.
    *
    * @throws TidemarkException if no copy shows the position within the request timeout
    */
   public Connection openReplicaConnection(Token token) throws SQLException, InterruptedException {
     String address = client.waitForToken(token).mysqlAddress();
-    return replicaDataSources.computeIfAbsent(address, this::createReplicaPool).getConnection();
+    return replicasByAddress.computeIfAbsent(address, this::startMonitor).acquireConnection();
   }
 
   /** Returns an unpooled data source for the MySQL server of {@code node}, whatever its role. */
@@ -101,12 +103,9 @@ public final class JdbcClient implements AutoCloseable {
   @Override
   public void close() {
     client.close();
-    for (DataSource dataSource : replicaDataSources.values()) {
-      if (dataSource instanceof AutoCloseable pool) {
-        closeResource(pool);
-      }
-    }
-    closeResource(connector);
+    timer.shutdown();
+    replicasByAddress.values().forEach(ReplicaMonitor::close);
+    JdbcTasks.closeResource(connector);
   }
 
   private DataSource createPrimaryDataSource(int shard) {
@@ -121,8 +120,10 @@ public final class JdbcClient implements AutoCloseable {
     return dataSource;
   }
 
-  private DataSource createReplicaPool(String address) {
-    return options.replicaPoolFactory().apply(createServerDataSource(address));
+  private ReplicaMonitor startMonitor(String address) {
+    var monitor = new ReplicaMonitor(address, connector, options.replicaPoolFactory());
+    timer.scheduleWithFixedDelay(monitor::onTick, 0, ReplicaMonitor.TICK_MS, TimeUnit.MILLISECONDS);
+    return monitor;
   }
 
   private DataSource createServerDataSource(String address) {
@@ -132,13 +133,5 @@ public final class JdbcClient implements AutoCloseable {
         return connector.openConnection(address, account);
       }
     };
-  }
-
-  private static void closeResource(AutoCloseable resource) {
-    try {
-      resource.close();
-    } catch (Exception e) {
-      LOGGER.warn("Cannot close {}", resource, e);
-    }
   }
 }

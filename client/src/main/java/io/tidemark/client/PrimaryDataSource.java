@@ -3,7 +3,6 @@ package io.tidemark.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig.MysqlAccount;
 import io.tidemark.protocol.TidemarkException;
 import java.sql.Connection;
@@ -21,8 +20,6 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -45,10 +42,6 @@ final class PrimaryDataSource extends AbstractDataSource {
    * each login that starts before the first one ends. See journal/role-state-machine.md.
    */
   private static final int MAX_CONCURRENT_HANDSHAKES = 8;
-
-  /** A handshake or abort can block on a frozen server, so each has a thread of its own. */
-  private static final Executor EXECUTOR =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("tidemark-jdbc", true));
 
   private final int shard;
   private final MysqlConnector connector;
@@ -82,7 +75,7 @@ final class PrimaryDataSource extends AbstractDataSource {
         lastPrimaryAddress = address;
         List<Connection> staleConnections = List.copyOf(connections);
         // Starting 128 aborts takes about 40 ms, for which no new handshake may wait.
-        EXECUTOR.execute(() -> staleConnections.forEach(PrimaryDataSource::abortConnection));
+        JdbcTasks.EXECUTOR.execute(() -> staleConnections.forEach(JdbcTasks::abortConnection));
         connections.clear();
         handshakes.clear();
         handshakeEnded.signalAll();
@@ -153,7 +146,7 @@ final class PrimaryDataSource extends AbstractDataSource {
       String address, @Nullable MysqlAccount account, long deadlineNs)
       throws InterruptedException, ExecutionException {
     CompletableFuture<Connection> attempt = new CompletableFuture<>();
-    EXECUTOR.execute(() -> runAttempt(address, account, attempt));
+    JdbcTasks.EXECUTOR.execute(() -> runAttempt(address, account, attempt));
     handshakes.add(attempt);
     signalQueuedWriter();
     Connection connection = null;
@@ -171,7 +164,7 @@ final class PrimaryDataSource extends AbstractDataSource {
       return null;
     } finally {
       if (connection == null) {
-        attempt.thenAccept(PrimaryDataSource::abortConnection);
+        attempt.thenAccept(JdbcTasks::abortConnection);
       }
     }
   }
@@ -196,7 +189,7 @@ final class PrimaryDataSource extends AbstractDataSource {
     } catch (SQLException | RuntimeException e) {
       attempt.completeExceptionally(e);
       if (connection != null) {
-        abortConnection(connection);
+        JdbcTasks.abortConnection(connection);
       }
     }
     endHandshake(attempt);
@@ -225,15 +218,5 @@ final class PrimaryDataSource extends AbstractDataSource {
   private static boolean isRoleChangeError(SQLException error) {
     return String.valueOf(error.getSQLState()).startsWith("08")
         || error.getErrorCode() == ER_SERVER_OFFLINE_MODE;
-  }
-
-  private static void abortConnection(Connection connection) {
-    try {
-      if (!connection.isClosed()) {
-        connection.abort(EXECUTOR);
-      }
-    } catch (SQLException e) {
-      LOGGER.warn("Cannot abort a connection to a former primary", e);
-    }
   }
 }

@@ -1,0 +1,143 @@
+package io.tidemark.client;
+
+import io.tidemark.client.ClientConfig.MysqlAccount;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.UnaryOperator;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens the connections to one replica, and aborts them when its MySQL server stops answering. A
+ * socket timeout cannot tell that from a slow query, so it pings the server on a connection of its
+ * own while others are open. Thread-safe.
+ */
+final class ReplicaMonitor implements AutoCloseable {
+  /**
+   * The interval of {@link #onTick}. Time is counted in ticks, which excludes this JVM's pauses.
+   */
+  static final long TICK_MS = 100;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaMonitor.class);
+  private static final int PING_INTERVAL_TICKS = 3;
+  private static final int PING_TIMEOUT_TICKS = 13;
+  private static final int IDLE_TIMEOUT_TICKS = 100;
+
+  private final String address;
+  private final MysqlConnector connector;
+  private final DataSource pool;
+  private final Set<Connection> connections = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Set<CompletableFuture<Connection>> acquisitions = ConcurrentHashMap.newKeySet();
+  private @Nullable MysqlAccount pingAccount;
+  private @Nullable CompletableFuture<Connection> ping;
+  private boolean hasConnected;
+  private int pingAgeTicks;
+
+  ReplicaMonitor(String address, MysqlConnector connector, UnaryOperator<DataSource> poolFactory) {
+    this.address = address;
+    this.connector = connector;
+    pool =
+        poolFactory.apply(
+            new AbstractDataSource() {
+              @Override
+              Connection openConnection(@Nullable MysqlAccount account) throws SQLException {
+                return registerConnection(connector.openConnection(address, account), account);
+              }
+            });
+  }
+
+  /** Takes a connection from the pool, whose own wait may outlast the replica by far. */
+  @SuppressWarnings("CollectionUndefinedEquality") // Futures compare by identity.
+  Connection acquireConnection() throws SQLException, InterruptedException {
+    CompletableFuture<Connection> acquisition = JdbcTasks.connectAsync(pool::getConnection);
+    acquisitions.add(acquisition);
+    try {
+      return acquisition.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException error) {
+        throw error;
+      }
+      throw e.getCause() instanceof SQLException error ? error : new SQLException(e);
+    } catch (InterruptedException e) {
+      acquisition.thenAccept(JdbcTasks::closeResource);
+      throw e;
+    } finally {
+      acquisitions.remove(acquisition);
+    }
+  }
+
+  synchronized void onTick() {
+    pingAgeTicks++;
+    connections.removeIf(JdbcTasks::isClosed);
+    if (ping != null && !ping.isDone()) {
+      if (pingAgeTicks >= PING_TIMEOUT_TICKS) {
+        abortConnections();
+      }
+    } else if (!hasConnected || (connections.isEmpty() && acquisitions.isEmpty())) {
+      // A JVM's first handshake loads so many classes that it can exceed the ping timeout.
+      if (pingAgeTicks >= IDLE_TIMEOUT_TICKS) {
+        discardPing();
+      }
+    } else if (ping == null || pingAgeTicks >= PING_INTERVAL_TICKS) {
+      startPing();
+    }
+  }
+
+  @Override
+  public void close() {
+    discardPing();
+    if (pool instanceof AutoCloseable resource) {
+      JdbcTasks.closeResource(resource);
+    }
+  }
+
+  private synchronized Connection registerConnection(
+      Connection connection, @Nullable MysqlAccount account) {
+    hasConnected = true;
+    pingAccount = account;
+    connections.add(connection);
+    return connection;
+  }
+
+  /** A handshake counts as a ping, and so does an error, such as too many connections. */
+  private void startPing() {
+    Connection previous = ping == null || ping.isCompletedExceptionally() ? null : ping.join();
+    MysqlAccount account = pingAccount;
+    pingAgeTicks = 0;
+    ping =
+        JdbcTasks.connectAsync(
+            () ->
+                previous != null && previous.isValid(5)
+                    ? previous
+                    : connector.openConnection(address, account));
+  }
+
+  private synchronized void discardPing() {
+    if (ping != null) {
+      ping.thenAccept(JdbcTasks::abortConnection);
+      ping = null;
+    }
+  }
+
+  private void abortConnections() {
+    String message =
+        "MySQL server " + address + " has not answered for " + PING_TIMEOUT_TICKS * TICK_MS + " ms";
+    LOGGER.warn("Aborting {} connections: {}", connections.size(), message);
+    discardPing();
+    acquisitions.forEach(
+        acquisition ->
+            acquisition.completeExceptionally(
+                new SQLTransientConnectionException(message, "08001")));
+    connections.forEach(JdbcTasks::abortConnection);
+    connections.clear();
+  }
+}
