@@ -116,6 +116,11 @@ final class Connector {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
+            if (!NettyTransport.isOutboundAllowed(channel)) {
+              connection.closeAsUnavailable("too few file descriptors are free");
+              channel.close();
+              return;
+            }
             if (context != null) {
               String host = address.getHostString();
               var handler = context.newHandler(channel.alloc(), host, address.getPort());

@@ -15,6 +15,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.File;
 import java.util.concurrent.Executor;
 
 /**
@@ -22,6 +23,8 @@ import java.util.concurrent.Executor;
  * client's API. Stateless.
  */
 public final class NettyTransport {
+  private static volatile long outboundDescriptorLimit = Long.MAX_VALUE;
+
   private NettyTransport() {}
 
   /** Creates a group of daemon threads. */
@@ -46,6 +49,30 @@ public final class NettyTransport {
   /** Returns the type of listening channels. */
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * Returns whether the file descriptor of {@code channel} is below {@code limit}. NIO hides the
+   * number, so there it counts the open descriptors instead.
+   */
+  public static boolean isDescriptorBelow(Channel channel, long limit) {
+    if (channel instanceof EpollSocketChannel socket) {
+      return socket.fd().intValue() < limit;
+    }
+    String[] descriptors = limit == Long.MAX_VALUE ? null : new File("/proc/self/fd").list();
+    return descriptors == null || descriptors.length <= limit;
+  }
+
+  /**
+   * Makes the connections of this process's clients fail unless their descriptor is below {@code
+   * limit}.
+   */
+  public static void setOutboundDescriptorLimit(long limit) {
+    outboundDescriptorLimit = limit;
+  }
+
+  static boolean isOutboundAllowed(Channel channel) {
+    return isDescriptorBelow(channel, outboundDescriptorLimit);
   }
 
   /**

@@ -13,6 +13,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.NettyTransport;
+import io.tidemark.server.limit.DescriptorLimit;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -38,7 +39,11 @@ public final class BinaryServer implements AutoCloseable {
     for (EventExecutor eventLoop : eventLoops) {
       groups.put(eventLoop, new ConnectionGroup(context, settings, resources, eventLoop));
     }
-    ChannelFuture binding = createBootstrap(context).bind(address).awaitUninterruptibly();
+    ChannelFuture binding =
+        createBootstrap(context)
+            .handler(new DescriptorLimit(DescriptorLimit.BINARY_LIMIT, registry))
+            .bind(address)
+            .awaitUninterruptibly();
     serverChannel = binding.channel();
     if (!binding.isSuccess()) {
       close();

@@ -14,7 +14,7 @@ import java.lang.annotation.Target;
  *
  * <p>Defaults and bounds are terms: a literal such as {@code 16MiB}, or a variable that is
  * optionally scaled, such as {@code heap / 8} or {@code segment_bytes * 2}. The variables are
- * {@code heap}, {@code cores} and the keys declared earlier in the same record.
+ * {@code heap}, {@code cores}, {@code files} and the keys declared earlier in the same record.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)

@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import io.tidemark.server.limit.DescriptorLimit;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
@@ -37,6 +38,7 @@ public final class SettingsBinder {
     section.checkKeys(Arrays.stream(components).map(SettingsBinder::getKey).toList());
     Map<String, BigDecimal> variables = new HashMap<>();
     variables.put("heap", BigDecimal.valueOf(Runtime.getRuntime().maxMemory()));
+    variables.put("files", BigDecimal.valueOf(DescriptorLimit.PROCESS_LIMIT));
     variables.put("cores", BigDecimal.valueOf(Runtime.getRuntime().availableProcessors()));
     Class<?>[] types = new Class<?>[components.length];
     Object[] arguments = new Object[components.length];

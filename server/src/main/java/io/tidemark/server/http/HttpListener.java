@@ -15,6 +15,7 @@ import io.tidemark.client.NettyTransport;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.delivery.DeliveryScheduler;
 import io.tidemark.server.delivery.PacingSettings;
+import io.tidemark.server.limit.DescriptorLimit;
 import io.tidemark.server.limit.MemoryAccount;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.ApiKeys;
@@ -88,7 +89,17 @@ public final class HttpListener implements AutoCloseable {
         new ServerBootstrap()
             .group(acceptor, eventLoops)
             .channel(NettyTransport.getServerChannelClass())
-            .handler(limiter)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new DescriptorLimit(DescriptorLimit.HTTP_LIMIT, services.registry()),
+                            limiter);
+                  }
+                })
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             // One read of at most 64 KiB per connection and poll of the sockets.
             .childOption(

@@ -16,7 +16,7 @@ public record HttpSettings(
             description = "I/O threads of the HTTP API")
         int ioThreads,
     @Setting(
-            defaultValue = "heap / 256KiB",
+            defaultValue = {"heap / 256KiB", "files / 5"},
             defaultMax = "4096",
             min = "2",
             description = "Connections")

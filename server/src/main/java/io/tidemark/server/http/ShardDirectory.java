@@ -3,12 +3,15 @@ package io.tidemark.server.http;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.EventLoops;
+import io.tidemark.client.NettyTransport;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.delivery.UpstreamFrames;
+import io.tidemark.server.limit.DescriptorLimit;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
@@ -45,6 +48,7 @@ public final class ShardDirectory {
     this.self = self;
     this.servingState = servingState;
     this.configs = configs;
+    NettyTransport.setOutboundDescriptorLimit(DescriptorLimit.BINARY_LIMIT);
     this.appliedConfig = configs.get();
   }
 
@@ -88,6 +92,10 @@ public final class ShardDirectory {
 
   boolean isLocal(int shard) {
     return shard == self.shard();
+  }
+
+  boolean isPrimary() {
+    return servingState.getRole() == NodeRole.PRIMARY;
   }
 
   String getLocalMysqlAddress() {
