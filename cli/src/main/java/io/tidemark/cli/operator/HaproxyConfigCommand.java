@@ -1,5 +1,6 @@
 package io.tidemark.cli.operator;
 
+import io.netty.util.NetUtil;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.client.ClientConfig;
@@ -34,8 +35,22 @@ public final class HaproxyConfigCommand extends BaseCommand {
         timeout server 8h
         option httpchk GET /health/primary
         http-check expect status 200
+        # A stall of up to 1 s fails at most two checks.
         # Closing the sessions of a former primary makes connection pools reconnect.
-        default-server check inter 200ms rise 1 fall 2 on-marked-down shutdown-sessions\
+        default-server check inter 200ms rise 1 fall 3 on-marked-down shutdown-sessions\
+      """;
+
+  private static final String RESOLVERS_SECTION =
+      """
+
+
+      resolvers dns
+        parse-resolv-conf
+        # A server keeps its address and sessions during an outage of DNS.
+        hold timeout 1d
+        hold refused 1d
+        hold other 1d
+        hold nx 1d\
       """;
 
   @Mixin private ClientConfigOption clientConfig;
@@ -68,10 +83,15 @@ public final class HaproxyConfigCommand extends BaseCommand {
         authorityFile.matches("[^'\\p{Cntrl}]+"),
         "--ca-file must not contain single quotes or control characters");
     ClientConfig config = clientConfig.load();
+    boolean hasHostNames =
+        config.shards().stream()
+            .flatMap(shard -> shard.nodes().stream())
+            .anyMatch(HaproxyConfigCommand::hasHostName);
     printResult(
         parseArgument(
             () ->
                 DEFAULTS_SECTION
+                    + (hasHostNames ? RESOLVERS_SECTION : "")
                     + config.shards().stream()
                         .map(this::formatShard)
                         .collect(Collectors.joining())));
@@ -82,22 +102,33 @@ public final class HaproxyConfigCommand extends BaseCommand {
     StringBuilder section =
         new StringBuilder("\n\nlisten shard-" + shard.shard() + "\n  bind " + bindAddress);
     for (ClientConfig.Node node : shard.nodes()) {
-      String id = NodeSpec.checkId(node.id());
-      section.append(
-          "\n  server "
-              + id
-              + " "
-              + node.mysqlAddress()
-              + " port "
-              + URI.create(node.httpUrl()).getPort());
-      if (node.usesTls()) {
+      String prefix = "\n  server " + NodeSpec.checkId(node.id());
+      section.append(prefix).append(formatServer(node));
+      if (hasHostName(node)) {
         section.append(
-            " check-ssl verify required ca-file '"
-                + authorityFile
-                + "' verifyhost "
-                + NodeTls.getCertificateName(id));
+            " resolvers dns resolve-prefer ipv4 resolve-opts allow-dup-ip init-addr none");
+        // HAProxy's resolver ignores /etc/hosts and search domains. Only its start uses them.
+        section
+            .append(prefix)
+            .append(":static")
+            .append(formatServer(node))
+            .append(" backup init-addr libc,none");
       }
     }
     return section.toString();
+  }
+
+  private String formatServer(ClientConfig.Node node) {
+    String options = " " + node.mysqlAddress() + " port " + URI.create(node.httpUrl()).getPort();
+    return node.usesTls()
+        ? options
+            + " check-ssl verify required ca-file '%s' verifyhost %s"
+                .formatted(authorityFile, NodeTls.getCertificateName(node.id()))
+        : options;
+  }
+
+  private static boolean hasHostName(ClientConfig.Node node) {
+    return NetUtil.createByteArrayFromIpAddressString(HostPort.parse(node.mysqlAddress()).host())
+        == null;
   }
 }
