@@ -23,3 +23,27 @@ The first version retried every error. After a fork, the group's stored offset i
 and hide that the handler had seen that write. `INVALID_TOKEN` now waits for a reset.
 
 A Kafka Connect task still fails as a whole, because its status is the only signal that Connect shows.
+
+## File descriptors
+
+Lower connection limits would not suffice: the binary listener holds a socket until it has rejected it, and HTTP forwarding opens sockets per API key.
+Counting `/proc/self/fd` at each accept costs time in proportion to the connections. The kernel assigns the lowest free number, so comparing a new socket's number
+with a threshold is exact and free. With a limit of 1,024, 1,024 consumers and 512 idle HTTP connections per node, a shard failed over and committed.
+
+## A frozen replica
+
+A socket timeout would also end slow queries, and the node's pings miss a frozen `mysqld`. The client pings MySQL itself every 0.3 s with a timeout of 1.3 s.
+Queries failed 1,363 and 1,514 ms after SIGSTOP, on a busy machine.
+
+## Sessions that block the applier
+
+`sys.schema_table_lock_waits` pairs a waiter with every holder on the table, including compatible ones, so the node applies MySQL's compatibility matrix to
+`metadata_locks` itself, and reads `data_lock_waits` for rows. That needs the metadata lock instrument, without timing. Its cost was not measured.
+
+## HAProxy
+
+A check's connect timeout is its interval, 200 ms, and includes the TLS handshake. Stopping a TLS mock of the health endpoint for 0.7 s closed the proxied
+connection in 3 of 8 tries with `fall 2`, and in none of 8 with `fall 3`. `inter 1s` would also work, but would delay leaving a frozen primary by about 2 s more.
+
+HAProxy's run-time resolver ignores `/etc/hosts` and search domains, and disables a server whose name DNS lacks. So each named node has a second,
+`backup` server line that is resolved once by libc.

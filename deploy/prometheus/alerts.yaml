@@ -147,6 +147,18 @@ groups:
         annotations:
           summary: The certificate of node {{ $labels.node }} expires within 30 days.
 
+      - alert: TidemarkTaskFailing
+        expr: increase(tidemark_task_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A background task of node {{ $labels.node }} failed. Its log has the cause.
+
+      - alert: TidemarkDescriptorsExhausted
+        expr: increase(tidemark_descriptor_rejections_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} rejects connections, because its open files limit is too low.
+
       - alert: TidemarkConfigReloadFailing
         expr: tidemark_config_reload_failing == 1
         for: 5m
