@@ -141,7 +141,8 @@ final class RandomSchema {
     }
     if (table.isPartitioned) {
       // MySQL 8.4 crashes if the parent of an update cascade has an indexed virtual column.
-      parts.add("indexed_value INT AS (v + 1) VIRTUAL, KEY (indexed_value)");
+      // Without IFNULL, a NULL that MySQL turns into 0 corrupts the index, and then crashes it.
+      parts.add("indexed_value INT AS (IFNULL(v, 0) + 1) VIRTUAL, KEY (indexed_value)");
     } else {
       parts.addAll(defineForeignKeys(table, choices));
     }

@@ -5,6 +5,7 @@ import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.CorrectedEventReader;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.rewrite.EventSink;
+import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
 import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
 import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
@@ -17,6 +18,8 @@ import io.tidemark.server.log.LoggedTransaction;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +85,15 @@ final class TransactionSender {
             ? TransactionAnalysis.EMPTY
             : rewriter.analyzeTransaction(content.openEvents(), content.getCatalog());
     FeedMode mode = policy.chooseMode(transaction, causeFinder.findCauses(transaction, analysis));
+    if (analysis.needsStrict()
+        && !isStrict(analysis, mode)
+        && !analysis.suspectTables().stream().allMatch(mode::isQuarantined)) {
+      Map<TableName, QuarantineCause> causes = new HashMap<>();
+      analysis
+          .suspectTables()
+          .forEach(table -> causes.put(table, QuarantineCause.SUSPECT_BESIDE_QUARANTINE));
+      mode = policy.chooseMode(transaction, causes);
+    }
     return new Plan(transaction, content, analysis, mode);
   }
 
@@ -102,8 +114,7 @@ final class TransactionSender {
       tableSizes.clearCounts();
     }
     Set<TableName> smallTables = tableSizes.selectSmallTables(plan.analysis.keylessInsertCounts());
-    applier.setIdempotent(
-        plan.analysis.needsIdempotent() || !plan.mode.quarantinedTables().isEmpty());
+    applier.setIdempotent(!isStrict(plan.analysis, plan.mode));
     int serverId =
         transaction.getKind() == TransactionKind.DDL
             ? eventMarker.chooseServerId(transaction)
@@ -126,6 +137,12 @@ final class TransactionSender {
         plan.analysis,
         options,
         sink);
+  }
+
+  private static boolean isStrict(TransactionAnalysis analysis, FeedMode mode) {
+    return analysis.needsStrict()
+        ? analysis.tables().stream().noneMatch(mode::isQuarantined)
+        : !analysis.needsIdempotent() && mode.quarantinedTables().isEmpty();
   }
 
   private static BinlogEvent readGtidEvent(LoggedTransaction transaction) {

@@ -21,6 +21,7 @@ final class ChangeHistory {
   private final CommittedLog log;
   private final Map<TableName, Long> changePositions = new HashMap<>();
   private final Map<TableName, Long> ddlPositions = new HashMap<>();
+  private final Map<TableName, Long> repairPositions = new HashMap<>();
   private @Nullable LogCursor cursor;
 
   ChangeHistory(CommittedLog log) {
@@ -40,6 +41,15 @@ final class ChangeHistory {
   synchronized boolean hasChangeAfter(TableName table, long position) {
     return changePositions.getOrDefault(table, position) > position
         || ddlPositions.getOrDefault(table, position) > position;
+  }
+
+  /** Records that a repair has made a copy of {@code table} equal at {@code position}. */
+  synchronized void recordRepair(TableName table, long position) {
+    repairPositions.merge(table, position, Math::max);
+  }
+
+  synchronized boolean hasRepairAfter(TableName table, long position) {
+    return repairPositions.getOrDefault(table, position) > position;
   }
 
   /** Reads the transactions since the last call. The first call starts at the log's end. */
@@ -65,5 +75,6 @@ final class ChangeHistory {
     cursor = null;
     changePositions.clear();
     ddlPositions.clear();
+    repairPositions.clear();
   }
 }

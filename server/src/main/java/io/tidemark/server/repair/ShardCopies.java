@@ -37,6 +37,9 @@ record ShardCopies(
 
   MarkRequest.Marks sendMarkRequest(String nodeId, MarkRequest request)
       throws CopyException, InterruptedException {
+    if (request.type() == MarkRequest.Type.LIFT) {
+      request.tables().forEach(table -> history.recordRepair(table, request.position()));
+    }
     return Json.fromBytes(
         markRequests.callNode(nodeId, request, MARK_TIMEOUT), MarkRequest.Marks.class);
   }
@@ -52,6 +55,7 @@ record ShardCopies(
       throws CopyException, InterruptedException {
     MarkRequest.Marks marks = readMarks(replicaId);
     if (!marks.awaitsClone()
+        && !history.hasRepairAfter(table, position)
         && marks.marks().stream().noneMatch(mark -> mark.table().equals(table))) {
       quarantineTable(table, replicaId, position);
     }

@@ -289,6 +289,20 @@ class RewrittenFeedIT extends ReplicationFixture {
   }
 
   @Test
+  void aQuarantineOfAnotherTableHidesNoMissingSuspect() throws SQLException {
+    runScript("CREATE TABLE audit (id INT PRIMARY KEY)");
+    setMode(new FeedMode(Set.of(new TableName("shop", "audit")), Set.of()));
+    String update =
+        "UPDATE orders o STRAIGHT_JOIN items i ON i.order_id = o.id SET o.id = o.id + 5, i.quantity = i.quantity + 1";
+    runScript("INSERT INTO audit VALUES (1);" + update);
+    assertThat(replica.queryValue("@@replica_exec_mode")).isEqualTo("STRICT");
+    assertEqualWithoutCause();
+    runScript("BEGIN; INSERT INTO audit VALUES (2);" + update + "; COMMIT");
+    assertThat(replica.policy.causes)
+        .isEqualTo(Map.of(ITEMS, QuarantineCause.SUSPECT_BESIDE_QUARANTINE));
+  }
+
+  @Test
   void omitsOnlyTheGivenTables() throws SQLException {
     setMode(new FeedMode(Set.of(), Set.of(ITEMS)));
     runScript("UPDATE orders, items SET note = 'x', quantity = 2; DELETE FROM items");

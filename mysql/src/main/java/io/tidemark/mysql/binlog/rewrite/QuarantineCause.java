@@ -7,5 +7,9 @@ public enum QuarantineCause {
   /** A statement has no rows, no end or no table map, so committed rows can be missing. */
   MALFORMED_STATEMENT,
   /** Replicas run a prepared transaction's cascades at its commit, and then also hit later rows. */
-  UNCHECKED_WRITE_DURING_XA
+  UNCHECKED_WRITE_DURING_XA,
+  /**
+   * The transaction also has a quarantined table, whose IDEMPOTENT mode hides a missing suspect.
+   */
+  SUSPECT_BESIDE_QUARANTINE
 }

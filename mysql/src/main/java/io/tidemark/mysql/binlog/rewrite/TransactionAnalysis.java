@@ -39,4 +39,9 @@ public record TransactionAnalysis(
 
   /** Stands for the table of rows without any table map, which can be any table. */
   public static final TableName UNKNOWN_TABLE = new TableName("", "*");
+
+  /** Returns whether only an applier error would show that a suspect was not applied. */
+  public boolean needsStrict() {
+    return !suspectTables.isEmpty() && !needsIdempotent;
+  }
 }
