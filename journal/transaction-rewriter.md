@@ -26,7 +26,7 @@ updated twice kept its first `TEXT` value. `SqlCasesIT` has these inputs. The ru
 - **Every rows event has a table map somewhere in its transaction.** `LOCK TABLES`, a failed insert, `SAVEPOINT`, an insert, `ROLLBACK TO` and an insert
   log rows without any. Their table is unknown, so the cause names all tables.
 - **One update event can force the stored columns of many rows.** The applier recomputed all rows but one (3 of 4 values non-null
-  instead of 1). Each row now has its own statement. Keyless tables are not forced, because each row would cost a scan.
+  instead of 1). Each row now has its own statement. For keyless tables, see differential-test.md.
 - **A keyless update is safe unless its old row was written earlier in the event.** Random updates in a function gave a silent difference
   when a *later* row's result equalled an earlier row's old value: a `TEXT` change of equal length was lost. With both directions split, 1,200 calls on six kinds of index were equal.
 - **One statement per row is affordable under any unique index.** If the index holds mostly NULLs, each statement scans them: 20,000 rows had not finished

@@ -3,12 +3,14 @@ package io.tidemark.server.repair;
 import io.tidemark.mysql.compare.RowKey;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.watermark.QuarantineReason;
 import java.io.IOException;
 import java.sql.DataTruncation;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.SQLIntegrityConstraintViolationException;
 import java.sql.SQLSyntaxErrorException;
+import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -89,6 +91,10 @@ record RepairRound(
         new TableRepair(shard, copies, table, marksByNode, progress, forcedTables.contains(table));
     try (repair) {
       repair.run(minPosition);
+      // One replica can receive a cause later than the other, and its mark then decides the keys.
+      if (!repair.getUndecidedNodeIds().isEmpty() && hasNewKnownCause(table, marksByNode)) {
+        throw new SQLTransientException("the marks of " + table + " have changed");
+      }
     } catch (SQLException | IOException e) {
       recordFailure(table, e);
       if (isPermanent(e) && progress.recordOutcome(Objects.hashCode(e.getMessage()))) {
@@ -205,6 +211,15 @@ record RepairRound(
         .marks()
         .stream()
         .anyMatch(mark -> equalTables.contains(mark.table()));
+  }
+
+  private boolean hasNewKnownCause(TableName table, Map<String, MarkRequest.Mark> marksByNode)
+      throws IOException, InterruptedException {
+    return ShardMarks.readMarks(shard).getMarksByNode(table).entrySet().stream()
+        .anyMatch(
+            mark ->
+                !marksByNode.containsKey(mark.getKey())
+                    && !mark.getValue().reasons().contains(QuarantineReason.COMPARISON));
   }
 
   private void narrowMark(String nodeId, TableName table, TableRepair result)
