@@ -29,12 +29,14 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.awaitility.Awaitility;
 
 /** Reads one node's rows, with SQL or with tokens over HTTP. Not thread-safe. */
 public final class CopyReader implements AutoCloseable {
@@ -135,7 +137,15 @@ public final class CopyReader implements AutoCloseable {
 
   private static JsonParser postRead(TestCluster cluster, NodeStatus node, String body)
       throws Exception {
-    HttpResponse<String> response = cluster.postJson(node.id(), "/v1/read", body);
+    // A verification can exceed primary_keys_per_second.
+    HttpResponse<String> response =
+        Awaitility.await("a read that " + node.id() + " admits")
+            .atMost(TestCluster.TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .pollInSameThread()
+            .until(
+                () -> cluster.postJson(node.id(), "/v1/read", body),
+                candidate -> candidate.statusCode() != ErrorCode.OVERLOADED.getHttpStatus());
     if (response.statusCode() != 200) {
       String code = JSON.readTree(response.body()).findPath("code").asText();
       throw TidemarkException.of(ErrorCode.valueOf(code), response.body());
