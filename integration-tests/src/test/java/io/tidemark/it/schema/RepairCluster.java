@@ -20,6 +20,7 @@ import io.tidemark.server.supervisor.MysqlConfigs;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -132,8 +133,13 @@ record RepairCluster(TestCluster cluster) {
   }
 
   double readMetric(String nodeId, String name) throws IOException, InterruptedException {
+    return readMetric(cluster.newHttpRequest(nodeId, "/metrics"), name);
+  }
+
+  double readMetric(HttpRequest.Builder request, String name)
+      throws IOException, InterruptedException {
     return cluster
-        .sendHttpRequest(cluster.newHttpRequest(nodeId, "/metrics"))
+        .sendHttpRequest(request)
         .body()
         .lines()
         .filter(line -> line.startsWith(name))

@@ -41,14 +41,20 @@ final class ConnectionSubscriptions {
       id = request.id();
       creditBytes = request.creditBytes();
       EventFormat format = EventFormat.forBinary(request.keysOnly());
-      var parameters =
-          new SubscriptionRequest(request.start(), Set.copyOf(request.tables()), principal, format);
+
       EventSource events = group.getShard(request.shard()).events();
       boolean hasAllTables = request.tables().isEmpty() && principal.canReadAllTables();
       effectEncoder =
           hasAllTables && Objects.equals(effectSubscriptionId, id)
               ? events.createEffectEncoder()
               : null;
+      var parameters =
+          new SubscriptionRequest(
+              request.start(),
+              Set.copyOf(request.tables()),
+              principal,
+              format,
+              /* summarizesLargeTransactions= */ effectEncoder != null);
       cursor = events.subscribe(parameters, this::schedulePoll);
     }
 

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -55,6 +56,8 @@ public final class Gateway implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final long MAX_RECENT_BYTES = 64 << 20;
   private static final int MAX_FORWARDED_WAITS = 16_384;
+
+  private record NodeClient(TidemarkClient client, Executor thread) {}
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -145,22 +148,21 @@ public final class Gateway implements AutoCloseable {
     LOGGER.info("Serving {} shards on {}", shards.size(), address);
   }
 
-  private List<TidemarkClient> connectClients(
+  private List<NodeClient> connectClients(
       Supplier<ClientConfig> nodes, FrameAllocator frameAllocator) {
     return Stream.generate(() -> connectClient(nodes, frameAllocator))
         .limit(Math.min(nodes.get().shards().size(), ListenerSettings.DEFAULTS.threadCount()))
         .toList();
   }
 
-  private TidemarkClient connectClient(
-      Supplier<ClientConfig> nodes, FrameAllocator frameAllocator) {
+  private NodeClient connectClient(Supplier<ClientConfig> nodes, FrameAllocator frameAllocator) {
     EventLoops eventLoops = new EventLoops(1, frameAllocator);
     closeActions.push(eventLoops::close);
     TidemarkClient client =
         TidemarkClient.connect(
             nodes, ClientOptions.DEFAULTS.withClientName("gateway").withEventLoops(eventLoops));
     closeActions.push(client::close);
-    return client;
+    return new NodeClient(client, eventLoops.selectExecutor());
   }
 
   private List<ServedShard> startShards(Supplier<ClientConfig> nodes) {
@@ -169,12 +171,10 @@ public final class Gateway implements AutoCloseable {
     long recentBytes = Math.min(MAX_RECENT_BYTES, heapBytes / 8 / shardCount);
     // Live events, replays and reads have separate threads and connections. A consumer that is
     // behind needs both of the latter, and its cache misses must not queue behind its events.
-    List<TidemarkClient> liveClients =
+    List<NodeClient> liveClients =
         connectClients(nodes, length -> FrameAllocators.allocateLiveFrame(length, recentBytes));
-    List<TidemarkClient> relayClients =
-        connectClients(nodes, FrameAllocators.createForEvents(memory));
-    List<TidemarkClient> readClients =
-        connectClients(nodes, FrameAllocators.createForResults(memory));
+    List<NodeClient> relayClients = connectClients(nodes, FrameAllocators.createForEvents(memory));
+    List<NodeClient> readClients = connectClients(nodes, FrameAllocators.createForResults(memory));
     // Decoded events take about three times their encoded size.
     FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * Relays.BUFFER_BYTES));
     FairLimit waitLimit = new FairLimit(MAX_FORWARDED_WAITS);
@@ -184,8 +184,8 @@ public final class Gateway implements AutoCloseable {
     List<ServedShard> shards = new ArrayList<>();
     for (int number = 0; number < shardCount; number++) {
       int clientIndex = number % liveClients.size();
-      var upstream = new Upstream(readClients.get(clientIndex), waitLimit);
-      var relays = new Relays(number, relayClients.get(clientIndex), relayLimit, memory);
+      var upstream = new Upstream(readClients.get(clientIndex).client(), waitLimit);
+      var relays = new Relays(number, relayClients.get(clientIndex).client(), relayLimit, memory);
       var shard =
           new GatewayShard(
               number,
@@ -194,9 +194,10 @@ public final class Gateway implements AutoCloseable {
               createRecentEvents(relays, recentBytes),
               settings,
               scheduler,
+              liveClients.get(clientIndex).thread(),
               streamMetrics,
               registry);
-      shard.subscribeUpstream(liveClients.get(clientIndex));
+      shard.subscribeUpstream(liveClients.get(clientIndex).client());
       shards.add(shard.toServedShard());
     }
     return shards;

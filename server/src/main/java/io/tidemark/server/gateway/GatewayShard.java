@@ -13,6 +13,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.binary.ServedShard;
 import io.tidemark.server.cache.RowSet;
@@ -29,9 +30,12 @@ import io.tidemark.server.stream.SubscriptionRequest;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -55,6 +59,10 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   private final RecentEvents recentEvents;
   private final int shard;
   private final ScheduledExecutorService scheduler;
+
+  /** The thread of the upstream subscription, which alone changes the cache. */
+  private final Executor owner;
+
   private final StreamMetrics streamMetrics;
   private final Watermarks watermarks = new Watermarks();
   private final TransactionAssembler assembler;
@@ -73,16 +81,19 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
       RecentEvents recentEvents,
       ReadSettings settings,
       ScheduledExecutorService scheduler,
+      Executor owner,
       StreamMetrics streamMetrics,
       MeterRegistry registry) {
     this.shard = shard;
     this.upstream = upstream;
     this.relays = relays;
     this.scheduler = scheduler;
+    this.owner = owner;
     this.streamMetrics = streamMetrics;
     this.recentEvents = recentEvents;
-    assembler = new TransactionAssembler(watermarks, this::findCachePolicy);
+    assembler = new TransactionAssembler(watermarks, settings.cacheBytes() / 8);
     reader = new ShardReader(this, assembler, this, settings, System::nanoTime, registry);
+    reader.setCacheOwner(owner);
   }
 
   ServedShard toServedShard() {
@@ -91,7 +102,15 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
 
   /** Subscribes from the latest event, and again after each failure that is not retryable. */
   void subscribeUpstream(TidemarkClient client) {
-    var request = io.tidemark.client.SubscriptionRequest.builder().shard(shard).build();
+    owner.execute(() -> openSubscription(client));
+  }
+
+  private void openSubscription(TidemarkClient client) {
+    var request =
+        io.tidemark.client.SubscriptionRequest.builder()
+            .shard(shard)
+            .effectListener(assembler::addEffects)
+            .build();
     var subscription = client.subscribe(request);
     subscription.setReadableListener(
         () -> {
@@ -144,29 +163,28 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     listeners.forEach(Runnable::run);
   }
 
-  private CachePolicy findCachePolicy(TableName table) {
-    return reader.findCachePolicy(table);
-  }
-
   @Override
   public CompletableFuture<List<RowSet>> loadRows(
       List<ReadRequest> requests, long minPosition, long schemaEpoch) {
     Duration timeout = reader.getSettings().queryTimeout();
-    Token token = reader.createToken(minPosition);
+    Map<TableName, CachePolicy> policies = new HashMap<>();
+    requests.forEach(request -> policies.computeIfAbsent(request.table(), reader::findCachePolicy));
+    // The result must not precede the state to which these policies belong.
+    Token token = reader.createToken(Math.max(minPosition, assembler.getLastPosition()));
     return upstream
         .readClient()
         .readAsync(token, requests, timeout)
         .thenApply(
             response ->
                 response.results().stream()
-                    .map(result -> toRowSet(checkHistory(result, token)))
+                    .map(result -> toRowSet(checkHistory(result, token), policies))
                     .toList());
   }
 
-  private static RowSet toRowSet(ReadResult result) {
+  private static RowSet toRowSet(ReadResult result, Map<TableName, CachePolicy> policies) {
     return new RowSet(
         result.schema(),
-        inferCachePolicy(result),
+        selectPolicy(result.schema(), policies),
         result.rows().toArray(new Row[0]),
         result.token().position());
   }
@@ -179,11 +197,13 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     return result;
   }
 
-  /** A schema names no collations. */
-  private static CachePolicy inferCachePolicy(ReadResult result) {
-    return result.cacheable()
-        ? CachePolicy.of(result.schema(), index -> Collation.UNKNOWN)
-        : CachePolicy.NONE;
+  /** Until a change brings a table's policy, the gateway assumes one that is safe for any table. */
+  private static CachePolicy selectPolicy(
+      TableSchema schema, Map<TableName, CachePolicy> policies) {
+    CachePolicy known = policies.getOrDefault(schema.getTable(), CachePolicy.NONE);
+    return known.collations().size() == schema.getColumnCount()
+        ? known
+        : CachePolicy.of(schema, index -> Collation.UNKNOWN).withoutExactImages();
   }
 
   @Override

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * date. One thread may write while any number read.
  */
 final class RecentEffects implements DecodedTransactionSource {
-  /** The greatest number of retained transactions. */
-  static final int CAPACITY = 1 << 12;
+  private static final int CAPACITY = 1 << 12;
 
   private record Entry(DecodedTransaction transaction, long sizeBytes) {}
 
