@@ -25,6 +25,10 @@ final class Counters {
     return counts.getOrDefault(name, 0L);
   }
 
+  Map<String, Long> toMap() {
+    return Map.copyOf(counts);
+  }
+
   @Override
   public String toString() {
     return counts.entrySet().stream()

@@ -20,7 +20,7 @@ class DifferentialIT {
   void everyViewEqualsThePrimary() throws Exception {
     long statementCount = Long.getLong("differential.statements", 6000);
     try (TestCluster cluster = TestCluster.start(1);
-        DifferentialRun run = new DifferentialRun(cluster)) {
+        DifferentialRun run = new DifferentialRun(cluster, 0)) {
       Counters counters = run.getCounters();
       for (long seed = Long.getLong("differential.seed", 1);
           counters.get(Counters.STATEMENTS) < statementCount;

@@ -6,6 +6,7 @@ import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
+import io.tidemark.testkit.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -24,8 +26,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +37,13 @@ import org.slf4j.LoggerFactory;
  * Alternates between random SQL on several schemas and comparisons of all their views. A schema
  * with a violation leaves the run, and its transcript is saved. Not thread-safe.
  */
-final class DifferentialRun implements AutoCloseable {
+public final class DifferentialRun implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DifferentialRun.class);
   private static final int SCHEMAS_PER_ROUND = Integer.getInteger("differential.schemas", 6);
   private static final int PHASES_PER_ROUND = 5;
   private static final int STATEMENTS_PER_SESSION = 60;
+  private static final int SCHEMAS_PER_FAULT = 3;
+  private static final long SCRIPT_INTERVAL_MS = 30;
 
   private static final Pattern FALLBACK_MESSAGE =
       Pattern.compile(
@@ -50,6 +55,7 @@ final class DifferentialRun implements AutoCloseable {
   }
 
   private final TestCluster cluster;
+  private final int shard;
   private final TidemarkClient client;
   private final Counters counters = new Counters();
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -58,7 +64,8 @@ final class DifferentialRun implements AutoCloseable {
 
   private String killedNodeId;
 
-  DifferentialRun(TestCluster cluster) {
+  public DifferentialRun(TestCluster cluster, int shard) {
+    this.shard = shard;
     this.cluster = cluster;
     client = cluster.connectClient();
   }
@@ -67,18 +74,18 @@ final class DifferentialRun implements AutoCloseable {
     return counters;
   }
 
-  List<String> getViolations() {
+  public Map<String, Long> getCounts() {
+    return counters.toMap();
+  }
+
+  public List<String> getViolations() {
     return violations;
   }
 
   /** Creates the schemas of {@code seed}, runs their phases with one kill, and drops them. */
   void runRound(long seed) throws Exception {
     Choices choices = new Choices(seed);
-    for (int index = 0; index < SCHEMAS_PER_ROUND; index++) {
-      String database = "seed" + seed + "_" + index;
-      SchemaLoad load = new SchemaLoad(database, choices.split(), this::connectSession, counters);
-      checkers.add(new SchemaChecker(cluster, client, load, counters));
-    }
+    createSchemas(seed, SCHEMAS_PER_ROUND, choices);
     int killPhase = choices.nextInt(1, PHASES_PER_ROUND - 1);
     for (int phase = 0; phase < PHASES_PER_ROUND; phase++) {
       if (phase == killPhase) {
@@ -92,12 +99,56 @@ final class DifferentialRun implements AutoCloseable {
     }
   }
 
+  /**
+   * Creates the schemas of {@code seed}, writes to them before and during {@code fault}, compares
+   * their views and drops them.
+   *
+   * @param fault returns, after the recovery, whether a quarantined copy was promoted
+   */
+  public void runRoundDuringFault(long seed, Callable<Boolean> fault) throws Exception {
+    createSchemas(seed, SCHEMAS_PER_FAULT, new Choices(seed));
+    awaitAll(startSessions());
+    killedNodeId = cluster.waitForPrimary(shard).id();
+    AtomicBoolean isStopped = new AtomicBoolean();
+    List<Future<?>> sessions =
+        startSessions(
+            session -> {
+              for (; !isStopped.get(); Thread.sleep(SCRIPT_INTERVAL_MS)) {
+                session.runStatements(1);
+              }
+            });
+    boolean hasInexactPromotion;
+    try {
+      hasInexactPromotion = fault.call();
+    } finally {
+      isStopped.set(true);
+    }
+    awaitAll(sessions);
+    resolveTransactions();
+    compareViews(database -> hasInexactPromotion);
+    for (SchemaChecker checker : checkers) {
+      removeSchema(checker);
+    }
+  }
+
+  private void createSchemas(long seed, int schemaCount, Choices choices) throws Exception {
+    for (int index = 0; index < schemaCount; index++) {
+      String database = "seed" + seed + "_" + index;
+      SchemaLoad load = new SchemaLoad(database, choices.split(), this::connectSession, counters);
+      checkers.add(new SchemaChecker(cluster, shard, client, load, counters));
+    }
+  }
+
+  private List<NodeStatus> fetchStatuses() throws InterruptedException {
+    return cluster.getLocalCluster().getAdminClient().fetchStatuses(shard);
+  }
+
   private void runPhaseWithoutFault() throws Exception {
-    NodeStatus primary = cluster.waitForPrimary(0);
+    NodeStatus primary = cluster.waitForPrimary(shard);
     long disruptionCount = countDisruptions();
     awaitAll(startSessions());
-    compareViews(Set.of());
-    NodeStatus laterPrimary = cluster.waitForPrimary(0);
+    compareViews(database -> false);
+    NodeStatus laterPrimary = cluster.waitForPrimary(shard);
     if (!laterPrimary.term().equals(primary.term())
         || !laterPrimary.mysqlPid().equals(primary.mysqlPid())
         || countDisruptions() > disruptionCount) {
@@ -114,7 +165,7 @@ final class DifferentialRun implements AutoCloseable {
   }
 
   private void runPhaseWithKill(Choices choices) throws Exception {
-    String primaryId = cluster.waitForPrimary(0).id();
+    String primaryId = cluster.waitForPrimary(shard).id();
     killedNodeId = primaryId;
     long startCount = counters.get(Counters.STATEMENTS);
     List<Future<?>> sessions = startSessions();
@@ -136,15 +187,19 @@ final class DifferentialRun implements AutoCloseable {
     counters.increment("primaries killed");
     Set<String> unrepairedDatabases = listQuarantinedDatabasesUntilPromotion();
     awaitAll(sessions);
+    resolveTransactions();
+    compareViews(unrepairedDatabases::contains);
+  }
+
+  private void resolveTransactions() throws Exception {
     // A session that ended before the kill still has its connection.
     for (SchemaChecker checker : checkers) {
       checker.getLoad().close();
     }
-    for (String row : cluster.queryRows(cluster.waitForPrimary(0), "XA RECOVER")) {
-      cluster.executeSql(0, "XA COMMIT '" + row.substring(row.lastIndexOf(' ') + 1) + "'");
+    for (String row : cluster.queryRows(cluster.waitForPrimary(shard), "XA RECOVER")) {
+      cluster.executeSql(shard, "XA COMMIT '" + row.substring(row.lastIndexOf(' ') + 1) + "'");
       counters.increment("XA transactions committed after a failover");
     }
-    compareViews(unrepairedDatabases);
   }
 
   private Set<String> listQuarantinedDatabasesUntilPromotion() throws Exception {
@@ -152,7 +207,7 @@ final class DifferentialRun implements AutoCloseable {
     cluster.waitUntil(
         "the shard has a primary",
         () -> {
-          List<NodeStatus> nodes = cluster.getStatuses();
+          List<NodeStatus> nodes = fetchStatuses();
           nodes.stream()
               .flatMap(node -> node.quarantinedTables().stream())
               .forEach(table -> databases.add(table.substring(0, table.indexOf('.'))));
@@ -162,6 +217,10 @@ final class DifferentialRun implements AutoCloseable {
   }
 
   private List<Future<?>> startSessions() {
+    return startSessions(session -> session.runStatements(STATEMENTS_PER_SESSION));
+  }
+
+  private List<Future<?>> startSessions(Tasks.Action<SqlSession> action) {
     List<Future<?>> results = new ArrayList<>();
     for (SchemaChecker checker : checkers) {
       checker.getLoad().getTranscript().add("-- a phase starts at " + LocalTime.now());
@@ -169,7 +228,7 @@ final class DifferentialRun implements AutoCloseable {
         results.add(
             threads.submit(
                 () -> {
-                  session.runStatements(STATEMENTS_PER_SESSION);
+                  action.accept(session);
                   return null;
                 }));
       }
@@ -180,12 +239,12 @@ final class DifferentialRun implements AutoCloseable {
   /**
    * Before a repair ends, a replica may refuse a read. After it, every view must be equal.
    *
-   * @param unrepairedDatabases those in which a killed primary can have had unlogged rows
+   * @param isUnrepaired selects the databases in which a killed primary can have had unlogged rows
    */
-  private void compareViews(Set<String> unrepairedDatabases) throws Exception {
-    NodeStatus primary = cluster.waitForPrimary(0);
-    Token token = cluster.getCommitToken(client, 0);
-    List<NodeStatus> replicas = cluster.getReplicas(0);
+  private void compareViews(Predicate<String> isUnrepaired) throws Exception {
+    NodeStatus primary = cluster.waitForPrimary(shard);
+    Token token = cluster.getCommitToken(client, shard);
+    List<NodeStatus> replicas = cluster.getReplicas(shard);
     runCheck(
         checker -> {
           checker.readExpectedRows(primary);
@@ -194,16 +253,17 @@ final class DifferentialRun implements AutoCloseable {
               checker.checkTokenReads(replica, token, true);
             } catch (AssertionError e) {
               if (!replica.id().equals(killedNodeId)
-                  || !unrepairedDatabases.contains(checker.getLoad().getSchema().getDatabase())) {
+                  || !isUnrepaired.test(checker.getLoad().getSchema().getDatabase())) {
                 throw e;
               }
               counters.increment("exception: a killed primary had unlogged rows");
             }
           }
         });
-    waitUntilRepaired();
-    Token repairedToken = cluster.getCommitToken(client, 0);
-    List<NodeStatus> nodes = cluster.getStatuses();
+    waitUntilRepaired(token);
+    Token repairedToken = cluster.getCommitToken(client, shard);
+    waitUntilRepaired(repairedToken);
+    List<NodeStatus> nodes = fetchStatuses();
     runCheck(
         checker -> {
           for (NodeStatus node : nodes) {
@@ -214,19 +274,17 @@ final class DifferentialRun implements AutoCloseable {
         });
   }
 
-  private void waitUntilRepaired() throws Exception {
+  private void waitUntilRepaired(Token token) throws Exception {
     cluster.waitUntil(
         "all copies have applied the log and have no quarantined table",
         () -> {
-          List<NodeStatus> nodes = cluster.getStatuses();
+          List<NodeStatus> nodes = fetchStatuses();
           decideRepairs(nodes);
           return StatusReport.isHealthy(nodes)
               && nodes.stream().allMatch(node -> node.quarantinedTables().isEmpty())
               && nodes.stream()
-                      .flatMap(node -> Stream.of(node.durablePosition(), node.visiblePosition()))
-                      .distinct()
-                      .count()
-                  == 1;
+                  .map(NodeStatus::visiblePosition)
+                  .allMatch(position -> position != null && position >= token.position());
         });
   }
 
@@ -237,7 +295,7 @@ final class DifferentialRun implements AutoCloseable {
           node.comparison() == null ? List.<String>of() : node.comparison().undecidedTables()) {
         LOGGER.info("Repairing {} from {}", table, node.id());
         cluster
-            .runCommand("repair", "--shard=0", "--table", table, "--from", node.id())
+            .runCommand("repair", "--shard=" + shard, "--table", table, "--from", node.id())
             .assertSuccess();
         counters.increment(Counters.OPERATOR_REPAIRS);
       }
@@ -246,7 +304,7 @@ final class DifferentialRun implements AutoCloseable {
 
   /** Counts how often each fallback ran, from the nodes' logs. */
   void countFallbacks() throws IOException, InterruptedException {
-    for (NodeStatus node : cluster.getStatuses()) {
+    for (NodeStatus node : fetchStatuses()) {
       FALLBACK_MESSAGE
           .matcher(Files.readString(cluster.getLogFile(node.id())))
           .results()
@@ -295,7 +353,7 @@ final class DifferentialRun implements AutoCloseable {
   private void removeSchema(SchemaChecker checker) throws Exception {
     checkers.remove(checker);
     checker.close();
-    cluster.executeSql(0, "DROP DATABASE " + checker.getLoad().getSchema().getDatabase());
+    cluster.executeSql(shard, "DROP DATABASE " + checker.getLoad().getSchema().getDatabase());
   }
 
   private Connection connectSession() {
@@ -306,7 +364,7 @@ final class DifferentialRun implements AutoCloseable {
         .ignoreExceptionsInstanceOf(SQLException.class)
         .until(
             () -> {
-              Connection connection = cluster.openPrimaryConnection(0);
+              Connection connection = cluster.openPrimaryConnection(shard);
               try (Statement statement = connection.createStatement()) {
                 statement.execute("SET innodb_lock_wait_timeout = 1, lock_wait_timeout = 1");
               }

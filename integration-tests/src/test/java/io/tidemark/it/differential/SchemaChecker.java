@@ -31,6 +31,7 @@ import java.util.TreeMap;
  */
 final class SchemaChecker implements AutoCloseable {
   private final TestCluster cluster;
+  private final int shard;
   private final TidemarkClient client;
   private final SchemaLoad load;
   private final Counters counters;
@@ -40,9 +41,11 @@ final class SchemaChecker implements AutoCloseable {
   private final Map<TableName, List<Row>> expectedRows = new TreeMap<>();
   private final Map<TableName, TableSchema> schemas = new TreeMap<>();
 
-  SchemaChecker(TestCluster cluster, TidemarkClient client, SchemaLoad load, Counters counters)
+  SchemaChecker(
+      TestCluster cluster, int shard, TidemarkClient client, SchemaLoad load, Counters counters)
       throws Exception {
     this.cluster = cluster;
+    this.shard = shard;
     this.client = client;
     this.load = load;
     this.counters = counters;
@@ -199,7 +202,7 @@ final class SchemaChecker implements AutoCloseable {
 
   private Subscription subscribeFrom(StartPosition start) {
     return client.subscribe(
-        SubscriptionRequest.builder().table(database + ".*").from(start).build());
+        SubscriptionRequest.builder().shard(shard).table(database + ".*").from(start).build());
   }
 
   @Override

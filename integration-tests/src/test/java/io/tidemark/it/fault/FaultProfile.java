@@ -13,7 +13,9 @@ enum FaultProfile {
   NODES,
   CLIENTS,
   EVICTION,
-  PRODUCTION;
+  PRODUCTION,
+  SQL,
+  REPAIR;
 
   private static final int SHARD_COUNT = 2;
   private static final int RATE_PER_SECOND = 200;
@@ -25,11 +27,17 @@ enum FaultProfile {
 
   /** Returns a mutable list. Its order and size determine the plan of each seed. */
   List<Scenario> listScenarios() {
+    if (this == REPAIR) {
+      return RepairFaults.listScenarios();
+    }
     List<Scenario> scenarios = new ArrayList<>();
     if (this != CLIENTS) {
       scenarios.addAll(Scenarios.listAll());
     }
-    if (this != NODES) {
+    if (this == SQL) {
+      // That scenario expects an event at every position, and XA PREPARE has none.
+      scenarios.removeIf(scenario -> scenario.name().equals("stalled-consumer"));
+    } else if (this != NODES) {
       scenarios.addAll(ClientScenarios.listAll());
       scenarios.addAll(Scenarios.listAdditional());
     }
@@ -49,8 +57,20 @@ enum FaultProfile {
                 "sql_reads_after_wait",
                 "jdbc_reads",
                 "multi_key_reads",
-                "gateway_multi_key_reads",
-                "counter_reads"));
+                "gateway_multi_key_reads"));
+    names.addAll(
+        switch (this) {
+          case SQL -> List.of("confirmed receipts", "keys read", "table copies compared");
+          case REPAIR ->
+              List.of(
+                  "faults_in_quarantine",
+                  "faults_in_repair",
+                  "unlogged_reads",
+                  "unlogged_http_reads",
+                  "unlogged_sql_reads",
+                  "unlogged_snapshot_batches");
+          default -> List.of("counter_reads");
+        });
     if (this == NODES) {
       // Elsewhere, reads of uncached tables suspend the batching that leaves MySQL behind the
       // cache.
@@ -70,7 +90,11 @@ enum FaultProfile {
       if (scenarios.stream().anyMatch(Scenario::needsLoopDisks)) {
         cluster.mountDisks();
       }
-      FaultRun run = new FaultRun(cluster, createLoad(seed), /* hasSchemaChanges= */ true);
+      boolean hasSchemaChanges = this != SQL && this != REPAIR;
+      FaultRun run = new FaultRun(cluster, createLoad(seed), hasSchemaChanges);
+      if (!hasSchemaChanges) {
+        run.setWrapper(this == SQL ? new RandomSqlFaults() : new RepairFaults(cluster));
+      }
       if (this == NODES) {
         cluster.startGateway();
       } else {

@@ -22,6 +22,7 @@ import io.tidemark.testkit.load.RunClock;
 import io.tidemark.testkit.load.Tasks;
 import io.tidemark.testkit.load.WorkerRole;
 import io.tidemark.testkit.observe.Observers;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -62,6 +64,10 @@ final class FaultRun {
 
   private static final Duration MAX_INITIAL_LAG = Duration.ofMillis(250);
   private static final long QUIET_TIME_MS = 1000;
+
+  /** The databases of {@link RandomSqlFaults} and {@link RepairFaults}. */
+  private static final Pattern INEXACT_DATABASE =
+      Pattern.compile("(seed\\d+_|" + UnloggedTable.DATABASE_PREFIX + ")\\d+");
 
   /** A fault's effect, and the shard's primary before and after it. */
   record Outcome(FaultImpact impact, String oldPrimaryId, String newPrimaryId) {
@@ -89,6 +95,11 @@ final class FaultRun {
   private final Map<String, Long> counts = new TreeMap<>();
   private final Map<HistoryRecord.Fault, Injection> injections = new HashMap<>();
   private boolean hasExtendedChecks;
+  private FaultWrapper wrapper =
+      (scenario, roles, injector) -> {
+        injector.injectFault();
+        return Map.of();
+      };
 
   /**
    * With {@code hasSchemaChanges}, a {@link SchemaChurn} and a {@link CounterTable} run on shard 0,
@@ -105,6 +116,10 @@ final class FaultRun {
   /** Adds {@link Observers#startExtendedObservers}, and {@link DerivedTables} on the last shard. */
   void enableExtendedChecks() {
     hasExtendedChecks = true;
+  }
+
+  void setWrapper(FaultWrapper wrapper) {
+    this.wrapper = wrapper;
   }
 
   /** Starts the cluster, runs {@code scenarios} and fails the test if a promise was broken. */
@@ -135,6 +150,7 @@ final class FaultRun {
     assertThat(report.hasPassed()).as(summary).isTrue();
     assertThat(report.counts().comparedCopies()).as(summary).isEqualTo(3 * settings.countShards());
     outcomes.forEach(outcome -> checkMoveTime(outcome.impact()));
+    checkCopies();
     Files.delete(historyFile);
     return new Result(outcomes, verdict, counts);
   }
@@ -175,6 +191,20 @@ final class FaultRun {
   private static String formatTimes(List<Outcome> outcomes, ToLongFunction<FaultImpact> field) {
     long[] timesMs = outcomes.stream().map(Outcome::impact).mapToLong(field).sorted().toArray();
     return timesMs[timesMs.length / 2] + "/" + timesMs[timesMs.length - 1];
+  }
+
+  /** A repair would hide a difference that a fault has caused, so the logs must not show one. */
+  private void checkCopies() throws IOException, InterruptedException {
+    cluster.runCommand("check").assertSuccess();
+    List<String> quarantines =
+        new NodeLogs(cluster).findLines("Quarantined |differs from the primary's");
+    if (quarantines.isEmpty()) {
+      assertThat(counts).doesNotContainKey("forwarded_waits");
+    }
+    assertThat(quarantines)
+        .as("quarantines of tables whose SQL gives no cause for one")
+        .filteredOn(line -> !INEXACT_DATABASE.matcher(line).find())
+        .isEmpty();
   }
 
   private void checkMoveTime(FaultImpact impact) {
@@ -264,20 +294,27 @@ final class FaultRun {
         scenario.name(),
         roles.primary().getId(),
         roles.replica().getId());
-    long startUs = clock.getTimeUs();
-    String newPrimaryId;
     try {
-      scenario.action().accept(roles);
-      faultCluster.getNetwork().healAll();
-      for (FaultNode node : roles.listNodes()) {
-        node.sendSignal(FaultNode.SignalTarget.BOTH, "CONT");
-        node.startProcesses();
-      }
-      newPrimaryId = awaitRecovery(shard).primary().getId();
+      wrapper
+          .runFault(scenario, roles, () -> recordFault(scenario, roles, history))
+          .forEach((kind, count) -> counts.merge(kind, count, Long::sum));
     } catch (Exception | AssertionError e) {
       throw new AssertionError(
           getName() + ": " + scenario.name() + " failed: " + e.getMessage(), e);
     }
+  }
+
+  private void recordFault(Scenario scenario, Scenario.Roles roles, HistoryWriter history)
+      throws Exception {
+    int shard = roles.getShard();
+    long startUs = clock.getTimeUs();
+    scenario.action().accept(roles);
+    faultCluster.getNetwork().healAll();
+    for (FaultNode node : roles.listNodes()) {
+      node.sendSignal(FaultNode.SignalTarget.BOTH, "CONT");
+      node.startProcesses();
+    }
+    String newPrimaryId = awaitRecovery(shard).primary().getId();
     long endUs = clock.getTimeUs();
     injections.put(
         new HistoryRecord.Fault(shard, scenario.name(), startUs, endUs),

@@ -28,6 +28,10 @@ record Scenario(String name, AllowedDelay allowedDelay, Tasks.Action<Roles> acti
       FaultNode otherReplica,
       List<FaultGateway> gateways,
       Random random) {
+    int getShard() {
+      return primary.config().self().shard();
+    }
+
     ProxyNetwork getNetwork() {
       return primary.network();
     }

@@ -3,9 +3,11 @@ package io.tidemark.testkit.observe;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.testkit.history.RowId;
 import io.tidemark.testkit.history.RowImage;
 import java.io.IOException;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ final class ReadObserver {
   private final DataSource mysql;
   private final ReadPlanner planner;
   private @Nullable Connection connection;
+  private @Nullable String mysqlAddress;
 
   ReadObserver(ObservedShard shard, ClientConfig.Node node, DataSource mysql) {
     this.shard = shard;
@@ -121,13 +124,32 @@ final class ReadObserver {
                 "/v1/wait",
                 ObservedShard.REQUEST_TIMEOUT,
                 Map.of("token", change.token().toString(), "timeout_ms", VISIBILITY_TIMEOUT_MS));
-    if (!shard.recordError(name, response)) {
-      if (connection == null) {
-        connection = mysql.getConnection();
-      }
-      shard.recordSqlRead(name, node.id(), change, connection, startUs);
-      shard.countCase("sql_reads_after_wait");
+    if (shard.recordError(name, response)) {
+      return;
     }
+    // A replica with a quarantined table offers the primary's MySQL, which has its own observer.
+    if (!response.path("mysql_address").asText().equals(getMysqlAddress())) {
+      shard.countCase("forwarded_waits");
+      return;
+    }
+    if (connection == null) {
+      connection = mysql.getConnection();
+    }
+    shard.recordSqlRead(name, node.id(), change, connection, startUs);
+    shard.countCase("sql_reads_after_wait");
+  }
+
+  /** Returns the address that the node reports. The client's configuration may name a proxy. */
+  private String getMysqlAddress() throws IOException, InterruptedException {
+    if (mysqlAddress == null) {
+      String status =
+          shard
+              .http()
+              .sendGet(node, "/v1/status", ObservedShard.REQUEST_TIMEOUT, BodyHandlers.ofString())
+              .body();
+      mysqlAddress = Json.MAPPER.readTree(status).required("mysql_address").asText();
+    }
+    return mysqlAddress;
   }
 
   private void closeConnection() throws SQLException {
