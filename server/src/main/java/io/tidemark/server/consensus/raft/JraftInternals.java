@@ -186,6 +186,11 @@ final class JraftInternals {
     }
   }
 
+  /** Makes a follower wait a whole election timeout before its next pre-vote. */
+  void restartElectionTimeout() {
+    invokeMethod(updateLastLeaderTimestamp, node, Utils.monotonicMs());
+  }
+
   /** Makes a candidate abandon its election and start a pre-vote. */
   void expireVoteTimeout() {
     invokeMethod(handleVoteTimeout, node);

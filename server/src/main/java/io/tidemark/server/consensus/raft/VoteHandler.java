@@ -63,12 +63,29 @@ final class VoteHandler {
     if (request.getPreVote()) {
       return node.handlePreVoteRequest(request);
     }
-    Message response = node.handleRequestVoteRequest(request);
+    Message response = castVote(request);
     if (node.getNodeState() == State.STATE_CANDIDATE
         && hasPrecedence(candidateLastId, request.getServerId())) {
       CompletableFuture.delayedExecutor(
               SPLIT_VOTE_DELAY_MS, MILLISECONDS, JraftThreads.getWorkers())
           .execute(() -> restartElection(request.getTerm()));
+    }
+    return response;
+  }
+
+  /**
+   * Raft restarts the election timeout with each granted vote, and JRaft does not. The voter's next
+   * pre-vote could then depose the leader that it has just elected.
+   */
+  private Message castVote(RequestVoteRequest request) {
+    if (request.getTerm() <= votes.getVote().term()) {
+      return node.handleRequestVoteRequest(request);
+    }
+    // First, because the timer can already wait for the node's lock while the vote is stored.
+    internals.restartElectionTimeout();
+    Message response = node.handleRequestVoteRequest(request);
+    if (response instanceof RequestVoteResponse vote && !vote.getGranted()) {
+      internals.expireElectionTimeout(/* startsPreVote= */ false);
     }
     return response;
   }

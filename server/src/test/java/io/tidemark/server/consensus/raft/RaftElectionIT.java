@@ -79,6 +79,33 @@ class RaftElectionIT {
   }
 
   @Test
+  void startsNoElectionJustAfterGrantingAVote() throws Exception {
+    startTwoMembers(UNREACHED_TIMEOUT);
+    readField(second, ".internals", JraftInternals.class).expireElectionTimeout(false);
+    long term = readField(second, ".node.currTerm", Long.class) + 1;
+    var request =
+        RequestVoteRequest.newBuilder()
+            .setGroupId(JraftThreads.getGroupId())
+            .setServerId(getServerId(first))
+            .setPeerId(getServerId(second))
+            .setPreVote(false)
+            .setTerm(term)
+            .setLastLogTerm(0)
+            .setLastLogIndex(0)
+            .build();
+    RaftNode voter = readField(second, "", RaftNode.class);
+    byte[] response = voter.handleRequest(MessageType.REQUEST_VOTE, request.toByteArray()).get();
+    assertThat(RequestVoteResponse.parseFrom(response).getGranted()).isTrue();
+
+    Method timerTask = NodeImpl.class.getDeclaredMethod("handleElectionTimeout");
+    timerTask.setAccessible(true);
+    timerTask.invoke(readField(second, ".node", NodeImpl.class));
+    Thread.sleep(1000);
+
+    assertThat(readField(second, ".node.currTerm", Long.class)).isEqualTo(term);
+  }
+
+  @Test
   void leaderWithoutQuorumOutlastsElectionTimeoutAndThenStepsDown() throws Exception {
     Duration electionTimeout = Duration.ofSeconds(5);
     startTwoMembers(electionTimeout);
