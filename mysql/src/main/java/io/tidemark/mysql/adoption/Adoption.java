@@ -2,6 +2,7 @@ package io.tidemark.mysql.adoption;
 
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.AdminSession.ResultRow;
+import io.tidemark.mysql.control.CloneStatements;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.PreparedXids;
@@ -156,18 +157,8 @@ public final class Adoption implements AutoCloseable {
   }
 
   private void cloneSource() throws IOException, InterruptedException, SQLException {
-    copy.execute(
-        "SET GLOBAL clone_valid_donor_list = ?",
-        sourceEndpoint.host() + ":" + sourceEndpoint.port());
-    copy.session()
-        .execute(
-            Duration.ZERO,
-            "CLONE INSTANCE FROM ?@?:? IDENTIFIED BY ? DATA DIRECTORY = ?",
-            sourceEndpoint.user(),
-            sourceEndpoint.host(),
-            sourceEndpoint.port(),
-            sourceEndpoint.password(),
-            staging.getCopyDirectory().toString());
+    new CloneStatements(copy.session())
+        .cloneInstance(sourceEndpoint, null, staging.getCopyDirectory());
     staging.startOnCopy();
   }
 

@@ -29,6 +29,8 @@ import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.read.LocalReadService;
 import io.tidemark.server.repair.RepairContext;
 import io.tidemark.server.repair.RepairService;
+import io.tidemark.server.role.DiskProbe;
+import io.tidemark.server.role.DiskWatchdog;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.role.RoleContext;
 import io.tidemark.server.role.RoleThread;
@@ -135,6 +137,10 @@ public final class Node implements AutoCloseable {
             settings.consensus().electionTimeout(),
             registry);
     startTimer("flow-control", FlowController.STEP_INTERVAL, flow::runStep);
+    DiskProbe diskProbe = addComponent(new DiskProbe(config.self().dataDirectory(), consensus));
+    var diskWatchdog =
+        new DiskWatchdog(roleContext, diskProbe, settings.consensus().electionTimeout());
+    startTimer("disk-watchdog", DiskWatchdog.CHECK_INTERVAL, diskWatchdog::checkDisk);
     startTimer("binlog-purge", BINLOG_PURGE_INTERVAL, mysql::purgeBinlog);
     LocalNodeControl control =
         new LocalNodeControl(
