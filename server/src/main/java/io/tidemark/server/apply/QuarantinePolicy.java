@@ -15,12 +15,15 @@ import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.QuarantineState;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Quarantines tables before their replica receives a cause, and gets the applier past any
@@ -190,11 +193,7 @@ public final class QuarantinePolicy implements FeedPolicy {
 
   private void markLoggedCauses(LoggedTransaction transaction, Set<TableName> causeTables) {
     long position = transaction.getPosition();
-    DivergenceRisk risk = transaction.getInfo().attributes().divergenceRisk();
-    LoggedTransaction prepared = transaction.getPreparedTransaction();
-    if (risk == null && prepared != null) {
-      risk = prepared.getInfo().attributes().divergenceRisk();
-    }
+    DivergenceRisk risk = findRisk(transaction);
     if (risk == DivergenceRisk.IN_PLACE_REBUILD) {
       markTables(findTables(transaction), QuarantineReason.COMPARISON, position);
     } else if (risk != null) {
@@ -212,6 +211,23 @@ public final class QuarantinePolicy implements FeedPolicy {
     if (risk != null || !causeTables.isEmpty()) {
       getCounter("inexact").increment();
     }
+  }
+
+  private static @Nullable DivergenceRisk findRisk(LoggedTransaction transaction) {
+    var attributes = transaction.getInfo().attributes();
+    if (attributes.divergenceRisk() != null) {
+      return attributes.divergenceRisk();
+    }
+    if (attributes.awaitsCorrection()) {
+      try {
+        byte[] correction = transaction.pollCorrection();
+        return correction == null || correction.length == 0 ? DivergenceRisk.UNLOGGED_STATE : null;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    LoggedTransaction prepared = transaction.getPreparedTransaction();
+    return prepared == null ? null : findRisk(prepared);
   }
 
   /**

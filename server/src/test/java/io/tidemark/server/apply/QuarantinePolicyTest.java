@@ -56,6 +56,28 @@ class QuarantinePolicyTest {
   }
 
   @Test
+  void quarantinesACreatedTableOnlyIfItsCorrectionIsMissing() throws IOException {
+    for (TableName table : List.of(FIRST, SECOND)) {
+      BinlogTransaction transaction =
+          TestTransactions.createTransaction(log.getLog().getLastPosition() + 1, 100);
+      var attributes = new TransactionAttributes(List.of(table), null, null, true);
+      log.appendTransaction(
+          new BinlogTransaction(
+              transaction.info().withAttributes(attributes), transaction.bytes()));
+      if (table.equals(FIRST)) {
+        log.appendPayload(EntryCodec.encodeCorrection(transaction.info().gtid(), new byte[] {7}));
+      }
+    }
+    log.startTerm();
+
+    var cursor = log.getLog().openCursor(100);
+    policy.chooseMode(cursor.poll(), Map.of());
+    policy.chooseMode(cursor.poll(), Map.of());
+
+    assertThat(watermarks.quarantine().getState().marks()).containsOnlyKeys(SECOND);
+  }
+
+  @Test
   void omitsOnlyTheFailingTableOfTheFailingTransaction() {
     applyLog((position, tables) -> position == 40 && tables.contains(SECOND));
     assertThat(appliedTables.remove(39)).containsExactly(FIRST);
