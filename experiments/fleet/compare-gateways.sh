@@ -29,7 +29,7 @@ create_hosts() {
     ip netns add "$host"
     ip -n "$switch" link add name "port$index" type veth peer name eth0 netns "$host"
     ip -n "$switch" link set "port$index" master bridge0 up
-    ip -n "$host" address add "10.77.0.$index/24" dev eth0
+    ip -n "$host" address add "10.88.0.$index/24" dev eth0
     ip -n "$host" link set eth0 up
     ip -n "$host" link set lo up
     ((index == consumer_index)) ||
@@ -42,15 +42,15 @@ exec_tidemark() { exec ip netns exec "$namespace_prefix-$1" "$tidemark" "${@:2}"
 
 start_servers() {
   local index
-  echo 10.77.0.{1,2,3} >hosts.txt
+  echo 10.88.0.{1,2,3} >hosts.txt
   "$tidemark" cluster init --hosts hosts.txt --output-dir cluster --node-data-dir "$PWD/data"
   for index in "${!node_ids[@]}"; do
     exec_tidemark $((index + 1)) node --node-id "${node_ids[index]}" \
       --config "cluster/bundles/${node_ids[index]}/cluster.yaml" &>"node-$index.log" &
   done
   for index in "${gateway_indexes[@]}"; do
-    "$tidemark" certificates issue-gateway --host "10.77.0.$index" --output "gateway-$index"
-    exec_tidemark "$index" gateway --listen "10.77.0.$index:7400" --certificates "gateway-$index" \
+    "$tidemark" certificates issue-gateway --host "10.88.0.$index" --output "gateway-$index"
+    exec_tidemark "$index" gateway --listen "10.88.0.$index:7400" --certificates "gateway-$index" \
       &>"gateway-$index.log" &
   done
   for _ in {1..60}; do
@@ -67,7 +67,7 @@ export TIDEMARK_CLIENT_CONFIG=$PWD/cluster/client.json TIDEMARK_NODE_JAVA_OPTS='
 create_hosts
 start_servers >&2
 cp cluster/client.json cluster/direct.json
-jq '.gateways = ($ARGS.positional | map({address: "10.77.0.\(.):7400", tls: true}))' \
+jq '.gateways = ($ARGS.positional | map({address: "10.88.0.\(.):7400", tls: true}))' \
   cluster/client.json --args "${gateway_indexes[@]}" >cluster/gateway.json
 for mode in "$@"; do
   exec_tidemark "$consumer_index" bench --client-config "cluster/$mode.json" --workload single-row \
