@@ -216,11 +216,14 @@ class RepairIT {
     shard.assertEventsMatchCopies(start);
   }
 
-  @Test
-  void savesRowsThatAUniqueIndexDisplaces() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"email", "(UPPER(SUBSTRING_INDEX(email, '@', 1))), (LENGTH(email))"})
+  void savesRowsThatAUniqueIndexDisplaces(String parts) throws Exception {
     cluster.executeSql(
         0,
-        "CREATE TABLE shop.users (name VARCHAR(9) PRIMARY KEY, email VARCHAR(20) UNIQUE)",
+        "CREATE TABLE shop.users (name VARCHAR(9) PRIMARY KEY, email VARCHAR(20), UNIQUE ("
+            + parts
+            + "))",
         "INSERT INTO shop.users VALUES ('ann', 'a@example.com'), ('bob', 'b@example.com')");
     shard.damagePrimary("UPDATE shop.users SET name = IF(name = 'ann', 'anne', 'BOB')");
 

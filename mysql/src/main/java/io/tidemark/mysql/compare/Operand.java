@@ -1,6 +1,8 @@
 package io.tidemark.mysql.compare;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.ValueKind;
@@ -16,11 +18,34 @@ import org.jspecify.annotations.Nullable;
  * Immutable.
  *
  * @param prefixLength the length of the prefix, or 0 for the whole value
+ * @param expression the SQL that stands for the column, or null
  */
-public record Operand(ColumnDefinition definition, int prefixLength) {
+public record Operand(ColumnDefinition definition, int prefixLength, @Nullable String expression) {
   private static final Pattern PLAIN_TEXT = Pattern.compile("[ -~&&[^'\\\\]]*");
   private static final Set<String> ASCII_SUPERSETS =
       Set.of("ascii", "latin1", "utf8mb3", "utf8mb4");
+
+  public Operand(ColumnDefinition definition, int prefixLength) {
+    this(definition, prefixLength, null);
+  }
+
+  /**
+   * Returns the sort key of {@code expression}, which is binary whatever its type and collation.
+   */
+  static Operand ofIndexExpression(String expression) {
+    var definition =
+        new ColumnDefinition(
+            Column.of("sort_key", ColumnType.VARBINARY),
+            "varbinary",
+            CharacterSet.BINARY,
+            "binary",
+            /* isVirtual= */ true,
+            /* isStoredGenerated= */ false,
+            /* isVisible= */ false,
+            /* isInPrimaryKey= */ false,
+            /* isAutoIncrement= */ false);
+    return new Operand(definition, 0, "WEIGHT_STRING(RTRIM(" + expression + "))");
+  }
 
   public String getQuotedName() {
     return TableName.quoteIdentifier(definition.column().name());
@@ -28,6 +53,9 @@ public record Operand(ColumnDefinition definition, int prefixLength) {
 
   /** Returns the expression that equals {@link #formatLiteral} of its value. */
   String formatExpression() {
+    if (expression != null) {
+      return expression;
+    }
     if (prefixLength > 0) {
       return "LEFT(" + getQuotedName() + ", " + prefixLength + ")";
     }

@@ -14,13 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
  * The columns and unique indexes of a table, as a comparison and a repair need them. Immutable.
  *
  * @param primaryKey the parts of {@code primaryIndex}; empty for a keyless table
- * @param uniqueKeys the parts of each other unique index that has no expression
+ * @param uniqueKeys the parts of each other unique index that a query can search
  */
 public record TableLayout(
     TableName table,
@@ -28,9 +29,12 @@ public record TableLayout(
     PrimaryIndex primaryIndex,
     List<Operand> primaryKey,
     List<List<Operand>> uniqueKeys) {
+  /** No query can select a multi-valued part, and the dictionary garbles text beyond ASCII. */
+  private static final Pattern UNSEARCHABLE_EXPRESSION = Pattern.compile(" array\\)$|\\P{ASCII}");
+
   private static final String UNIQUE_INDEXES_SQL =
       """
-      SELECT INDEX_NAME, COLUMN_NAME, SUB_PART FROM information_schema.STATISTICS
+      SELECT INDEX_NAME, COLUMN_NAME, SUB_PART, EXPRESSION FROM information_schema.STATISTICS
       WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND NON_UNIQUE = 0 ORDER BY SEQ_IN_INDEX
       """;
 
@@ -84,25 +88,29 @@ public record TableLayout(
   private static Map<String, List<Operand>> readUniqueKeys(
       Connection connection, TableName table, List<ColumnDefinition> columns) throws SQLException {
     Map<String, List<Operand>> keys = new TreeMap<>();
-    Set<String> functionalIndexNames = new HashSet<>();
+    Set<String> unsearchableNames = new HashSet<>();
     try (PreparedStatement statement = connection.prepareStatement(UNIQUE_INDEXES_SQL)) {
       statement.setString(1, table.database());
       statement.setString(2, table.table());
       try (ResultSet result = statement.executeQuery()) {
         while (result.next()) {
           String columnName = result.getString(2);
-          if (columnName == null) {
-            functionalIndexNames.add(result.getString(1));
-            continue;
+          String expression = result.getString(4);
+          List<Operand> parts =
+              keys.computeIfAbsent(result.getString(1), name -> new ArrayList<>());
+          if (columnName != null) {
+            int index = ColumnDefinition.getColumnIndex(columns, columnName);
+            parts.add(new Operand(columns.get(index), result.getInt(3)));
+          } else if (UNSEARCHABLE_EXPRESSION.matcher(expression).find()) {
+            unsearchableNames.add(result.getString(1));
+          } else {
+            // The dictionary escapes the whole expression as a string.
+            parts.add(Operand.ofIndexExpression(expression.replaceAll("\\\\(.)", "$1")));
           }
-          ColumnDefinition column =
-              columns.get(ColumnDefinition.getColumnIndex(columns, columnName));
-          keys.computeIfAbsent(result.getString(1), name -> new ArrayList<>())
-              .add(new Operand(column, result.getInt(3)));
         }
       }
     }
-    keys.keySet().removeAll(functionalIndexNames);
+    keys.keySet().removeAll(unsearchableNames);
     return keys;
   }
 }
