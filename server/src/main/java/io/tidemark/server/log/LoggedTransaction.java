@@ -8,6 +8,7 @@ import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,17 @@ public interface LoggedTransaction {
 
   /** Returns a new stream of the raw event bytes. It fails like {@link #openEvents()}. */
   InputStream openStream();
+
+  /** Like {@link #openStream()}, from the byte at {@code offset}. */
+  default InputStream openStream(long offset) {
+    InputStream input = openStream();
+    try {
+      input.skipNBytes(offset);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return input;
+  }
 
   /**
    * Returns the matching {@code XA PREPARE} of an {@code XA COMMIT}. Returns null for other kinds,

@@ -1,20 +1,31 @@
 package io.tidemark.server.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction whose events are in a shared entry payload, or are loaded on demand. Immutable. */
+/**
+ * A transaction whose events are in a shared entry payload, or are loaded on demand. Thread-safe.
+ */
 final class StoredTransaction implements LoggedTransaction {
   private final TransactionLocation location;
   private final byte @Nullable [] payload;
   private final @Nullable TransactionLocation preparedLocation;
   private final long lastIndex;
   private final EntryReader entryReader;
+
+  /**
+   * The entry index of each chunk that a stream has reached, by its offset; null with a payload.
+   */
+  private final @Nullable NavigableMap<Long, Long> chunkIndexes;
 
   StoredTransaction(
       TransactionLocation location,
@@ -36,6 +47,7 @@ final class StoredTransaction implements LoggedTransaction {
     this.payload = payload;
     this.preparedLocation = preparedLocation;
     this.entryReader = entryReader;
+    chunkIndexes = payload == null ? new ConcurrentSkipListMap<>() : null;
   }
 
   @Override
@@ -68,7 +80,7 @@ final class StoredTransaction implements LoggedTransaction {
   @Override
   public InputStream openStream() {
     return payload == null
-        ? new TransactionInputStream(location, entryReader)
+        ? new TransactionInputStream(location, entryReader, requireNonNull(chunkIndexes))
         : new ByteArrayInputStream(payload, location.payloadOffset(), (int) getSizeBytes());
   }
 

@@ -8,12 +8,16 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 
 /** Streams a transaction's events from the log, one entry at a time. Not thread-safe. */
 final class TransactionInputStream extends BulkInputStream {
   private final TransactionLocation location;
   private final EntryReader entryReader;
+  private final NavigableMap<Long, Long> chunkIndexes;
   private final Queue<StoredEntry> entries = new ArrayDeque<>();
   private InputStream part = InputStream.nullInputStream();
   private boolean isLastPart;
@@ -21,6 +25,15 @@ final class TransactionInputStream extends BulkInputStream {
   private long consumedBytes;
 
   TransactionInputStream(TransactionLocation location, EntryReader entryReader) {
+    this(location, entryReader, new TreeMap<>());
+  }
+
+  /** Creates a stream that shares {@code chunkIndexes}, entry indexes by offset, with others. */
+  TransactionInputStream(
+      TransactionLocation location,
+      EntryReader entryReader,
+      NavigableMap<Long, Long> chunkIndexes) {
+    this.chunkIndexes = chunkIndexes;
     this.location = location;
     this.entryReader = entryReader;
     this.nextIndex = location.firstIndex();
@@ -41,6 +54,21 @@ final class TransactionInputStream extends BulkInputStream {
     return byteCount;
   }
 
+  /** Does not load the chunks that another stream has passed. */
+  @Override
+  public long skip(long byteCount) throws IOException {
+    Map.Entry<Long, Long> chunk = chunkIndexes.floorEntry(consumedBytes + byteCount);
+    if (chunk == null || chunk.getKey() <= consumedBytes || isLastPart) {
+      return super.skip(byteCount);
+    }
+    long skippedBytes = chunk.getKey() - consumedBytes;
+    consumedBytes = chunk.getKey();
+    nextIndex = chunk.getValue();
+    entries.clear();
+    part = InputStream.nullInputStream();
+    return skippedBytes;
+  }
+
   @Override
   public void close() throws IOException {
     part.close();
@@ -56,7 +84,7 @@ final class TransactionInputStream extends BulkInputStream {
       }
     }
     byte[] payload = entries.remove().payload();
-    nextIndex++;
+    chunkIndexes.putIfAbsent(consumedBytes, nextIndex++);
     if (location.payloadOffset() != TransactionLocation.CHUNKED) {
       isLastPart = true;
       return new ByteArrayInputStream(
