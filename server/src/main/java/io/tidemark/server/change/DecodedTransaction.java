@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The effects of one committed transaction, in log order. Immutable and thread-safe. */
 public final class DecodedTransaction {
@@ -51,6 +52,15 @@ public final class DecodedTransaction {
    */
   public List<CacheEffect> getEffects(TableName table) {
     return Collections.unmodifiableList(effectsByTable.getOrDefault(table, globalEffects));
+  }
+
+  /** Returns the tables that have a {@link TableEffect}. */
+  Set<TableName> getTables() {
+    return effectsByTable.keySet();
+  }
+
+  boolean affectsAllTables() {
+    return !globalEffects.isEmpty();
   }
 
   /** Returns whether the definition of any table can have changed. */
