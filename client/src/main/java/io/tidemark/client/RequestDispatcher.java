@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * its own; {@link #processCalls} visits all of them. Confined to the client's event loop.
  */
 final class RequestDispatcher {
-  /** How long one node may wait for visibility before it must answer NOT_VISIBLE_YET. */
-  private static final int ATTEMPT_TIMEOUT_MS = 700;
-
   // A node lags if it has not answered this long after another node answered the same request. Each
   // client draws its own threshold, so that a short stall moves only some of a replica's clients.
   private static final long MIN_LAG_THRESHOLD_NS = MILLISECONDS.toNanos(250);
@@ -147,7 +144,8 @@ final class RequestDispatcher {
       long remainingMs = Math.max(1, NANOSECONDS.toMillis(deadlineNs - nowNs));
       Connection connection = nodes.getConnection(node);
       int id = connection.registerExchange(this);
-      request.writeTo(connection, id, (int) Math.min(remainingMs, ATTEMPT_TIMEOUT_MS));
+      request.writeTo(
+          connection, id, (int) Math.min(remainingMs, retryState.getAttemptTimeoutMs()));
     }
 
     @Override

@@ -9,10 +9,14 @@ import io.tidemark.protocol.ErrorCode;
 final class RetryState {
   private static final long MAX_DELAY_MS = 300;
 
+  private static final int SHORT_ATTEMPT_TIMEOUT_MS = 700;
+  private static final int LONG_ATTEMPT_TIMEOUT_MS = 10_000;
+
   private int failedMask;
   private int overloadedMask;
   private int notVisibleMask;
   private int roundCount;
+  private int notVisibleCount;
 
   void recordFailure(int node, ErrorCode code) {
     if (code == ErrorCode.OVERLOADED) {
@@ -22,6 +26,7 @@ final class RetryState {
     }
     if (code == ErrorCode.NOT_VISIBLE_YET) {
       notVisibleMask |= 1 << node;
+      notVisibleCount++;
     }
   }
 
@@ -32,6 +37,14 @@ final class RetryState {
   /** Returns the failed nodes that were behind. The others may refuse only a quarantined table. */
   int getNotVisibleMask() {
     return notVisibleMask;
+  }
+
+  /**
+   * Returns how long a node may wait before it answers NOT_VISIBLE_YET. Once two nodes were behind,
+   * another attempt is unlikely to be faster than waiting.
+   */
+  int getAttemptTimeoutMs() {
+    return notVisibleCount < 2 ? SHORT_ATTEMPT_TIMEOUT_MS : LONG_ATTEMPT_TIMEOUT_MS;
   }
 
   boolean hasFailures() {
