@@ -64,7 +64,8 @@ final class ConnectionGroup {
     for (ServedShard shard : context.shards()) {
       ShardReader reader = shard.reader();
       shards.put(reader.getShard(), shard);
-      dispatchers.put(reader.getShard(), new ReadDispatcher(reader, executor, waitingBytes));
+      dispatchers.put(
+          reader.getShard(), new ReadDispatcher(reader, executor, waitingBytes, context.memory()));
     }
     context.servingState().addListener(roleListener);
     executor.scheduleWithFixedDelay(

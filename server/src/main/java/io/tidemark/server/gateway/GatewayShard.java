@@ -92,7 +92,9 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     this.streamMetrics = streamMetrics;
     this.recentEvents = recentEvents;
     assembler = new TransactionAssembler(watermarks, settings.cacheBytes() / 8);
-    reader = new ShardReader(this, assembler, this, settings, System::nanoTime, registry);
+    reader =
+        new ShardReader(
+            this, assembler, this, /* overlay= */ null, settings, System::nanoTime, registry);
     reader.setCacheOwner(owner);
   }
 

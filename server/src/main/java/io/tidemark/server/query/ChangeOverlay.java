@@ -11,8 +11,12 @@ import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.ChangeIndex;
 import io.tidemark.server.change.ChangeWindow;
 import io.tidemark.server.change.ChangeWindowLoader;
+import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.change.IndexDefinition;
 import io.tidemark.server.change.UnresolvedException;
+import io.tidemark.server.limit.MemoryAccount;
+import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.watermark.VisibilityObserver;
 import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayList;
@@ -29,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -145,8 +150,7 @@ public final class ChangeOverlay implements VisibilityObserver {
   private final Executor executor;
   private final TableExecutor tableExecutor;
   private final long maxResultBytes;
-  private final long maxPendingBytes;
-  private final AtomicLong pendingBytes = new AtomicLong();
+  private final MemoryAccount pendingResults;
   private final Queue<Task> waitingTasks =
       new PriorityQueue<>(Comparator.comparingLong(task -> task.position));
 
@@ -154,20 +158,38 @@ public final class ChangeOverlay implements VisibilityObserver {
    * Creates an overlay that reads the log on {@code executor}.
    *
    * @param maxResultBytes the size above which a result of several rows stays unresolved
-   * @param maxPendingBytes bounds the results that wait for a position or for {@code executor}
+   * @param pendingResults bounds the results that wait for a position or for {@code executor}
    */
-  public ChangeOverlay(
+  ChangeOverlay(
       ChangeIndex changes,
       ChangeWindowLoader windows,
       Executor executor,
       long maxResultBytes,
-      long maxPendingBytes) {
+      MemoryAccount pendingResults) {
     this.changes = changes;
     this.windows = windows;
     this.executor = executor;
     this.maxResultBytes = maxResultBytes;
-    this.maxPendingBytes = maxPendingBytes;
+    this.pendingResults = pendingResults;
     tableExecutor = new TableExecutor(executor);
+  }
+
+  /**
+   * Returns an overlay whose limits follow from {@code cacheBytes}, the row cache's capacity.
+   *
+   * @param cursorFactory is {@code CommittedLog::openCursor}, or null if there is no log
+   */
+  public static ChangeOverlay create(
+      DecodedTransactionSource tail,
+      @Nullable LongFunction<LogCursor> cursorFactory,
+      Executor executor,
+      long cacheBytes,
+      long maxResultBytes,
+      MemoryBudget memory) {
+    var changes = new ChangeIndex(tail, cacheBytes / 16);
+    var windows = new ChangeWindowLoader(changes, tail, cursorFactory, cacheBytes / 4, cacheBytes);
+    return new ChangeOverlay(
+        changes, windows, executor, maxResultBytes, memory.getAccount("overlays", cacheBytes / 4));
   }
 
   public ChangeIndex getChanges() {
@@ -235,7 +257,7 @@ public final class ChangeOverlay implements VisibilityObserver {
     }
   }
 
-  /** Counts {@code results} against {@code maxPendingBytes} until {@code future} completes. */
+  /** Counts {@code results} against {@code pendingResults} until {@code future} completes. */
   private boolean tryReserveMemory(List<QueryResult> results, CompletableFuture<?> future) {
     long byteCount =
         results.stream()
@@ -243,11 +265,10 @@ public final class ChangeOverlay implements VisibilityObserver {
             .mapToLong(
                 rows -> rows.countBytes() + OVERHEAD_BYTES_PER_ROW * (1L + rows.getRowCount()))
             .sum();
-    if (pendingBytes.addAndGet(byteCount) > maxPendingBytes) {
-      pendingBytes.addAndGet(-byteCount);
+    if (!pendingResults.tryAddBytes(byteCount)) {
       return false;
     }
-    future.thenRun(() -> pendingBytes.addAndGet(-byteCount));
+    future.thenRun(() -> pendingResults.addBytes(-byteCount));
     return true;
   }
 

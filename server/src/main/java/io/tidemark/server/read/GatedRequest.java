@@ -55,11 +55,14 @@ public abstract class GatedRequest implements ReadGate.Waiter {
     protected abstract void onVisible(long visiblePosition);
   }
 
-  /** A request that reads rows once its position is visible. */
+  /** A request that reads rows of a state at or after its position. */
   public abstract static class Read extends GatedRequest {
     private static final int KEY_OVERHEAD_BYTES = 56;
 
     final List<ReadRequest> requests;
+
+    /** Whether an overlay has failed, so that one read view of MySQL must answer. */
+    boolean isFallback;
 
     protected Read(Principal principal, long position, long timeoutMs, List<ReadRequest> requests) {
       super(principal, position, timeoutMs);

@@ -18,6 +18,7 @@ import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogPrefix;
+import io.tidemark.server.query.ChangeOverlay;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -56,10 +58,15 @@ public final class LocalReadService implements ReadService, AutoCloseable {
     }
   }
 
+  /** Each table that is being indexed occupies one. */
+  private static final int OVERLAY_THREAD_COUNT = 4;
+
   private final LocalCopy copy;
   private final SqlRowLoader loader;
   private final ShardReader reader;
   private final ScheduledExecutorService executor = new GuardedScheduler("tidemark-read", 1);
+  private final ExecutorService overlayExecutor =
+      new GuardedScheduler("tidemark-overlay", OVERLAY_THREAD_COUNT);
   private final ReadDispatcher dispatcher;
 
   /** Creates the read path. MySQL need not be running. */
@@ -72,9 +79,21 @@ public final class LocalReadService implements ReadService, AutoCloseable {
       MeterRegistry registry) {
     this.copy = copy;
     QueryBound queryBound = new QueryBound(copy.log(), copy.watermarks().fed());
-    loader = new SqlRowLoader(endpoint, queryBound, transactions, settings, memory.getLargeRows());
-    reader = new ShardReader(copy, transactions, loader, settings, System::nanoTime, registry);
-    dispatcher = new ReadDispatcher(reader, executor, new FairLimit(settings.maxWaitingBytes()));
+    ChangeOverlay overlay =
+        ChangeOverlay.create(
+            transactions,
+            copy.log()::openCursor,
+            overlayExecutor,
+            settings.cacheBytes(),
+            settings.maxResultBytes(),
+            memory);
+    loader =
+        new SqlRowLoader(
+            endpoint, queryBound, overlay.getChanges(), settings, memory.getLargeRows());
+    reader =
+        new ShardReader(copy, transactions, loader, overlay, settings, System::nanoTime, registry);
+    dispatcher =
+        new ReadDispatcher(reader, executor, new FairLimit(settings.maxWaitingBytes()), memory);
   }
 
   /** Returns the shared part of the read path, for listeners that run their own dispatchers. */
@@ -144,6 +163,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
   public void close() {
     executor.execute(dispatcher::close);
     executor.shutdown();
+    overlayExecutor.shutdown();
     loader.close();
   }
 

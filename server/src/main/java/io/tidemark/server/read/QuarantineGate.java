@@ -37,6 +37,12 @@ final class QuarantineGate {
     }
   }
 
+  /** Returns whether MySQL may differ from the log in a requested table, in any role. */
+  boolean hasMark(List<ReadRequest> requests) {
+    return !quarantine.isEmpty()
+        && requests.stream().anyMatch(request -> quarantine.findMark(request.table()) != null);
+  }
+
   /** Throws if a query is futile, and returns the argument for {@link #checkResults}. */
   long checkQuery(List<ReadRequest> requests) {
     long releaseCount = quarantine.getReleaseCount();

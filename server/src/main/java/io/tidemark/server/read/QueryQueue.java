@@ -30,12 +30,14 @@ final class QueryQueue {
    */
   private static final int MAX_QUEUE_LENGTH_PER_CONNECTION = 3 * MAX_BATCH_KEYS;
 
-  private record QueueId(Principal principal, Set<QueryShape> shapes) {
-    static QueueId of(Principal principal, List<ReadRequest> requests) {
+  private record QueueId(Principal principal, QueryMode mode, Set<QueryShape> shapes) {
+    static QueueId of(Principal principal, QueryMode mode, List<ReadRequest> requests) {
       return new QueueId(
-          principal, requests.stream().map(QueryShape::of).collect(Collectors.toSet()));
+          principal, mode, requests.stream().map(QueryShape::of).collect(Collectors.toSet()));
     }
   }
+
+  private record QueryId(List<ReadRequest> requests, QueryMode mode) {}
 
   /** The requests of one read, and the callbacks that wait for their results. */
   static final class Query {
@@ -44,10 +46,10 @@ final class QueryQueue {
     final Queue<QueryScheduler.Callback> callbacks = new ArrayDeque<>(1);
 
     /** The highest token position of the callbacks. */
-    long minPosition;
+    volatile long minPosition;
 
-    /** The lower bound of the state that the running query reads; only valid while it runs. */
-    long startPosition;
+    /** The highest token position that the running query can answer; only valid while it runs. */
+    long maxJoinPosition;
 
     boolean isRunning;
 
@@ -58,9 +60,13 @@ final class QueryQueue {
       this.requests = requests;
       this.queueId = queueId;
     }
+
+    QueryMode getMode() {
+      return queueId.mode();
+    }
   }
 
-  private final Map<List<ReadRequest>, Query> joinableQueries = new HashMap<>();
+  private final Map<QueryId, Query> joinableQueries = new HashMap<>();
   private final Map<QueueId, Queue<Query>> queues = new LinkedHashMap<>();
   private final FairLimit keyLimit;
 
@@ -70,18 +76,23 @@ final class QueryQueue {
 
   /** Returns a query that reads {@code minPosition} or later, or null if the queue is full. */
   @Nullable Query findOrAddQuery(
-      Principal principal, List<ReadRequest> requests, long minPosition, int concurrency) {
-    Query query = joinableQueries.get(requests);
+      Principal principal,
+      List<ReadRequest> requests,
+      long minPosition,
+      QueryMode mode,
+      int concurrency) {
+    QueryId queryId = new QueryId(requests, mode);
+    Query query = joinableQueries.get(queryId);
     // A running query may have taken its snapshot before minPosition became visible.
-    if (query == null || (query.isRunning && query.startPosition < minPosition)) {
-      QueueId queueId = QueueId.of(principal, requests);
+    if (query == null || (query.isRunning && query.maxJoinPosition < minPosition)) {
+      QueueId queueId = QueueId.of(principal, mode, requests);
       Queue<Query> queue = queues.get(queueId);
       if ((queue != null && queue.size() / concurrency >= MAX_QUEUE_LENGTH_PER_CONNECTION)
           || !keyLimit.tryAcquire(principal, getWeight(requests))) {
         return null;
       }
       query = new Query(requests, queueId);
-      joinableQueries.put(requests, query);
+      joinableQueries.put(queryId, query);
       enqueueQuery(query);
     }
     query.minPosition = Math.max(query.minPosition, minPosition);
@@ -95,7 +106,7 @@ final class QueryQueue {
 
   /** Removes a query that has left its queue. */
   void removeQuery(Query query) {
-    joinableQueries.remove(query.requests, query);
+    joinableQueries.remove(new QueryId(query.requests, query.getMode()), query);
     keyLimit.release(query.queueId.principal(), getWeight(query.requests));
   }
 
@@ -108,15 +119,15 @@ final class QueryQueue {
   }
 
   /**
-   * Marks queries of equal shapes as running from {@code startPosition}, and returns them. It drops
-   * the queries that no request waits for, so the result can be empty.
+   * Marks queries of equal shapes and modes as running, and returns them. It drops the queries that
+   * no request waits for, so the result can be empty.
    */
-  List<Query> takeBatch(long startPosition) {
+  List<Query> takeBatch() {
     QueueId firstId = queues.keySet().iterator().next();
     List<Query> batch = new ArrayList<>();
     int keyCount = 0;
     for (QueueId id : List.copyOf(queues.keySet())) {
-      if (!id.shapes().equals(firstId.shapes())) {
+      if (!id.shapes().equals(firstId.shapes()) || !id.mode().equals(firstId.mode())) {
         continue;
       }
       Queue<Query> queue = requireNonNull(queues.get(id));
@@ -128,7 +139,6 @@ final class QueryQueue {
           continue;
         }
         query.isRunning = true;
-        query.startPosition = startPosition;
         keyCount += getWeight(query.requests);
         batch.add(query);
       }

@@ -7,6 +7,8 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.limit.MemoryAccount;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,13 +24,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one thread's requests through the read gates, the cache and the query scheduler. A read
- * waits until the cache reaches its position, and only on a miss until {@code visible} does too. A
- * waiting request holds no thread and no MySQL connection.
+ * waits until the cache reaches its position, and for {@code visible} only if the log cannot
+ * complete the result of its query. A waiting request holds no thread and no MySQL connection.
  *
  * <p>Confined to the single thread of its executor, on which it also answers.
  */
 public final class ReadDispatcher implements AutoCloseable {
   private static final long DEADLINE_CHECK_INTERVAL_MS = 20;
+
+  /** The limits on the number of waiting reads already bound results up to this size. */
+  private static final int MAX_UNCOUNTED_RESULT_BYTES = 1 << 10;
 
   /** A read that waits for its query. */
   private final class Miss implements QueryScheduler.Callback {
@@ -38,11 +43,19 @@ public final class ReadDispatcher implements AutoCloseable {
     QueryScheduler.@Nullable Registration registration;
     @Nullable List<RowSet> rows;
     @Nullable TidemarkException error;
-    final long releaseCount;
+    final QueryMode mode;
+    final long queryDeadlineNs =
+        reader.clockNs.getAsLong() + reader.settings.queryTimeout().toNanos();
+    boolean isResultCounted;
 
-    Miss(GatedRequest.Read read, long releaseCount) {
+    Miss(GatedRequest.Read read, QueryMode mode) {
       this.read = read;
-      this.releaseCount = releaseCount;
+      this.mode = mode;
+    }
+
+    void cancelQuery() {
+      requireNonNull(registration).cancel();
+      clear();
     }
 
     void clear() {
@@ -52,15 +65,19 @@ public final class ReadDispatcher implements AutoCloseable {
 
     /** Called only after the miss has left {@code loadedMisses}, which publishes {@code rows}. */
     void releaseRows() {
-      if (rows != null) {
-        resultBudget.release(rows);
-        rows = null;
+      if (rows != null && isResultCounted) {
+        unsentResults.releaseObject(rows);
       }
+      rows = null;
     }
 
     @Override
     public void onLoaded(@Nullable List<RowSet> loadedRows, @Nullable TidemarkException loadError) {
-      if (loadedRows == null || resultBudget.tryRetain(loadedRows)) {
+      long byteCount = loadedRows == null ? 0 : RowSet.countBytes(loadedRows);
+      isResultCounted = byteCount > MAX_UNCOUNTED_RESULT_BYTES;
+      if (loadedRows == null
+          || !isResultCounted
+          || unsentResults.tryRetainObject(loadedRows, byteCount)) {
         rows = loadedRows;
         error = loadError;
       } else {
@@ -76,12 +93,12 @@ public final class ReadDispatcher implements AutoCloseable {
   private final ShardReader reader;
   private final ScheduledExecutorService executor;
   private final FairLimit waitingBytes;
-  private final ResultBudget resultBudget;
+  private final MemoryAccount unsentResults;
   private final Watermark visible;
   private final ReadGate<GatedRequest> cacheGate = new ReadGate<>();
   private final ReadGate<GatedRequest> visibleGate = new ReadGate<>();
   private final List<ReadGate<GatedRequest>> gates = List.of(cacheGate, visibleGate);
-  // In deadline order, because every miss has the same timeout. Answered ones leave lazily.
+  // Answered misses leave this queue lazily.
   private final Queue<Miss> pendingMisses = new ArrayDeque<>();
   private final Queue<Miss> loadedMisses = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
@@ -90,11 +107,14 @@ public final class ReadDispatcher implements AutoCloseable {
 
   /** Creates a dispatcher whose unanswered requests count against {@code waitingBytes}. */
   public ReadDispatcher(
-      ShardReader reader, ScheduledExecutorService executor, FairLimit waitingBytes) {
+      ShardReader reader,
+      ScheduledExecutorService executor,
+      FairLimit waitingBytes,
+      MemoryBudget memory) {
     this.reader = reader;
     this.executor = executor;
     this.waitingBytes = waitingBytes;
-    resultBudget = new ResultBudget(reader.settings.maxWaitingBytes() / 2);
+    unsentResults = memory.getAccount("query_results", reader.settings.maxWaitingBytes() / 2);
     visible = reader.watermarks.visible();
     visible.addListener(watermarkListener);
     reader.cache.addListener(watermarkListener);
@@ -211,21 +231,51 @@ public final class ReadDispatcher implements AutoCloseable {
     }
     List<RowSet> rows =
         requests.equals(read.requests) ? null : reader.tryRead(read.getPosition(), requests);
-    if (rows == null && read.getPosition() > visiblePosition) {
-      awaitVisible(read);
-    } else if (rows == null) {
-      Miss miss = new Miss(read, reader.quarantineGate.checkQuery(requests));
-      miss.registration =
-          reader.scheduler.submitQuery(read.principal, requests, read.getPosition(), miss);
-      read.deadlineNs = reader.clockNs.getAsLong() + reader.settings.queryTimeout().toNanos();
-      pendingMisses.add(miss);
-      reader.recordMiss(ReadRequest.countKeys(requests));
-      scheduleDeadlineCheck();
+    if (rows == null) {
+      startQuery(read, requests, visiblePosition);
     }
     return rows;
   }
 
+  private void startQuery(
+      GatedRequest.Read read, List<ReadRequest> requests, long visiblePosition) {
+    boolean mayOverlay =
+        !read.isFallback
+            && read.timeoutMs > 0
+            && !reader.quarantineGate.hasMark(requests)
+            && reader.planner.mayOverlay(requests);
+    if (!mayOverlay && read.getPosition() > visiblePosition) {
+      awaitVisible(read);
+      return;
+    }
+    var mode =
+        new QueryMode(
+            mayOverlay,
+            reader.planner.isLive(requests, read.getPosition()),
+            reader.quarantineGate.checkQuery(requests));
+    Miss miss = new Miss(read, mode);
+    miss.registration =
+        reader.scheduler.submitQuery(read.principal, requests, read.getPosition(), mode, miss);
+    pendingMisses.add(miss);
+    if (!read.isFallback) {
+      reader.recordMiss(ReadRequest.countKeys(requests));
+    }
+    scheduleDeadlineCheck();
+  }
+
+  /** Repeats a read without an overlay, because another one could be unresolved again. */
+  private void startFallback(GatedRequest.Read read) {
+    read.isFallback = true;
+    reader.metrics.recordFallback();
+    serveRead(read, visible.get());
+  }
+
   private void answerMiss(Miss miss, GatedRequest.Read read) {
+    boolean isUnresolved = miss.error != null && miss.error.getCode() == ErrorCode.NOT_VISIBLE_YET;
+    if (miss.mode.mayOverlay() && (isUnresolved || reader.quarantineGate.hasMark(read.requests))) {
+      startFallback(read);
+      return;
+    }
     List<RowSet> rows = miss.rows;
     if (rows == null) {
       failRequest(read, requireNonNull(miss.error));
@@ -233,7 +283,7 @@ public final class ReadDispatcher implements AutoCloseable {
     }
     try {
       reader.checkServing();
-      reader.quarantineGate.checkResults(read.requests, rows, miss.releaseCount);
+      reader.quarantineGate.checkResults(read.requests, rows, miss.mode.releaseCount());
       reader.checkSize(read.requests, rows);
     } catch (TidemarkException e) {
       failRequest(read, e);
@@ -323,32 +373,47 @@ public final class ReadDispatcher implements AutoCloseable {
       failAll(e);
     }
     long nowNs = reader.clockNs.getAsLong();
+    expireMisses(nowNs);
     for (ReadGate<GatedRequest> gate : gates) {
       for (GatedRequest request : gate.removeExpired(nowNs)) {
         failRequest(request, createNotVisibleError(request));
       }
     }
-    failOldestMisses(
-        read -> read.deadlineNs - nowNs <= 0,
-        TidemarkException.of(
-            ErrorCode.UNAVAILABLE, "the query for uncached rows exceeded query_timeout"));
+  }
+
+  /** A read's own timeout applies while its position is not visible, as it would at the gate. */
+  private void expireMisses(long nowNs) {
+    long visiblePosition = visible.get();
+    for (int remainingCount = pendingMisses.size(); remainingCount > 0; remainingCount--) {
+      Miss miss = pendingMisses.poll();
+      GatedRequest.Read read = miss == null ? null : miss.read;
+      if (miss == null || read == null) {
+        continue;
+      }
+      boolean isVisible = read.getPosition() <= visiblePosition;
+      if (!isVisible
+          && (read.deadlineNs - nowNs <= 0 || miss.queryDeadlineNs - nowNs <= 0)
+          && miss.mode.mayOverlay()) {
+        miss.cancelQuery();
+        startFallback(read);
+      } else if (miss.queryDeadlineNs - nowNs <= 0) {
+        miss.cancelQuery();
+        failRequest(
+            read,
+            TidemarkException.of(
+                ErrorCode.UNAVAILABLE, "the query for uncached rows exceeded query_timeout"));
+      } else {
+        pendingMisses.add(miss);
+      }
+    }
   }
 
   private void failAll(TidemarkException error) {
     failWaiting(request -> true, error);
-    failOldestMisses(read -> true, error);
-  }
-
-  private void failOldestMisses(Predicate<GatedRequest> condition, TidemarkException error) {
-    for (Miss miss = pendingMisses.peek(); miss != null; miss = pendingMisses.peek()) {
+    for (Miss miss = pendingMisses.poll(); miss != null; miss = pendingMisses.poll()) {
       GatedRequest read = miss.read;
-      if (read != null && !condition.test(read)) {
-        return;
-      }
-      pendingMisses.remove();
       if (read != null) {
-        requireNonNull(miss.registration).cancel();
-        miss.clear();
+        miss.cancelQuery();
         failRequest(read, error);
       }
     }

@@ -22,12 +22,19 @@ final class ReadMetrics {
 
   private final Counter hits;
   private final Counter misses;
+  private final Counter fallbacks;
   private final Timer latency;
   private final Map<ErrorCode, Counter> failures = new EnumMap<>(ErrorCode.class);
 
-  ReadMetrics(MeterRegistry registry, int shard, RowCache cache, QueryScheduler scheduler) {
+  ReadMetrics(
+      MeterRegistry registry,
+      int shard,
+      RowCache cache,
+      QueryScheduler scheduler,
+      ReadPlanner planner) {
     hits = registry.counter("tidemark.reads", "result", "hit");
     misses = registry.counter("tidemark.reads", "result", "miss");
+    fallbacks = registry.counter("tidemark.read.fallbacks");
     latency =
         Timer.builder("tidemark.read.latency")
             .description("Time from receiving a read to its result, for a sample of reads")
@@ -47,6 +54,13 @@ final class ReadMetrics {
     FunctionCounter.builder("tidemark.cache.clears", cache, RowCache::getClearCount)
         .tags(tags)
         .register(registry);
+    FunctionCounter.builder("tidemark.read.overlays", planner, ReadPlanner::getOverlayCount)
+        .tags(tags)
+        .register(registry);
+    FunctionCounter.builder(
+            "tidemark.cache.prefetched.rows", planner, ReadPlanner::getPrefetchedRowCount)
+        .tags(tags)
+        .register(registry);
     FunctionCounter.builder("tidemark.read.queries", scheduler, QueryScheduler::getBatchCount)
         .tags(tags)
         .register(registry);
@@ -62,6 +76,10 @@ final class ReadMetrics {
 
   void recordMiss() {
     misses.increment();
+  }
+
+  void recordFallback() {
+    fallbacks.increment();
   }
 
   void recordLatency(long durationNs) {

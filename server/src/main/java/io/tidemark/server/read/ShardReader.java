@@ -16,6 +16,7 @@ import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.RateLimiter;
+import io.tidemark.server.query.ChangeOverlay;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.ArrayList;
@@ -38,17 +39,23 @@ public final class ShardReader {
   final LongSupplier clockNs;
   final Watermarks watermarks;
   final RowCache cache;
+  final ReadPlanner planner;
   final QueryScheduler scheduler;
   final ReadMetrics metrics;
   final QuarantineGate quarantineGate;
   private final ShardCopy copy;
   private final RateLimiter primaryLimiter;
 
-  /** Creates the read path and attaches its cache, before {@code visible} is first published. */
+  /**
+   * Creates the read path and attaches its cache, before {@code visible} is first published.
+   *
+   * @param overlay null on a gateway, whose nodes overlay its misses
+   */
   public ShardReader(
       ShardCopy copy,
       DecodedTransactionSource transactions,
       RowLoader loader,
+      @Nullable ChangeOverlay overlay,
       ReadSettings settings,
       LongSupplier clockNs,
       MeterRegistry registry) {
@@ -62,12 +69,18 @@ public final class ShardReader {
             copy.getRole() == NodeRole.PRIMARY
                 ? settings.primaryQueryConcurrency()
                 : settings.queryConcurrency();
-    scheduler = new QueryScheduler(cache, loader, concurrency, settings.maxQueuedKeys(), clockNs);
+    planner = new ReadPlanner(cache, overlay, settings.cacheBytes() / 4, clockNs);
+    scheduler =
+        new QueryScheduler(cache, planner, loader, concurrency, settings.maxQueuedKeys(), clockNs);
     primaryLimiter = new RateLimiter(settings.primaryKeysPerSecond(), clockNs);
-    metrics = new ReadMetrics(registry, copy.shard(), cache, scheduler);
+    metrics = new ReadMetrics(registry, copy.shard(), cache, scheduler, planner);
     quarantineGate = new QuarantineGate(copy);
     cache.followQuarantine(watermarks.quarantine());
     watermarks.addObserver(cache);
+    if (overlay != null) {
+      watermarks.addObserver(overlay);
+      cache.addListener(() -> overlay.advanceIndex(cache.getPosition()));
+    }
   }
 
   /** Throws {@code UNAVAILABLE} unless the copy serves reads. */
@@ -168,16 +181,19 @@ public final class ShardReader {
   private List<RowSet> findLeadingHits(long position, List<ReadRequest> requests) {
     List<RowSet> results = new ArrayList<>(requests.size());
     for (ReadRequest request : requests) {
-      RowSet rows =
-          request.isWhere()
-              ? cache.findWhere(request.table(), request.keys().get(0), position)
-              : cache.findRows(request.table(), request.keys(), position);
+      RowSet rows = findCachedRows(cache, request, position);
       if (rows == null) {
         break;
       }
       results.add(rows);
     }
     return results;
+  }
+
+  static @Nullable RowSet findCachedRows(RowCache cache, ReadRequest request, long minPosition) {
+    return request.isWhere()
+        ? cache.findWhere(request.table(), request.keys().get(0), minPosition)
+        : cache.findRows(request.table(), request.keys(), minPosition);
   }
 
   /** Throws {@code REQUEST_TOO_LARGE} if the results of one read together exceed a limit. */

@@ -15,7 +15,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
-import io.tidemark.server.change.DecodedTransactionSource;
+import io.tidemark.server.change.ChangeIndex;
 import io.tidemark.server.limit.LargeRowAdmission;
 import io.tidemark.server.query.QueryPools;
 import io.tidemark.server.query.RowSizeGuard;
@@ -27,22 +27,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.LongStream;
 
 /** Reads rows from the local MySQL, with one pooled connection per worker thread. Thread-safe. */
 final class SqlRowLoader implements RowLoader, AutoCloseable {
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final int MAX_DESCRIPTION_COUNT = 2_000;
 
-  /** With a longer applier backlog, describing the table again is cheaper than looking for DDL. */
-  private static final int MAX_INSPECTED_TRANSACTIONS = 4_096;
-
   private record DescriptionId(TableName table, long schemaEpoch) {}
 
   private final Cache<DescriptionId, TableDescription> descriptions =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_DESCRIPTION_COUNT).build();
   private final QueryBound queryBound;
-  private final DecodedTransactionSource transactions;
+  private final ChangeIndex changes;
   private final long maxResultBytes;
   private final LargeRowAdmission largeRows;
   private final HikariDataSource pool;
@@ -51,12 +47,12 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
   SqlRowLoader(
       MysqlEndpoint endpoint,
       QueryBound queryBound,
-      DecodedTransactionSource transactions,
+      ChangeIndex changes,
       ReadSettings settings,
       LargeRowAdmission largeRows) {
     this.largeRows = largeRows;
     this.queryBound = queryBound;
-    this.transactions = transactions;
+    this.changes = changes;
     maxResultBytes = settings.maxResultBytes();
     int threadCount = Math.max(settings.queryConcurrency(), settings.primaryQueryConcurrency());
     pool = QueryPools.create("tidemark-query", endpoint, threadCount, settings.queryTimeout());
@@ -130,8 +126,8 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
     read.runQueries(requests);
     long upperBound = queryBound.readUpperBound(connection);
     // Result metadata does not reveal every DDL, such as one that adds an invisible column.
-    if (mayContainDdl(minPosition, upperBound)) {
-      for (TableDescription description : tables.values()) {
+    for (TableDescription description : tables.values()) {
+      if (changes.mayHaveDdl(description.getSchema().getTable(), minPosition, upperBound)) {
         checkUnchanged(connection, description);
       }
     }
@@ -147,13 +143,6 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
         || !current.getCachePolicy().equals(description.getCachePolicy())) {
       throw new SchemaChangedException(table, null);
     }
-  }
-
-  private boolean mayContainDdl(long afterPosition, long lastPosition) {
-    return lastPosition - afterPosition > MAX_INSPECTED_TRANSACTIONS
-        || LongStream.rangeClosed(afterPosition + 1, lastPosition)
-            .mapToObj(transactions::getDecoded)
-            .anyMatch(transaction -> transaction == null || transaction.hasDdl());
   }
 
   private static TableDescription describeTable(Connection connection, TableName table)

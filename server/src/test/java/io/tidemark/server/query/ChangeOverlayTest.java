@@ -2,11 +2,13 @@ package io.tidemark.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.ChangeIndex;
 import io.tidemark.server.change.ChangeWindowLoader;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.query.ChildTableModel.Feature;
 import java.util.List;
 import java.util.Random;
@@ -30,7 +32,13 @@ class ChangeOverlayTest {
       model = new ChildTableModel(random, features);
       var changes = new ChangeIndex(model.transactions::get, historyBytes);
       var windows = new ChangeWindowLoader(changes, model.transactions::get, null, indexBytes, 0);
-      overlay = new ChangeOverlay(changes, windows, Runnable::run, 1 << 20, 1 << 20);
+      overlay =
+          new ChangeOverlay(
+              changes,
+              windows,
+              Runnable::run,
+              1 << 20,
+              new MemoryBudget(new SimpleMeterRegistry()).getAccount("overlays", 1 << 20));
       overlay.advanceIndex(0);
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.decode.ChangeReader;
 import io.tidemark.mysql.decode.TransactionDecoder;
@@ -23,6 +24,7 @@ import io.tidemark.server.change.CommittedChanges;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.IndexDefinition;
 import io.tidemark.server.change.UnresolvedException;
+import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.LogSettings;
 import io.tidemark.server.log.LoggedTransaction;
@@ -125,7 +127,12 @@ class LoggedRowsTest {
     RowCache cache = new RowCache(64 << 20, tail::get);
     cache.prepareVisible(changes.getPosition());
     RowPrefetcher prefetcher =
-        new ChangeOverlay(changes, createLoader(16 << 20, Long.MAX_VALUE), Runnable::run, 0, 0)
+        new ChangeOverlay(
+                changes,
+                createLoader(16 << 20, Long.MAX_VALUE),
+                Runnable::run,
+                0,
+                new MemoryBudget(new SimpleMeterRegistry()).getAccount("overlays", 1 << 20))
             .createPrefetcher(cache, 16 << 20, () -> 0);
     var miss =
         new QueryResult(

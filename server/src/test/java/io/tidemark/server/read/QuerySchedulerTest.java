@@ -21,6 +21,9 @@ import org.junit.jupiter.api.Test;
 class QuerySchedulerTest {
   private static final Principal OTHER = new Principal("other", List.of("*"), false);
 
+  private static final QueryMode LIVE = new QueryMode(false, true, 0);
+  private static final QueryMode REPLAY = new QueryMode(false, false, 0);
+
   private final TestShard shard =
       new TestShard(TestShard.createSettings(1 << 20, 1 << 20, 1_500), CachePolicy.NONE);
   private final List<RowSet> results = new ArrayList<>();
@@ -61,14 +64,52 @@ class QuerySchedulerTest {
   @Test
   void usesFurtherConnectionsOnlyWhileQueriesAreSlow() {
     AtomicLong clockNs = new AtomicLong();
-    var scheduler = new QueryScheduler(shard.reader.cache, shard, () -> 4, 1_000, clockNs::get);
+    var scheduler =
+        new QueryScheduler(
+            shard.reader.cache, shard.reader.planner, shard, () -> 4, 1_000, clockNs::get);
     for (long id = 0; id < 40; id++) {
       scheduler.submitQuery(
-          PRINCIPAL, TestShard.createRequests(createKeys(id)), 0, (rows, error) -> {});
+          PRINCIPAL, TestShard.createRequests(createKeys(id)), 0, LIVE, (rows, error) -> {});
       clockNs.addAndGet(200_000);
     }
 
     assertThat(shard.loads).map(load -> load.keys().size()).containsExactly(1, 1, 5, 5);
+  }
+
+  @Test
+  void replayOfTheSameApiKeyLeavesQueueSpaceAndConnectionsToLiveReads() {
+    AtomicLong clockNs = new AtomicLong();
+    var scheduler =
+        new QueryScheduler(
+            shard.reader.cache,
+            shard.reader.planner,
+            shard,
+            () -> 8,
+            200,
+            () -> clockNs.addAndGet(2_000_000));
+    for (long id = 0; id < 100; id++) {
+      submitKey(scheduler, REPLAY, id);
+    }
+    assertThatThrownBy(() -> submitKey(scheduler, REPLAY, 100))
+        .hasMessageContaining("max_queued_keys");
+    assertThat(shard.loads).hasSize(4);
+
+    shard.loads.clear();
+    submitKey(scheduler, LIVE, 99);
+
+    assertThat(completeNextLoad()).isEqualTo(createKeys(99));
+  }
+
+  @Test
+  void liveReadsGoFirstButDoNotStarveAReplay() {
+    submitKey(shard.reader.scheduler, LIVE, 0);
+    submitKey(shard.reader.scheduler, REPLAY, -1);
+    List<Key> loadedKeys = new ArrayList<>();
+    for (long id = 1; id <= 10; id++) {
+      submitKey(shard.reader.scheduler, LIVE, id);
+      loadedKeys.addAll(completeNextLoad());
+    }
+    assertThat(loadedKeys).isEqualTo(createKeys(0, 1, 2, 3, 4, 5, 6, 7, 8, -1));
   }
 
   @Test
@@ -111,6 +152,7 @@ class QuerySchedulerTest {
         PRINCIPAL,
         TestShard.createRequests(createKeys(1)),
         0,
+        LIVE,
         (rows, error) -> {
           throw new IllegalStateException("injected");
         });
@@ -149,6 +191,7 @@ class QuerySchedulerTest {
         principal,
         TestShard.createRequests(createKeys(ids)),
         position,
+        LIVE,
         (rows, error) -> {
           if (rows != null) {
             results.addAll(rows);
@@ -156,6 +199,11 @@ class QuerySchedulerTest {
             errors.add(error.getCode());
           }
         });
+  }
+
+  private static void submitKey(QueryScheduler scheduler, QueryMode mode, long id) {
+    scheduler.submitQuery(
+        PRINCIPAL, TestShard.createRequests(createKeys(id)), 0, mode, (rows, error) -> {});
   }
 
   private List<Key> completeNextLoad() {

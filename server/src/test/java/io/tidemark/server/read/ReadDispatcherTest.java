@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.limit.MemoryAccount;
 import io.tidemark.server.watermark.QuarantineReason;
 import io.tidemark.server.watermark.QuarantinedException;
 import io.tidemark.server.watermark.Watermarks;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,7 +32,7 @@ class ReadDispatcherTest {
   private final Watermarks watermarks = shard.watermarks();
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final ReadDispatcher dispatcher =
-      new ReadDispatcher(shard.reader, channel.eventLoop(), new FairLimit(1 << 20));
+      new ReadDispatcher(shard.reader, channel.eventLoop(), new FairLimit(1 << 20), shard.memory);
 
   @Test
   void eventGateReleasesACachedReadWithoutMysql() {
@@ -45,7 +48,52 @@ class ReadDispatcherTest {
   }
 
   @Test
-  void missWaitsForMysqlAndSuspendsBatchingTemporarily() {
+  void missOverlaysTheLogAndFillsTheCacheWhileMysqlIsFarBehind() {
+    shard.commitChange("old", 1, 2);
+    watermarks.quarantine().invalidateCachedRows();
+    IntStream.range(0, 5_000).forEach(index -> shard.logChange("version " + index, 1));
+    long position = shard.logChange("new", 1);
+    watermarks.primaryVisible().advance(position);
+
+    CompletableFuture<Row> result = submitRead(position, 1, 2);
+    completeLoad();
+
+    assertThat(result).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
+    assertThat(submitRead(position, 2)).isCompletedWithValue(Row.of(SCHEMA, 2, "old"));
+    assertThat(watermarks.isVisibleExpedited()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unresolvedOrFailedOverlayFallsBackOnce(boolean isFailed) {
+    long position = shard.feedChange("new", 1);
+    watermarks.primaryVisible().advance(position);
+    CompletableFuture<Row> result = submitRead(position, 1, 2);
+    watermarks.fed().advance(shard.logCascade());
+    watermarks.primaryVisible().advance(position + 1);
+    if (isFailed) {
+      shard
+          .loads
+          .remove()
+          .result()
+          .completeExceptionally(TidemarkException.of(ErrorCode.UNKNOWN_TABLE, "not created yet"));
+      channel.runPendingTasks();
+    } else {
+      completeLoad();
+    }
+    assertThat(result).isNotDone();
+    assertThat(shard.loads).isEmpty();
+
+    watermarks.publishVisible(position);
+    channel.runPendingTasks();
+    completeLoad();
+
+    assertThat(result).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
+  }
+
+  @Test
+  void missAfterAnUnloggedChangeWaitsForMysqlAndSuspendsBatchingTemporarily() {
+    shard.logCascade();
     long position = shard.feedChange("new", 1);
     watermarks.primaryVisible().advance(position);
     CompletableFuture<Row> result = submitRead(position, 1, 2);
@@ -60,6 +108,24 @@ class ReadDispatcherTest {
     assertThat(result).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
     IntStream.range(0, 200).forEach(index -> shard.commitChange("later", 3));
     assertThat(watermarks.isVisibleExpedited()).isFalse();
+  }
+
+  @Test
+  void unsentResultsAreBoundedAndASharedOneCountsOnce() {
+    long position = shard.commitChange("x".repeat(10_000), 1, 2);
+    watermarks.quarantine().invalidateCachedRows();
+    MemoryAccount account = shard.memory.getAccount("query_results", 0);
+    long usedBytes = account.getAvailableCapacityBytes() - 5_000;
+    account.addBytes(usedBytes);
+    var results = LongStream.of(1, 1, 2).mapToObj(id -> submitRead(position, id)).toList();
+
+    shard.completeLoad(shard.loads.remove(), position);
+    completeLoad();
+
+    assertThat(results)
+        .map(CompletableFuture::isCompletedExceptionally)
+        .containsExactly(false, false, true);
+    assertThat(account.getUsedBytes()).isEqualTo(usedBytes);
   }
 
   @Test

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 
 class RowCacheTest {
   private static final int KEY_COUNT = 5;
+  private static final QueryMode NO_OVERLAY = new QueryMode(false, true, 0);
   private static final CachePolicy COLLATED_POLICY =
       new CachePolicy(List.of(Collation.UNKNOWN, Collation.UNKNOWN), true, Set.of());
 
@@ -127,9 +128,10 @@ class RowCacheTest {
     if (cached != null) {
       callback.onLoaded(List.of(cached), null);
       assertThat(cached.rows()).isEqualTo(shard.getRows(readable, keys));
-    } else if (position <= visible) {
+    } else {
+      var mode = new QueryMode(position > visible || random.nextBoolean(), true, 0);
       shard.reader.scheduler.submitQuery(
-          PRINCIPAL, TestShard.createRequests(keys), position, callback);
+          PRINCIPAL, TestShard.createRequests(keys), position, mode, callback);
     }
   }
 
@@ -179,7 +181,7 @@ class RowCacheTest {
   void admitsOnlyUnchangedKeysAndOnlyOnceTheUpperBoundIsVisible() {
     TestShard shard = new TestShard();
     shard.reader.scheduler.submitQuery(
-        PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, (rows, error) -> {});
+        PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, NO_OVERLAY, (rows, error) -> {});
     long position = shard.feedChange("new", 2);
     shard.completeLoad(shard.loads.remove(), 0);
     assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
@@ -255,7 +257,7 @@ class RowCacheTest {
     shard.watermarks().primaryVisible().advance(shard.logChange("new", 2));
 
     shard.reader.scheduler.submitQuery(
-        PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, (rows, error) -> {});
+        PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, NO_OVERLAY, (rows, error) -> {});
     shard.completeLoad(shard.loads.remove(), 0);
 
     assertThat(shard.reader.tryRead(1, TABLE, createKeys(1, 2)).rows())
@@ -270,7 +272,7 @@ class RowCacheTest {
     IntStream.range(0, 3_000).forEach(index -> shard.logChange("other", 3));
 
     shard.reader.scheduler.submitQuery(
-        PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, (rows, error) -> {});
+        PRINCIPAL, TestShard.createRequests(createKeys(1, 2)), 0, NO_OVERLAY, (rows, error) -> {});
     shard.completeLoad(shard.loads.remove(), 0);
 
     assertThat(shard.reader.tryRead(0, TABLE, createKeys(1))).isNull();
@@ -284,7 +286,7 @@ class RowCacheTest {
     long ddlPosition = shard.logTruncate();
     shard.watermarks().primaryVisible().advance(ddlPosition);
     shard.reader.scheduler.submitQuery(
-        PRINCIPAL, TestShard.createRequests(createKeys(1)), 0, (rows, error) -> {});
+        PRINCIPAL, TestShard.createRequests(createKeys(1)), 0, NO_OVERLAY, (rows, error) -> {});
     TestShard.Load loadBeforeDdl = shard.loads.remove();
     shard.completeLoad(loadBeforeDdl, 0);
     assertThat(shard.reader.tryRead(ddlPosition, TABLE, List.of())).as("the old schema").isNull();
@@ -292,7 +294,7 @@ class RowCacheTest {
     shard.watermarks().fed().advance(ddlPosition);
     shard.watermarks().publishVisible(ddlPosition);
     shard.reader.scheduler.submitQuery(
-        PRINCIPAL, TestShard.createRequests(createKeys(1)), 1, (rows, error) -> {});
+        PRINCIPAL, TestShard.createRequests(createKeys(1)), 1, NO_OVERLAY, (rows, error) -> {});
 
     assertThat(shard.loads.remove().schemaEpoch()).isNotEqualTo(loadBeforeDdl.schemaEpoch());
   }
@@ -313,7 +315,7 @@ class RowCacheTest {
     TestShard shard = new TestShard();
     List<Key> textKey = List.of(Key.of("1"));
     shard.reader.scheduler.submitQuery(
-        PRINCIPAL, TestShard.createRequests(textKey), 0, (rows, error) -> {});
+        PRINCIPAL, TestShard.createRequests(textKey), 0, NO_OVERLAY, (rows, error) -> {});
     shard.completeLoad(shard.loads.remove(), 0);
     shard.commitChange("a", 1);
     assertThat(shard.reader.tryRead(1, TABLE, textKey)).isNull();

@@ -9,6 +9,7 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.testing.TestMysqlServer;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.change.ChangeIndex;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.Genesis;
@@ -30,7 +31,7 @@ class SqlRowLoaderIT {
             new SqlRowLoader(
                 mysql.getEndpoint(),
                 new QueryBound(log.getLog(), new Watermark(0)),
-                position -> null,
+                new ChangeIndex(position -> null, 0),
                 ReadSettings.DEFAULTS,
                 new MemoryBudget(new SimpleMeterRegistry()).getLargeRows())) {
       mysql.execute("CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)");

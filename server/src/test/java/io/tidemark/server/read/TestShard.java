@@ -18,6 +18,8 @@ import io.tidemark.server.change.CacheEffect.InvalidateTable;
 import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
+import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.query.ChangeOverlay;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
@@ -57,6 +59,7 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   public final BlockingQueue<Load> loads = new LinkedBlockingQueue<>();
   public final ServingState servingState = new ServingState();
   public final MeterRegistry registry = new SimpleMeterRegistry();
+  public final MemoryBudget memory = new MemoryBudget(new SimpleMeterRegistry());
   public final ShardReader reader;
   private final Watermarks watermarks = new Watermarks();
   private final CachePolicy policy;
@@ -69,7 +72,10 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
 
   public TestShard(ReadSettings settings, CachePolicy policy) {
     this.policy = policy;
-    reader = new ShardReader(this, this, this, settings, System::nanoTime, registry);
+    var overlay =
+        ChangeOverlay.create(
+            this, null, Runnable::run, settings.cacheBytes(), settings.maxResultBytes(), memory);
+    reader = new ShardReader(this, this, this, overlay, settings, System::nanoTime, registry);
     servingState.update(NodeRole.REPLICA, true);
     watermarks.publishVisible(0);
   }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
@@ -14,6 +15,8 @@ import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.config.SettingsBinder;
 import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.query.ChangeOverlay;
 import io.tidemark.server.read.GatedRequest;
 import io.tidemark.server.read.ReadDispatcher;
 import io.tidemark.server.read.ReadSettings;
@@ -58,16 +61,24 @@ final class SimulatedReadPath implements ShardCopy {
     this.node = node;
     scheduler = node.machine.scheduler;
     history = node.machine.history;
+    var memory = new MemoryBudget(new CompositeMeterRegistry());
+    ScheduledExecutorService executor = createExecutor(node.process);
     reader =
         new ShardReader(
             this,
             this::decodeTransaction,
-            (requests, minPosition, schemaEpoch) ->
-                queryRows(requests.get(0).keys()).thenApply(List::of),
+            (requests, minPosition, schemaEpoch) -> queryRows(requests),
+            ChangeOverlay.create(
+                this::decodeTransaction,
+                null,
+                executor,
+                SETTINGS.cacheBytes(),
+                SETTINGS.maxResultBytes(),
+                memory),
             SETTINGS,
             scheduler::getTimeNs,
             new CompositeMeterRegistry());
-    dispatcher = new ReadDispatcher(reader, createExecutor(node.process), new FairLimit(1 << 20));
+    dispatcher = new ReadDispatcher(reader, executor, new FairLimit(1 << 20), memory);
   }
 
   @Override
@@ -92,16 +103,27 @@ final class SimulatedReadPath implements ShardCopy {
 
   /** Reads as a listener does, checks the answer, and passes on the response token's position. */
   void readRows(int position, List<Key> keys, LongConsumer tokenReceiver) {
+    List<ReadRequest> requests =
+        position % 2 == 0
+            ? List.of(ReadRequest.of(TABLE, keys))
+            : keys.stream().map(key -> ReadRequest.of(TABLE, List.of(key))).toList();
     GatedRequest.Read request =
-        new GatedRequest.Read(
-            PRINCIPAL, position, TIMEOUT_MS, List.of(ReadRequest.of(TABLE, keys))) {
+        new GatedRequest.Read(PRINCIPAL, position, TIMEOUT_MS, requests) {
           @Override
           protected void onRows(List<RowSet> results) {
-            RowSet rows = results.get(0);
+            RowSet rows =
+                createRowSet(
+                    results.stream()
+                        .flatMap(result -> Arrays.stream(result.rows()))
+                        .toArray(Row[]::new),
+                    results.get(0).position());
             // A quarantined replica that has become primary serves what it has.
             if (getRole() != NodeRole.PRIMARY
                 || !Arrays.equals(rows.rows(), WRONG_TABLE.selectRows(keys))) {
               history.checkRead(node.machine.id, position, keys, rows);
+            }
+            if (position > node.watermarks.visible().get()) {
+              history.incrementCount("misses answered ahead of MySQL");
             }
             tokenReceiver.accept(rows.position());
           }
@@ -174,9 +196,9 @@ final class SimulatedReadPath implements ShardCopy {
   }
 
   /** The query runs later, on whichever server process is there then. */
-  private CompletableFuture<RowSet> queryRows(List<Key> keys) {
+  private CompletableFuture<List<RowSet>> queryRows(List<ReadRequest> requests) {
     history.incrementCount("queries");
-    CompletableFuture<RowSet> result = new CompletableFuture<>();
+    CompletableFuture<List<RowSet>> result = new CompletableFuture<>();
     node.process.scheduleAction(
         scheduler.drawLatencyUs(10_000),
         () -> {
@@ -193,13 +215,19 @@ final class SimulatedReadPath implements ShardCopy {
               scheduler.drawLatencyUs(10_000),
               () ->
                   result.complete(
-                      new RowSet(
-                          TableState.SCHEMA,
-                          TableState.CACHE_POLICY,
-                          snapshot.selectRows(keys),
-                          node.watermarks.fed().get())));
+                      requests.stream()
+                          .map(
+                              request ->
+                                  createRowSet(
+                                      snapshot.selectRows(request.keys()),
+                                      node.watermarks.fed().get()))
+                          .toList()));
         });
     return result;
+  }
+
+  private static RowSet createRowSet(@Nullable Row[] rows, long position) {
+    return new RowSet(TableState.SCHEMA, TableState.CACHE_POLICY, rows, position);
   }
 
   /** The dispatcher calls only {@code execute} and {@code schedule}, and ignores their results. */

@@ -54,6 +54,7 @@ class SimulationTest {
               "clones",
               "kills within a role step",
               "lost disks",
+              "misses answered ahead of MySQL",
               "queries",
               "reads ahead of MySQL",
               "refusals",
