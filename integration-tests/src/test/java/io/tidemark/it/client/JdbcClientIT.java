@@ -10,6 +10,7 @@ import io.tidemark.client.JdbcClient;
 import io.tidemark.client.JdbcOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.Key;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class JdbcClientIT {
@@ -89,6 +92,52 @@ class JdbcClientIT {
       cluster.signalMysql(frozenId, "CONT");
       cluster.signalNode(frozenId, "CONT");
       cluster.waitUntilHealthy();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queryFailsRetryablyOnlyIfItsReplicaIsFrozen(boolean isPooled) throws Exception {
+    try (JdbcClient unpooled = JdbcClient.connect(cluster.getClientConfig());
+        TidemarkClient client = cluster.connectClient();
+        Connection connection =
+            (isPooled ? jdbc : unpooled).openReplicaConnection(cluster.getCommitToken(client, 0))) {
+      String portSuffix = ":" + queryInt(connection, "SELECT @@port + SLEEP(2)");
+      String nodeId =
+          cluster.getStatuses().stream()
+              .filter(node -> node.mysqlAddress().endsWith(portSuffix))
+              .findFirst()
+              .orElseThrow()
+              .id();
+      cluster.signalNode(nodeId, "STOP");
+      cluster.signalMysql(nodeId, "STOP");
+      try {
+        assertThatThrownBy(() -> queryInt(connection, "SELECT 1"))
+            .isInstanceOfSatisfying(
+                SQLException.class, error -> assertThat(error.getSQLState()).startsWith("08"));
+      } finally {
+        cluster.signalMysql(nodeId, "CONT");
+        cluster.signalNode(nodeId, "CONT");
+        cluster.waitUntilHealthy();
+      }
+    }
+  }
+
+  @Test
+  void waitNamesAReplicaFromEveryNode() throws Exception {
+    try (TidemarkClient client = cluster.connectClient()) {
+      String body = "{\"token\": \"" + cluster.getCommitToken(client, 0) + "\"}";
+      for (NodeStatus node : cluster.getStatuses()) {
+        // A replica that is slow for a moment is skipped.
+        cluster.waitUntil(
+            node.id() + " names a replica",
+            () -> {
+              String response = cluster.postJson(node.id(), "/v1/wait", body).body();
+              return cluster.getReplicas(0).stream()
+                  .map(NodeStatus::mysqlAddress)
+                  .anyMatch(response::contains);
+            });
+      }
     }
   }
 

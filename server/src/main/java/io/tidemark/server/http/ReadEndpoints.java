@@ -13,6 +13,7 @@ import io.tidemark.server.watermark.QuarantinedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -102,16 +103,33 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
         : remote.get();
   }
 
+  /** Like {@link #routeRequest}, but a primary names itself only if no replica answers in time. */
+  private CompletableFuture<VisiblePosition> routeWait(
+      int shard,
+      Duration timeout,
+      Supplier<CompletableFuture<VisiblePosition>> local,
+      Function<Duration, CompletableFuture<VisiblePosition>> remote) {
+    long startTimeNs = System.nanoTime();
+    Supplier<CompletableFuture<VisiblePosition>> forward =
+        () ->
+            remote.apply(getForwardingTimeout(timeout.minusNanos(System.nanoTime() - startTimeNs)));
+    if (shards.isLocal(shard) && shards.isPrimary()) {
+      return local.get().thenCompose(position -> forward.get().exceptionally(failure -> position));
+    }
+    return routeRequest(shard, local, forward);
+  }
+
   private CompletableFuture<VisiblePosition> awaitToken(
       ApiRequest request, Token token, Duration timeout) {
     shards.checkServing();
-    return routeRequest(
+    return routeWait(
         token.shard(),
+        timeout,
         () ->
             reads
                 .awaitToken(request.getPrincipal(), token, timeout.toMillis())
                 .thenApply(this::createLocalPosition),
-        () -> shards.getClient(request).waitForTokenAsync(token, getForwardingTimeout(timeout)));
+        remoteTimeout -> shards.getClient(request).waitForTokenAsync(token, remoteTimeout));
   }
 
   private CompletableFuture<VisiblePosition> awaitGtids(
@@ -121,16 +139,15 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
       throw ApiRequest.createInvalidError("field 'gtid' is empty");
     }
     shards.checkServing();
-    return routeRequest(
+    return routeWait(
         shard,
+        timeout,
         () ->
             reads
                 .awaitGtids(request.getPrincipal(), gtids, timeout.toMillis())
                 .thenApply(this::createLocalPosition),
-        () ->
-            shards
-                .getClient(request)
-                .waitForGtidAsync(shard, gtidText, getForwardingTimeout(timeout)));
+        remoteTimeout ->
+            shards.getClient(request).waitForGtidAsync(shard, gtidText, remoteTimeout));
   }
 
   private VisiblePosition createLocalPosition(Token token) {
