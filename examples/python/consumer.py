@@ -38,6 +38,10 @@ class RetryableError(OSError):
     """An error response after which the same request can succeed."""
 
 
+class ShardFailedError(Exception):
+    """One shard has failed permanently, and the others can continue."""
+
+
 class OwnershipLostError(Exception):
     """Another member owns the shard."""
 
@@ -53,6 +57,8 @@ def parse_response(text: bytes) -> JsonObject:
         return response
     if error["code"] == "OWNERSHIP_LOST":
         raise OwnershipLostError(error["message"])
+    if error["code"] in ("INTERNAL", "INVALID_TOKEN", "POSITION_EXPIRED", "REQUEST_TOO_LARGE"):
+        raise ShardFailedError(f"{error['code']}: {error['message']}")
     error_type = RetryableError if error["retryable"] else RuntimeError
     raise error_type(f"{error['code']}: {error['message']}")
 
@@ -130,6 +136,12 @@ class ShardWorker(threading.Thread):
                 return
             except RETRYABLE_ERRORS as error:
                 self.api.switch_node(error)
+            except ShardFailedError as error:
+                # A reset of the shard's offset ends the lease, and a new worker then starts.
+                while time.monotonic() < self.lease_expiry:
+                    print(f"cannot consume shard {self.shard}: {error}", file=sys.stderr)
+                    time.sleep(SESSION_TIMEOUT_S)
+                return
             except Exception:
                 # The process must end, or its heartbeats would keep a shard that nobody consumes.
                 traceback.print_exc()

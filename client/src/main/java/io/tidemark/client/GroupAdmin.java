@@ -1,9 +1,11 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
@@ -25,16 +27,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends consumer group requests to several shards. A null {@code shard} means all shards. Each
- * shard answers independently, and a non-retryable error from any of them fails the result.
- * Thread-safe.
+ * shard answers independently, and a non-retryable error from any of them fails the result, except
+ * one shard's own error for a heartbeat. Thread-safe.
  */
 public final class GroupAdmin {
   /**
    * The shards' answers. Immutable and thread-safe.
    *
    * @param unavailableShards shards that did not answer; a change may or may not have reached them
+   * @param failedShards shards that rejected a heartbeat while others accepted it
    */
-  public record Report(List<GroupStatus> groups, List<Integer> unavailableShards) {}
+  public record Report(
+      List<GroupStatus> groups,
+      List<Integer> unavailableShards,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<FailedShard> failedShards) {}
+
+  /** One shard's permanent error. Immutable and thread-safe. */
+  public record FailedShard(int shard, ErrorCode code, String message) {}
 
   private final TidemarkClient client;
   private final Duration timeout;
@@ -104,7 +113,7 @@ public final class GroupAdmin {
         shard == null ? IntStream.range(0, client.getShardCount()) : IntStream.of(shard);
     shards.forEach(
         each -> results.put(each, client.sendGroupRequest(requestFactory.apply(each), timeout)));
-    return collectResults(results);
+    return collectResults(results, false);
   }
 
   private CompletableFuture<Report> setFirstOffsets(
@@ -129,16 +138,18 @@ public final class GroupAdmin {
       }
       results.put(status.shard(), result);
     }
-    return collectResults(results);
+    return collectResults(results, true);
   }
 
   private static CompletableFuture<Report> collectResults(
-      Map<Integer, CompletableFuture<List<GroupStatus>>> results) {
+      Map<Integer, CompletableFuture<List<GroupStatus>>> results, boolean allowsFailedShards) {
     return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
-        .handle((unused, error) -> mergeResults(results));
+        .handle((unused, error) -> mergeResults(results, allowsFailedShards));
   }
 
-  private static Report mergeResults(Map<Integer, CompletableFuture<List<GroupStatus>>> results) {
+  static Report mergeResults(
+      Map<Integer, CompletableFuture<List<GroupStatus>>> results, boolean allowsFailedShards) {
+    List<FailedShard> failedShards = new ArrayList<>();
     List<GroupStatus> groups = new ArrayList<>();
     List<Integer> unavailableShards = new ArrayList<>();
     results.forEach(
@@ -146,13 +157,21 @@ public final class GroupAdmin {
           try {
             groups.addAll(result.join());
           } catch (CompletionException e) {
-            if (!(e.getCause() instanceof RetryableException)) {
+            if (e.getCause() instanceof RetryableException) {
+              unavailableShards.add(shard);
+            } else if (allowsFailedShards
+                && failedShards.size() < results.size() - 1
+                && e.getCause() instanceof TidemarkException error
+                && ShardFailedException.classifyError(shard, error)
+                    instanceof ShardFailedException) {
+              failedShards.add(new FailedShard(shard, error.getCode(), error.getMessage()));
+            } else {
               throw e;
             }
-            unavailableShards.add(shard);
           }
         });
-    return new Report(List.copyOf(groups), List.copyOf(unavailableShards));
+    return new Report(
+        List.copyOf(groups), List.copyOf(unavailableShards), List.copyOf(failedShards));
   }
 
   private static Instant parseTime(String text) {

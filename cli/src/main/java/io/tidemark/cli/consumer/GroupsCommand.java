@@ -95,7 +95,8 @@ public final class GroupsCommand {
           report.groups().stream()
               .filter(each -> group == null || each.group().equals(group))
               .toList(),
-          report.unavailableShards());
+          report.unavailableShards(),
+          report.failedShards());
     }
   }
 
