@@ -14,8 +14,17 @@ public final class MysqlPrograms {
   public static ProcessBuilder createProcessBuilder(
       TestCluster cluster, String name, String... arguments)
       throws IOException, InterruptedException {
-    HostPort primary = HostPort.parse(cluster.waitForPrimary(0).mysqlAddress());
-    ClientConfig.MysqlAccount account = cluster.getClientConfig().mysql();
+    return createProcessBuilder(
+        HostPort.parse(cluster.waitForPrimary(0).mysqlAddress()),
+        cluster.getClientConfig().mysql(),
+        name,
+        arguments);
+  }
+
+  /** Returns the command that connects to {@code primary} as {@code account}. */
+  public static ProcessBuilder createProcessBuilder(
+      HostPort primary, ClientConfig.MysqlAccount account, String name, String... arguments)
+      throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(
             MysqlInstallation.locate().getProgram(name).toString(),
