@@ -188,6 +188,12 @@ public final class QueryEvent {
         decodeStatement(), sqlMode, CharacterSet.fromCollationId(clientCollationId));
   }
 
+  /** Returns whether MySQL stores the statement's names without converting their characters. */
+  public boolean isUtf8() {
+    CharacterSet characterSet = CharacterSet.fromCollationId(clientCollationId);
+    return characterSet == CharacterSet.UTF8MB4 || characterSet == CharacterSet.UTF8MB3;
+  }
+
   /** Returns whether the statement is {@code BEGIN}, {@code SAVEPOINT}, an XA verb or the like. */
   public boolean isTransactionControl() {
     return getControl() != Control.NONE;

@@ -72,7 +72,7 @@ public final class Catalog {
         Set.of());
   }
 
-  private Catalog(
+  Catalog(
       List<ForeignKey> foreignKeys,
       Collection<TableName> virtualColumnTables,
       boolean hasLowerCaseNames,
@@ -196,22 +196,6 @@ public final class Catalog {
     return hasTableDefinitions()
         ? policy.withVirtualColumns(schema, getTableDefinition(schema.getTable()))
         : CachePolicy.NONE;
-  }
-
-  /**
-   * Returns a column of a cascading foreign key of {@code childTable}, if it has one of that name.
-   */
-  @Nullable Column findChildColumn(TableName parentTable, TableName childTable, String name) {
-    for (ForeignKey foreignKey : getReferencingKeys(parentTable)) {
-      int index =
-          foreignKey.getChildTable().equals(childTable)
-              ? foreignKey.childColumns().findColumnIndex(name)
-              : -1;
-      if (index >= 0) {
-        return foreignKey.childColumns().getColumn(index);
-      }
-    }
-    return null;
   }
 
   Set<TableName> getVirtualColumnTables() {

@@ -5,11 +5,11 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.row.ValueReader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The binary form of a {@link Catalog}. Version 2 is the form of version 1 as one value, and then
@@ -21,6 +21,12 @@ final class CatalogCodec {
   private static final int DEFINITIONS_TAG = 1;
   private static final int REFERENCES_TAG = 2;
   private static final int INEXACT_PARENTS_TAG = 3;
+
+  /** The fields of version 1. */
+  private record Base(
+      List<ForeignKey> foreignKeys,
+      List<TableName> virtualColumnTables,
+      boolean hasLowerCaseNames) {}
 
   private CatalogCodec() {}
 
@@ -56,12 +62,13 @@ final class CatalogCodec {
 
   static Catalog decodeCatalog(byte[] bytes) {
     if (new ValueReader(bytes).readInt() == BASE_VERSION) {
-      return decodeBase(bytes);
+      Base base = decodeBase(bytes);
+      return new Catalog(base.foreignKeys(), base.virtualColumnTables(), base.hasLowerCaseNames());
     }
     ValueReader reader = new ValueReader(bytes);
     reader.checkFormatVersion("catalog", SECTIONS_VERSION);
-    Catalog base = decodeBase(reader.readBytes());
-    Map<TableName, TableDefinition> definitions = new HashMap<>();
+    Base base = decodeBase(reader.readBytes());
+    Map<TableName, TableDefinition> definitions = new TreeMap<>();
     List<TableReference> references = new ArrayList<>();
     Set<TableName> inexactParents = new HashSet<>();
     while (reader.hasNext()) {
@@ -77,7 +84,13 @@ final class CatalogCodec {
         inexactParents.add(readTableName(section));
       }
     }
-    return base.withTableDefinitions(definitions, references).withInexactParents(inexactParents);
+    return new Catalog(
+        base.foreignKeys(),
+        base.virtualColumnTables(),
+        base.hasLowerCaseNames(),
+        definitions,
+        List.copyOf(references),
+        inexactParents);
   }
 
   private static void writeSection(RowWriter writer, int tag, RowWriter section) {
@@ -101,7 +114,7 @@ final class CatalogCodec {
     return writer.toByteArray();
   }
 
-  private static Catalog decodeBase(byte[] bytes) {
+  private static Base decodeBase(byte[] bytes) {
     ValueReader reader = new ValueReader(bytes);
     reader.checkFormatVersion("catalog", BASE_VERSION);
     boolean hasLowerCaseNames = reader.readBoolean();
@@ -113,7 +126,7 @@ final class CatalogCodec {
     while (reader.hasNext()) {
       virtualColumnTables.add(readTableName(reader));
     }
-    return new Catalog(foreignKeys, virtualColumnTables, hasLowerCaseNames);
+    return new Base(foreignKeys, virtualColumnTables, hasLowerCaseNames);
   }
 
   private static ForeignKey readForeignKey(ValueReader reader) {

@@ -5,38 +5,34 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** Reads {@link TableDefinition}s from {@code information_schema}. Each instance reads once. */
 final class TableDefinitionReader {
   private static final String GENERATED_COLUMNS_SQL =
       "SELECT TABLE_SCHEMA, TABLE_NAME, COLUMN_NAME, GENERATION_EXPRESSION"
-          + " FROM information_schema.COLUMNS WHERE GENERATION_EXPRESSION <> '' AND ";
+          + " FROM information_schema.COLUMNS WHERE GENERATION_EXPRESSION <> '' AND %s";
   private static final String KEY_PARTS_SQL =
       "SELECT TABLE_SCHEMA, TABLE_NAME, INDEX_NAME, NON_UNIQUE, COLUMN_NAME, EXPRESSION"
-          + " FROM information_schema.STATISTICS WHERE ";
+          + " FROM information_schema.STATISTICS WHERE %s";
   private static final String CONSTRAINTS_SQL =
       "SELECT TABLE_SCHEMA, TABLE_NAME, CONSTRAINT_NAME FROM information_schema.TABLE_CONSTRAINTS"
-          + " WHERE CONSTRAINT_TYPE = 'CHECK' AND ENFORCED = 'YES' AND ";
+          + " WHERE CONSTRAINT_TYPE = 'CHECK' AND ENFORCED = 'YES' AND %s";
 
   /** MySQL's join with TABLE_CONSTRAINTS is quadratic in the number of a database's tables. */
   private static final String CHECK_CLAUSES_SQL =
       "SELECT CONSTRAINT_NAME, CHECK_CLAUSE FROM information_schema.CHECK_CONSTRAINTS"
-          + " WHERE CONSTRAINT_SCHEMA = ?";
-
-  private interface RowHandler {
-    void handleRow(ResultSet row) throws SQLException;
-  }
+          + " WHERE %s";
 
   /** The dictionary's rows about one table. */
   private static final class TableRows {
@@ -60,20 +56,22 @@ final class TableDefinitionReader {
   }
 
   /**
-   * Reads {@code table}, which need not exist, or all user tables if it is null. Adds the
-   * definitions other than the default to {@code definitions}.
+   * Reads the existing tables of {@code selection}. Adds the definitions other than the default to
+   * {@code definitions}.
    */
   void readTables(
-      @Nullable TableName table,
+      TableSelection selection,
       Map<TableName, TableDefinition> definitions,
       Set<TableName> virtualColumnTables)
       throws SQLException {
-    if (table == null) {
-      readRows("TABLE_SCHEMA NOT IN " + SystemDatabases.SQL_LIST, List.of());
-    } else {
-      readRows("TABLE_SCHEMA = ? AND TABLE_NAME = ?", List.of(table.database(), table.table()));
-    }
-    Map<TableName, List<ColumnDefinition>> columnsByTable = readColumns();
+    readRows(selection);
+    Map<TableName, List<ColumnDefinition>> columnsByTable =
+        readColumns(
+            connection,
+            rowsByTable.entrySet().stream()
+                .filter(rows -> rows.getValue().hasExpressions())
+                .map(Map.Entry::getKey)
+                .toList());
     rowsByTable.forEach(
         (name, rows) -> {
           List<ColumnDefinition> columns = columnsByTable.getOrDefault(name, List.of());
@@ -87,33 +85,39 @@ final class TableDefinitionReader {
         });
   }
 
-  private void readRows(String condition, List<String> parameters) throws SQLException {
+  private void readRows(TableSelection selection) throws SQLException {
     executeQuery(
-        GENERATED_COLUMNS_SQL + condition,
-        parameters,
+        GENERATED_COLUMNS_SQL,
+        selection,
         row ->
             getTableRows(row)
                 .expressionsByColumn
                 .put(row.getString(3), decodeExpression(row.getString(4))));
-    executeQuery(KEY_PARTS_SQL + condition, parameters, this::addKeyPart);
+    executeQuery(KEY_PARTS_SQL, selection, this::addKeyPart);
     Map<String, Map<String, TableRows>> constraintsByDatabase = new HashMap<>();
     executeQuery(
-        CONSTRAINTS_SQL + condition,
-        parameters,
+        CONSTRAINTS_SQL,
+        selection,
         row ->
             constraintsByDatabase
                 .computeIfAbsent(row.getString(1), database -> new HashMap<>())
                 .put(row.getString(3), getTableRows(row)));
     for (var constraints : constraintsByDatabase.entrySet()) {
-      executeQuery(
-          CHECK_CLAUSES_SQL,
-          List.of(constraints.getKey()),
-          row -> {
-            TableRows rows = constraints.getValue().get(row.getString(1));
-            if (rows != null) {
-              rows.otherExpressions.add(decodeExpression(row.getString(2)));
-            }
-          });
+      for (TableSelection checks :
+          TableSelection.partitionNames(
+              constraints.getKey(), List.copyOf(constraints.getValue().keySet()))) {
+        checks.executeQuery(
+            connection,
+            CHECK_CLAUSES_SQL,
+            "CONSTRAINT_SCHEMA",
+            "CONSTRAINT_NAME",
+            row -> {
+              TableRows rows = constraints.getValue().get(row.getString(1));
+              if (rows != null) {
+                rows.otherExpressions.add(decodeExpression(row.getString(2)));
+              }
+            });
+      }
     }
   }
 
@@ -136,22 +140,14 @@ final class TableDefinitionReader {
     }
   }
 
-  /** Reads the columns of the tables with expressions, with one query for each database. */
-  private Map<TableName, List<ColumnDefinition>> readColumns() throws SQLException {
-    Map<String, List<String>> namesByDatabase = new HashMap<>();
-    rowsByTable.forEach(
-        (table, rows) -> {
-          if (rows.hasExpressions()) {
-            namesByDatabase
-                .computeIfAbsent(table.database(), database -> new ArrayList<>())
-                .add(table.table());
-          }
-        });
+  /** Reads the columns of the existing ones among {@code tables}. */
+  static Map<TableName, List<ColumnDefinition>> readColumns(
+      Connection connection, Collection<TableName> tables) throws SQLException {
     Map<TableName, List<ColumnDefinition>> columnsByTable = new HashMap<>();
-    for (var names : namesByDatabase.entrySet()) {
-      ColumnDefinition.readColumnsByTable(connection, names.getKey(), names.getValue())
-          .forEach(
-              (name, columns) -> columnsByTable.put(new TableName(names.getKey(), name), columns));
+    for (TableSelection selection : TableSelection.partitionTables(tables)) {
+      String database = Objects.requireNonNull(selection.database());
+      ColumnDefinition.readColumnsByTable(connection, database, selection.names())
+          .forEach((name, columns) -> columnsByTable.put(new TableName(database, name), columns));
     }
     return columnsByTable;
   }
@@ -198,17 +194,9 @@ final class TableDefinitionReader {
         new TableName(row.getString(1), row.getString(2)), table -> new TableRows());
   }
 
-  private void executeQuery(String sql, List<String> parameters, RowHandler handler)
+  private void executeQuery(
+      String sqlFormat, TableSelection selection, TableSelection.RowHandler handler)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.size(); index++) {
-        statement.setString(index + 1, parameters.get(index));
-      }
-      try (ResultSet result = statement.executeQuery()) {
-        while (result.next()) {
-          handler.handleRow(result);
-        }
-      }
-    }
+    selection.executeQuery(connection, sqlFormat, "TABLE_SCHEMA", "TABLE_NAME", handler);
   }
 }

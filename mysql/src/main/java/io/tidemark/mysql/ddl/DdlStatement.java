@@ -4,9 +4,11 @@ import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.decode.StatementDecoder;
 import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.TableName;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,14 +23,21 @@ public final class DdlStatement {
   private static final Set<String> FOREIGN_KEY_KEYWORDS =
       Set.of("FOREIGN", "REFERENCES", "CONSTRAINT", "RENAME", "CHANGE");
 
+  /** MODIFY can change the letter case of a column's name. */
+  private static final Set<String> RENAME_KEYWORDS = Set.of("RENAME", "CHANGE", "MODIFY");
+
   private final QueryEvent query;
   private final boolean canChangeForeignKeys;
   private final boolean isAccountStatement;
   private final boolean mayRebuildAndRename;
+  private final boolean mayRename;
+  private final boolean dropsDatabase;
+  private final boolean hasExactNames;
   private final List<TableName> tables;
   private final List<TableName> referencedTables = new ArrayList<>();
 
-  private DdlStatement(QueryEvent query, Catalog catalog) {
+  /** Analyzes {@code query}, which must not be transaction control. */
+  public DdlStatement(QueryEvent query, Catalog catalog) {
     this.query = query;
     SqlTokenizer tokens = query.createTokenizer();
     String verb = tokens.readKeyword();
@@ -39,11 +48,13 @@ public final class DdlStatement {
     tables = new ArrayList<>(StatementDecoder.findTables(query, catalog));
 
     boolean hasComma = false;
+    boolean hasRenameKeyword = verb.equals("RENAME");
     boolean hasForeignKeyKeyword = verb.equals("RENAME");
     while (!tables.isEmpty() && !tokens.isAtEnd()) {
       String keyword = tokens.readKeyword();
       hasForeignKeyKeyword |= FOREIGN_KEY_KEYWORDS.contains(keyword);
       hasComma |= keyword.equals(",");
+      hasRenameKeyword |= RENAME_KEYWORDS.contains(keyword);
       if (keyword.equals("REFERENCES")) {
         referencedTables.add(
             catalog.normalizeName(tokens.readQualifiedName(tables.get(0).database())));
@@ -51,6 +62,13 @@ public final class DdlStatement {
     }
     canChangeForeignKeys = hasForeignKeyKeyword;
     mayRebuildAndRename = verb.equals("ALTER") && tables.size() > 1 && hasComma;
+    mayRename = hasRenameKeyword;
+    dropsDatabase = verb.equals("DROP") && Set.of("DATABASE", "SCHEMA").contains(objectType);
+    // MySQL can store a converted or generated name differently from its text in the statement.
+    hasExactNames =
+        StatementDecoder.isRecognized(query, catalog)
+            && ((query.isUtf8() && !query.mayBeGeneratedCreateTable())
+                || StandardCharsets.US_ASCII.newEncoder().canEncode(tables.toString()));
   }
 
   /**
@@ -101,5 +119,21 @@ public final class DdlStatement {
   /** Returns the parent tables of the foreign keys that it defines. */
   public List<TableName> getReferencedTables() {
     return Collections.unmodifiableList(referencedTables);
+  }
+
+  /** Marks all in {@code reader} that the statement can change. */
+  public void markChanges(CatalogReader reader) {
+    if (!hasExactNames) {
+      reader.markAllChanged();
+    }
+    for (TableName table : tables) {
+      // Other statements that name only a database concern its defaults or stored programs.
+      if (dropsDatabase || !table.table().isEmpty()) {
+        reader.markChanged(table);
+      }
+      if (mayRename) {
+        reader.markReferencingKeys(table);
+      }
+    }
   }
 }

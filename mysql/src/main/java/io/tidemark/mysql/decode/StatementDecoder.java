@@ -76,6 +76,13 @@ public final class StatementDecoder {
         .parseTargets();
   }
 
+  /** Returns false if {@link #findTables} can only guess the database of {@code event}. */
+  public static boolean isRecognized(QueryEvent event, Catalog catalog) {
+    var decoder = new StatementDecoder(event.createTokenizer(), event.getDatabase(), catalog);
+    decoder.parseStatement();
+    return decoder.isRecognized;
+  }
+
   private List<TableName> parseTargets() {
     parseStatement();
     if (!isRecognized) {

@@ -2,9 +2,13 @@ package io.tidemark.mysql.decode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
+import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.query.RowStream;
 import io.tidemark.mysql.query.ScanChunk;
 import io.tidemark.mysql.query.TableDescription;
@@ -89,9 +93,13 @@ public final class RecordingSession implements AutoCloseable {
     try (ChangeReader streamed = openStreamedChanges(events)) {
       assertThat(streamed.readAll()).as("changes read from a stream").isEqualTo(changes);
     }
-    changes.stream()
-        .filter(change -> change.ddl() != null)
-        .forEach(change -> catalogReader.markChanged(change.table()));
+    try (BinlogEventReader reader = BinlogEventReader.of(events)) {
+      for (BinlogEvent event = reader.next(); event != null; event = reader.next()) {
+        if (event.getType() == EventType.QUERY && !QueryEvent.parse(event).isTransactionControl()) {
+          new DdlStatement(QueryEvent.parse(event), catalog).markChanges(catalogReader);
+        }
+      }
+    }
     return changes;
   }
 

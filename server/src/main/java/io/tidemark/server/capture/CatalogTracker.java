@@ -98,7 +98,7 @@ final class CatalogTracker {
     if (statement.getTables().isEmpty()) {
       return;
     }
-    statement.getTables().forEach(catalogReader::markChanged);
+    statement.markChanges(catalogReader);
     markInexactParents(statement);
     addPendingTables(statement);
     if (pendingDdl.isEmpty()) {
