@@ -13,18 +13,14 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when each event of one shard may be handled, and which offset is safe to commit. Events
- * of one key run in order, events of different keys concurrently, and an event that concerns many
- * keys runs alone. It starts no thread. Not thread-safe.
+ * Runs the events of one key in order, events of different keys concurrently, and an event that
+ * concerns many keys alone. Not thread-safe.
  */
-final class EventScheduler {
+final class EventScheduler implements HandlerScheduler {
   /** Handles an event asynchronously, then runs {@code onHandled} on the scheduler's thread. */
   interface EventRunner {
     void runEvent(ChangeEvent event, Runnable onHandled);
   }
-
-  /** No batch is accepted while this many events follow the offset. */
-  private static final int WINDOW_EVENT_COUNT = 1024;
 
   private record RowId(TableName table, @Nullable Key key) {}
 
@@ -53,20 +49,23 @@ final class EventScheduler {
     this.runner = runner;
   }
 
-  /** Returns the position up to which every event is handled, or null if there is none yet. */
-  @Nullable StartPosition getOffset() {
+  @Override
+  public @Nullable StartPosition getOffset() {
     return offset;
   }
 
-  boolean hasCapacity() {
+  @Override
+  public boolean hasCapacity() {
     return window.size() < WINDOW_EVENT_COUNT;
   }
 
-  boolean isIdle() {
+  @Override
+  public boolean isIdle() {
     return window.isEmpty();
   }
 
-  void addBatch(EventBatch batch) {
+  @Override
+  public void addBatch(EventBatch batch) {
     // Resuming from an event's token would skip the rest of a snapshot.
     boolean isSnapshot = BatchSplitter.isSnapshotBatch(batch);
     for (ChangeEvent event : batch.events()) {

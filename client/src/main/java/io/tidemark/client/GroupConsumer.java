@@ -33,7 +33,8 @@ public final class GroupConsumer implements AutoCloseable {
 
   private final String memberId = UUID.randomUUID().toString();
   private final GroupOptions options;
-  private final ScheduledThreadPoolExecutor coordinator;
+  private final ScheduledThreadPoolExecutor timer;
+  private final SerialExecutor coordinator;
   private final ScheduledThreadPoolExecutor workers;
   private final HandlerPool handlerPool;
   private final List<ShardMembership> memberships = new ArrayList<>();
@@ -44,7 +45,8 @@ public final class GroupConsumer implements AutoCloseable {
       TidemarkClient client,
       GroupOptions options,
       SubscriptionRequest request,
-      EventHandler handler) {
+      BatchHandler handler,
+      boolean usesBatches) {
     Map<Integer, StartPosition> starts = request.resolveStartPositions(client.getShardCount());
     if (starts.size() != client.getShardCount()) {
       throw new IllegalArgumentException(
@@ -63,7 +65,8 @@ public final class GroupConsumer implements AutoCloseable {
               });
     }
     this.options = options;
-    coordinator = createExecutor("tidemark-group", 1);
+    timer = createExecutor("tidemark-group", 1);
+    coordinator = new SerialExecutor(timer, client::isIoThread, this::requestStop);
     workers = createExecutor("tidemark-handler", options.parallelism());
     handlerPool = new HandlerPool(workers, starts.size());
     var context =
@@ -73,12 +76,14 @@ public final class GroupConsumer implements AutoCloseable {
             memberId,
             request,
             handler,
-            this::runOnCoordinator,
+            usesBatches,
+            coordinator,
             handlerPool,
             new GroupOrigin(starts.size()),
             this::requestStop);
     starts.forEach((shard, start) -> memberships.add(new ShardMembership(context, shard, start)));
-    coordinator.scheduleWithFixedDelay(() -> runGuarded(this::onTick), 0, TICK_MS, MILLISECONDS);
+    timer.scheduleWithFixedDelay(
+        () -> coordinator.executeInline(this::onTick), 0, TICK_MS, MILLISECONDS);
   }
 
   /** Returns the random id under which this member appears as a shard's owner. */
@@ -132,8 +137,11 @@ public final class GroupConsumer implements AutoCloseable {
           }
           memberships.forEach(membership -> membership.leaveGroup(failure == null));
           long drainTimeoutMs = options.drainTimeout().toMillis();
-          coordinator.schedule(workers::shutdownNow, drainTimeoutMs, MILLISECONDS);
-          coordinator.schedule(this::stopThreads, drainTimeoutMs + LEAVE_TIMEOUT_MS, MILLISECONDS);
+          timer.schedule(workers::shutdownNow, drainTimeoutMs, MILLISECONDS);
+          timer.schedule(
+              () -> coordinator.executeInline(this::stopThreads),
+              drainTimeoutMs + LEAVE_TIMEOUT_MS,
+              MILLISECONDS);
         });
   }
 
@@ -151,23 +159,11 @@ public final class GroupConsumer implements AutoCloseable {
 
   private void stopThreads() {
     workers.shutdownNow();
-    coordinator.shutdownNow();
+    timer.shutdownNow();
     if (failure == null) {
       terminated.complete(null);
     } else {
       terminated.completeExceptionally(failure);
-    }
-  }
-
-  private void runOnCoordinator(Runnable task) {
-    coordinator.execute(() -> runGuarded(task));
-  }
-
-  private void runGuarded(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException | Error e) {
-      requestStop(e);
     }
   }
 

@@ -1,12 +1,12 @@
 package io.tidemark.client;
 
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
  * What the shards of one {@link GroupConsumer} share. Immutable.
  *
- * @param coordinator the single thread that owns the consumer's state
+ * @param usesBatches if false, each call of {@code handler} has one event
+ * @param coordinator owns the consumer's state
  * @param workers the threads that call the handler
  * @param origin confined to the coordinator
  * @param onFailure stops the consumer with an error; thread-safe
@@ -16,8 +16,9 @@ record GroupContext(
     GroupOptions options,
     String memberId,
     SubscriptionRequest request,
-    EventHandler handler,
-    Executor coordinator,
+    BatchHandler handler,
+    boolean usesBatches,
+    SerialExecutor coordinator,
     HandlerPool workers,
     GroupOrigin origin,
     Consumer<Throwable> onFailure) {}

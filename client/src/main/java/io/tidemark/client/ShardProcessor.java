@@ -8,6 +8,7 @@ import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes one shard's events to the handler during one ownership epoch. Confined to the coordinator
- * thread, except {@link #callHandler}.
+ * Passes one shard's events to the handler during one ownership epoch. Confined to the coordinator,
+ * except {@link #callHandler}.
  */
 final class ShardProcessor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardProcessor.class);
@@ -28,7 +29,7 @@ final class ShardProcessor {
   private final long epoch;
   private final Consumer<TidemarkException> onStreamFailure;
   private final Subscription subscription;
-  private final EventScheduler scheduler;
+  private final HandlerScheduler scheduler;
   private final AtomicInteger runningHandlerCount = new AtomicInteger();
   private volatile long leaseExpiryNs = System.nanoTime();
   private volatile boolean cancelled;
@@ -48,9 +49,9 @@ final class ShardProcessor {
     this.epoch = epoch;
     isStartDurable = start.getLogToken() != null || start.equals(StartPosition.earliest());
     scheduler =
-        new EventScheduler(
-            (event, onHandled) ->
-                context.workers().submitTask(shard, () -> callHandler(event, 0, onHandled)));
+        context.usesBatches()
+            ? new BatchScheduler(this::submitEvents)
+            : new EventScheduler((event, onHandled) -> submitEvents(List.of(event), onHandled));
     subscription = context.client().subscribe(context.request().restrictToShard(shard, start));
     subscription.setReadableListener(() -> context.coordinator().execute(this::acceptBatches));
   }
@@ -115,7 +116,18 @@ final class ShardProcessor {
     }
   }
 
-  private void callHandler(ChangeEvent event, int failureCount, Runnable onHandled) {
+  private void submitEvents(List<ChangeEvent> events, Runnable onHandled) {
+    context.workers().submitTask(shard, () -> callHandler(events, 0, onHandled));
+  }
+
+  /** Submits the events from {@code index} on one at a time, which isolates a failing one. */
+  private void submitSingly(List<ChangeEvent> events, int index, Runnable onHandled) {
+    submitEvents(
+        List.of(events.get(index)),
+        index + 1 == events.size() ? onHandled : () -> submitSingly(events, index + 1, onHandled));
+  }
+
+  private void callHandler(List<ChangeEvent> events, int failureCount, Runnable onHandled) {
     // Incremented before cancelled is read, so that checkDrained cannot miss this call.
     runningHandlerCount.incrementAndGet();
     try {
@@ -124,18 +136,28 @@ final class ShardProcessor {
       }
       if (System.nanoTime() - leaseExpiryNs >= 0) {
         long delayNs = MILLISECONDS.toNanos(LEASE_POLL_INTERVAL_MS);
-        scheduleHandler(event, failureCount, onHandled, delayNs);
+        scheduleHandler(events, failureCount, onHandled, delayNs);
         return;
       }
-      handleUnlessObsolete(event);
+      handleUnlessObsolete(events);
       // The handler may have caught the interrupt, and may have cleared the thread's flag.
       if (Thread.interrupted() || context.workers().isStopped()) {
         throw new InterruptedException("the handler was interrupted");
       }
-      context.coordinator().execute(() -> finishEvent(onHandled));
+      context.coordinator().executeInline(() -> finishEvent(onHandled));
     } catch (Exception e) {
-      if (!context.workers().isStopped()) {
-        retryEvent(event, failureCount + 1, onHandled, e);
+      if (context.workers().isStopped()) {
+        return;
+      }
+      if (events.size() == 1) {
+        retryEvent(events.get(0), failureCount + 1, onHandled, e);
+      } else {
+        LOGGER.warn(
+            "Handler of group {} failed for {} events; retrying them one at a time",
+            context.options().group(),
+            events.size(),
+            e);
+        submitSingly(events, 0, onHandled);
       }
     } catch (Error e) {
       context.onFailure().accept(e);
@@ -144,11 +166,12 @@ final class ShardProcessor {
     }
   }
 
-  private void handleUnlessObsolete(ChangeEvent event) throws Exception {
+  private void handleUnlessObsolete(List<ChangeEvent> events) throws Exception {
     try {
-      context.handler().handleEvent(event);
+      context.handler().handleEvents(events);
     } catch (Exception e) {
-      if (!context.client().isObsoleteEventFailure(event, e)) {
+      ChangeEvent event = events.get(0);
+      if (events.size() > 1 || !context.client().isObsoleteEventFailure(event, e)) {
         throw e;
       }
       LOGGER.warn(
@@ -177,14 +200,14 @@ final class ShardProcessor {
       context.onFailure().accept(error);
     } else {
       long delayNs = Backoff.computeDelayNs(failureCount, MAX_RETRY_DELAY_MS);
-      scheduleHandler(event, failureCount, onHandled, delayNs);
+      scheduleHandler(List.of(event), failureCount, onHandled, delayNs);
     }
   }
 
   private void scheduleHandler(
-      ChangeEvent event, int failureCount, Runnable onHandled, long delayNs) {
+      List<ChangeEvent> events, int failureCount, Runnable onHandled, long delayNs) {
     context
         .workers()
-        .scheduleTask(shard, () -> callHandler(event, failureCount, onHandled), delayNs);
+        .scheduleTask(shard, () -> callHandler(events, failureCount, onHandled), delayNs);
   }
 }

@@ -200,7 +200,17 @@ public abstract sealed class TidemarkClient implements AutoCloseable
    */
   public GroupConsumer joinGroup(
       GroupOptions options, SubscriptionRequest request, EventHandler handler) {
-    return new GroupConsumer(this, options, request, handler);
+    return new GroupConsumer(
+        this, options, request, events -> handler.handleEvent(events.get(0)), false);
+  }
+
+  /**
+   * Like {@link #joinGroup}, but passes each shard's available events together, so that one {@link
+   * #readRows} or one bulk write serves all of them.
+   */
+  public GroupConsumer joinGroupWithBatches(
+      GroupOptions options, SubscriptionRequest request, BatchHandler handler) {
+    return new GroupConsumer(this, options, request, handler, true);
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -61,6 +62,35 @@ class GroupConsumerTest {
     ChangeEvent expected = putOrder(1);
     assertThatThrownBy(failed::awaitTermination).hasCauseInstanceOf(IOException.class);
     assertNextMemberHandles(expected);
+  }
+
+  @Test
+  void failedBatchIsRetriedSinglyAndInOrderWithoutCommittingItsEvents() throws Exception {
+    List<ChangeEvent> events =
+        Stream.iterate(1, id -> id + 1).limit(5).map(this::putOrder).toList();
+    List<Integer> batchSizes = new CopyOnWriteArrayList<>();
+    BatchHandler handler =
+        batch -> {
+          batchSizes.add(batch.size());
+          if (batch.contains(events.get(3))) {
+            throw new IOException("injected");
+          }
+          handled.addAll(batch);
+        };
+    var request = SubscriptionRequest.builder().from(StartPosition.earliest()).build();
+    GroupConsumer failed =
+        client.joinGroupWithBatches(OPTIONS.withMaxAttempts(2), request, handler);
+    assertThatThrownBy(failed::awaitTermination).hasCauseInstanceOf(IOException.class);
+    assertThat(handled).isEqualTo(events.subList(0, 3));
+    assertThat(batchSizes).anyMatch(size -> size > 1).endsWith(1, 1);
+
+    handled.clear();
+    try (GroupConsumer next = client.joinGroupWithBatches(OPTIONS, request, handled::addAll)) {
+      waitUntil("the last event is handled", () -> handled.contains(events.get(4)));
+    }
+    assertThat(handled).endsWith(events.get(3), events.get(4));
+    handled.clear();
+    assertNextMemberHandles(putOrder(6));
   }
 
   @Test

@@ -1,0 +1,68 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.StartPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one batch at a time, of all events that arrived during the previous one. Not thread-safe.
+ */
+final class BatchScheduler implements HandlerScheduler {
+  private final BiConsumer<List<ChangeEvent>, Runnable> runner;
+  private final List<ChangeEvent> waitingEvents = new ArrayList<>();
+  private @Nullable StartPosition receivedOffset;
+  private @Nullable StartPosition offset;
+  private boolean isRunning;
+
+  /**
+   * Creates a scheduler; {@code runner} handles events asynchronously and then runs the callback.
+   */
+  BatchScheduler(BiConsumer<List<ChangeEvent>, Runnable> runner) {
+    this.runner = runner;
+  }
+
+  @Override
+  public @Nullable StartPosition getOffset() {
+    return offset;
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return waitingEvents.size() < WINDOW_EVENT_COUNT;
+  }
+
+  @Override
+  public boolean isIdle() {
+    return !isRunning;
+  }
+
+  @Override
+  public void addBatch(EventBatch batch) {
+    waitingEvents.addAll(batch.events());
+    receivedOffset = batch.getResumePosition();
+    if (!isRunning) {
+      runWaitingEvents();
+    }
+  }
+
+  private void runWaitingEvents() {
+    StartPosition endOffset = receivedOffset;
+    isRunning = !waitingEvents.isEmpty();
+    if (!isRunning) {
+      offset = endOffset;
+      return;
+    }
+    List<ChangeEvent> events = List.copyOf(waitingEvents);
+    waitingEvents.clear();
+    runner.accept(
+        events,
+        () -> {
+          offset = endOffset;
+          runWaitingEvents();
+        });
+  }
+}

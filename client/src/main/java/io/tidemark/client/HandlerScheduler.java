@@ -1,0 +1,23 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.StartPosition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the events of one shard may be handled, and which offset is safe to commit. It
+ * starts no thread. Not thread-safe.
+ */
+interface HandlerScheduler {
+  /** No batch is accepted while this many events wait. */
+  int WINDOW_EVENT_COUNT = 1024;
+
+  /** Returns the position up to which every event is handled, or null if there is none yet. */
+  @Nullable StartPosition getOffset();
+
+  boolean hasCapacity();
+
+  boolean isIdle();
+
+  void addBatch(EventBatch batch);
+}
