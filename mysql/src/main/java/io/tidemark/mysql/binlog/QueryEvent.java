@@ -15,6 +15,7 @@ public final class QueryEvent {
   private static final int USES_TEMPORARY_TABLE_FLAG = 4;
   private static final short UTF8MB4_COLLATION_ID = 255;
 
+  private static final int NO_FOREIGN_KEY_CHECKS_OPTION = 1 << 26;
   private static final int CHARSET_BYTES = 6;
   private static final byte[] BEGIN_BYTES = "BEGIN".getBytes(StandardCharsets.US_ASCII);
 
@@ -138,6 +139,15 @@ public final class QueryEvent {
   /** Returns whether this is DDL that commits in InnoDB, unlike a missing table's DROP. */
   public boolean hasDdlXid() {
     return variables.getOffset(StatusVariables.DDL_XID) != 0;
+  }
+
+  /** Turns {@code foreign_key_checks} off in the {@code body} of a query event. */
+  public static void disableForeignKeyChecks(byte[] body) {
+    ByteBuffer buffer = ByteBuffer.wrap(body).order(ByteOrder.LITTLE_ENDIAN);
+    int offset = new StatusVariables(buffer).getOffset(StatusVariables.OPTIONS);
+    if (offset != 0) {
+      buffer.putInt(offset, buffer.getInt(offset) | NO_FOREIGN_KEY_CHECKS_OPTION);
+    }
   }
 
   /** Returns the session's {@code time_zone}, or null if the statement did not use it. */

@@ -7,6 +7,7 @@ final class StatusVariables {
   static final int LENGTH_OFFSET = 11;
   static final int START_OFFSET = LENGTH_OFFSET + Short.BYTES;
 
+  static final int OPTIONS = 0;
   static final int SQL_MODE = 1;
   static final int CHARSET = 4;
   static final int TIME_ZONE = 5;

@@ -18,6 +18,7 @@ import io.tidemark.server.log.LoggedTransaction;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -124,10 +125,14 @@ final class TransactionSender {
     EventSink sink =
         session.beginTransaction(
             transaction.getPosition(), readGtidEvent(transaction), serverId, isBarrier);
+    Collection<TableName> ddlTables =
+        transaction.getKind() == TransactionKind.DDL ? transaction.getTables() : null;
+    boolean isExactDdl =
+        ddlTables != null && ddlTables.stream().noneMatch(plan.mode::isQuarantined);
     RewriteOptions options =
         new RewriteOptions(
             Objects.requireNonNullElse(content.getInfo().attributes().timeZone(), defaultTimeZone),
-            plan.mode.quarantinedTables(),
+            isExactDdl ? Set.of() : plan.mode.quarantinedTables(),
             plan.mode.omittedTables(),
             smallTables);
     byte[] correction = Objects.requireNonNull(content.pollCorrection(), "correction");

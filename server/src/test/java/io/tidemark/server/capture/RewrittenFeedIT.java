@@ -303,6 +303,16 @@ class RewrittenFeedIT extends ReplicationFixture {
   }
 
   @Test
+  void copiesAQuarantinedTableThatHasOrphans() throws SQLException {
+    setMode(new FeedMode(Set.of(ORDERS, ITEMS), Set.of()));
+    runScript(
+        """
+        SET sql_log_bin = 0; INSERT INTO orders (id) VALUES (4); SET sql_log_bin = 1;
+        INSERT INTO items (id, order_id) VALUES (40, 4); ALTER TABLE items FORCE, ALGORITHM = COPY""");
+    assertThat(replica.queryValue("SELECT COUNT(*) FROM shop.items")).isEqualTo("4");
+  }
+
+  @Test
   void omitsOnlyTheGivenTables() throws SQLException {
     setMode(new FeedMode(Set.of(), Set.of(ITEMS)));
     runScript("UPDATE orders, items SET note = 'x', quantity = 2; DELETE FROM items");

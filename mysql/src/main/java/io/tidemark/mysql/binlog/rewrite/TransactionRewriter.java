@@ -80,7 +80,7 @@ public final class TransactionRewriter {
         }
         if (type == EventType.QUERY) {
           hasQuery = true;
-          writeQuery(event, timeZone, sink);
+          writeQuery(event, timeZone, options, sink);
           timeZone = null; // CREATE TABLE ... SELECT keeps the zone of its BEGIN.
         } else if (type == EventType.XA_PREPARE) {
           sink.writeEvent(copyHeaderAs(event, EventType.XID), new byte[Long.BYTES]);
@@ -102,14 +102,20 @@ public final class TransactionRewriter {
     return header;
   }
 
-  private static void writeQuery(BinlogEvent event, @Nullable String timeZone, EventSink sink)
+  private static void writeQuery(
+      BinlogEvent event, @Nullable String timeZone, RewriteOptions options, EventSink sink)
       throws IOException {
     QueryEvent.Control control =
         QueryEvent.isBegin(event) ? QueryEvent.Control.BEGIN : QueryEvent.parse(event).getControl();
     // The log has no ROLLBACK TO, so every savepoint is unused.
     if (control != QueryEvent.Control.SAVEPOINT && control != QueryEvent.Control.XA_END) {
       String newStatement = control == QueryEvent.Control.XA_START ? "BEGIN" : null;
-      sink.writeEvent(event.copyHeader(), QueryEvent.rewriteBody(event, timeZone, newStatement));
+      byte[] body = QueryEvent.rewriteBody(event, timeZone, newStatement);
+      // A quarantined table can have orphans, on which a copying ALTER TABLE would fail.
+      if (control == QueryEvent.Control.NONE && !options.quarantinedTables().isEmpty()) {
+        QueryEvent.disableForeignKeyChecks(body);
+      }
+      sink.writeEvent(event.copyHeader(), body);
     }
   }
 
