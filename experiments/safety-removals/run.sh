@@ -62,8 +62,8 @@ check_removal event-gate watermark/Watermarks.java \
 check_removal read-gate read/GatedRequest.java \
   's/this.position = position;/this.position = 0;/' \
   "$simulation" 'GateIT#onlyCachedReadsUseReplicaWhoseMysqlIsPaused'
-check_removal fill-look-back cache/RowCache.java \
-  's/ && tryRecordAppliedChanges(fill)//' \
+check_removal fill-look-back cache/FillResult.java \
+  's/!changedKeys.contains(key)/true/' \
   "$simulation" RowCacheTest
 # The leader counts each append as stored by the follower as soon as it is sent.
 check_removal quorum-wait consensus/raft/JraftRpcClient.java \
@@ -79,7 +79,7 @@ check_removal recovery-rule consensus/recovery/RecoveryRule.java \
   's/EntryId requiredId;/EntryId requiredId = EntryId.NONE;/' \
   "$simulation" 'RaftConsensusIT#electsNoLaggingNodeWithVoteOfDamagedNode' FaultIT
 check_removal gateway-read-gate gateway/TransactionAssembler.java \
-  's/long completePosition = end.isEndOfPosition() ? end.position()/& + 1/' clients:gateway-stop
+  's/getCompletePosition(batch.resumeToken())/& + 1/' clients:gateway-stop
 check_removal gateway-timeout gateway/GatewayShard.java \
   's/SECONDS.toNanos(3)/SECONDS.toNanos(300)/' clients:gateway-partition-from-shard
 check_removal ping-timeout "$root/client/src/main/java/io/tidemark/client/NodeLink.java" \
@@ -87,8 +87,8 @@ check_removal ping-timeout "$root/client/src/main/java/io/tidemark/client/NodeLi
 check_removal cascade-events "$root/mysql/src/main/java/io/tidemark/mysql/decode/CascadeResolver.java" \
   's/child != null && visitedEffects/child != null \&\& !child.isDelete \&\& visitedEffects/' \
   clients:gateway-stop
-check_removal uncached-cascades "$root/mysql/src/main/java/io/tidemark/mysql/query/TableDescriber.java" \
-  's/!CatalogReader.hasCascadingForeignKey(connection, table)/true/' clients:gateway-stop
+check_removal cascade-invalidation change/CacheEffects.java \
+  '/CacheEffect fromCascade/,/^  }/s/change.table()/new TableName("other", "other")/' clients:gateway-stop
 check_removal keys-only-deletes stream/BatchEncoder.java \
   's/^  private void copyEvent.*/& if (format == EventFormat.BINARY_KEYS_ONLY \&\& event.after() == null) return;/' \
   clients:gateway-stop
@@ -96,4 +96,10 @@ check_removal keys-only-deletes stream/BatchEncoder.java \
 check_removal eviction cache/RecordRing.java \
   's/segments.set(getSlot(number - maxSegmentCount), null);/Segment old = segments.get(getSlot(number - maxSegmentCount));\
      if (old != null) old.bytes()[200] ^= 1;/' eviction:client-partition-replica
+check_removal quarantine-gate read/QuarantineGate.java \
+  's/mark == null || isPrimary()/true/' repair:kill-mysql-replica-in-quarantine
+check_removal quarantine-file supervisor/QuarantineFile.java \
+  's/!Files.exists(file)/true/' repair:kill-node-replica-in-quarantine
+check_removal interrupted-handler "$root/client/src/main/java/io/tidemark/client/ShardProcessor.java" \
+  's/Thread.interrupted() || context.workers().isStopped()/false/' 'GroupFaultIT#sinksEqualTheTable'
 exit "$exit_status"

@@ -64,7 +64,6 @@ enum FaultProfile {
           case REPAIR ->
               List.of(
                   "faults_in_quarantine",
-                  "faults_in_repair",
                   "unlogged_reads",
                   "unlogged_http_reads",
                   "unlogged_sql_reads",

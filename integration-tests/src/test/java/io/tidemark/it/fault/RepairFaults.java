@@ -97,9 +97,7 @@ final class RepairFaults implements FaultWrapper {
         Thread.sleep(roles.random().nextInt(MAX_REPAIR_DELAY_MS));
       }
       if (!roles.replica().getStatus().quarantinedTables().isEmpty()) {
-        counts.put(
-            scenario.name().endsWith(RUNNING_SUFFIX) ? "faults_in_repair" : "faults_in_quarantine",
-            1L);
+        counts.put("faults_in_quarantine", 1L);
       }
       injector.injectFault();
     } finally {
