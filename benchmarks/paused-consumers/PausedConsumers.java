@@ -127,7 +127,7 @@ public final class PausedConsumers {
     long id =
         step % 5 == 0
             ? 200_000 + step
-            : (long) Math.pow(200_000, ThreadLocalRandom.current().nextDouble());
+            : (long) (100 * Math.pow(2000, ThreadLocalRandom.current().nextDouble()));
     return """
         INSERT shop.orders VALUES (%1$d, 'order-%1$d-write-%2$d', 1,
           CONCAT(SHA2(%1$d, 512), SHA2(%2$d, 384))) AS new

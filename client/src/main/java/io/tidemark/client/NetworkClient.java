@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.tidemark.client.Connector.Endpoint;
+import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
@@ -15,6 +16,7 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.Frames;
@@ -38,6 +40,7 @@ final class NetworkClient extends TidemarkClient {
   private static final long MAX_TICK_MS = 10;
   private static final long MAX_CLOCK_STEP_MS = 50;
   private static final int GATEWAYS_PER_CLIENT = 3;
+  private static final Duration MAX_READ_AHEAD_TIMEOUT = Duration.ofSeconds(1);
 
   /** Text up to this length fits in a frame at three UTF-8 bytes per character. */
   private static final int MAX_TEXT_LENGTH = Frames.MAX_REQUEST_BYTES / 4;
@@ -52,10 +55,17 @@ final class NetworkClient extends TidemarkClient {
   private final EventLoop eventLoop;
   private final TickClock clock;
   private final long tickNs;
+  private final ReadAhead readAhead;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   NetworkClient(Supplier<ClientConfig> configs, ClientOptions options) {
     super(options.requestTimeout());
+    Duration readAheadTimeout =
+        Collections.min(List.of(options.requestTimeout().dividedBy(4), MAX_READ_AHEAD_TIMEOUT));
+    readAhead =
+        new ReadAhead(
+            (token, table, keys) -> readAsync(token, table, keys, readAheadTimeout),
+            System::nanoTime);
     ClientConfig config = configs.get();
     shardCount = config.shards().size();
     EventLoops eventLoops = options.eventLoops() == null ? new EventLoops(1) : options.eventLoops();
@@ -88,7 +98,7 @@ final class NetworkClient extends TidemarkClient {
   public Subscription subscribe(SubscriptionRequest request) {
     checkTextLength("the table list", request.getTables().toString().length());
     Map<Integer, StartPosition> starts = request.resolveStartPositions(shardCount);
-    Subscription subscription = new Subscription(starts);
+    Subscription subscription = new Subscription(starts, readAhead::addBatch);
     Runnable openStreams =
         () ->
             starts.forEach(
@@ -145,6 +155,12 @@ final class NetworkClient extends TidemarkClient {
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  @Override
+  public @Nullable Row readRow(ChangeEvent event) throws InterruptedException {
+    List<@Nullable Row> rows = isIoThread() ? List.of() : readAhead.takeRow(event);
+    return rows.isEmpty() ? super.readRow(event) : rows.get(0);
   }
 
   @Override

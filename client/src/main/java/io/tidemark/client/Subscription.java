@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class Subscription implements AutoCloseable {
       new RoundRobinQueue<>(
           QUANTUM_EVENT_COUNT, queued -> Math.max(1, queued.batch().events().size()));
   private final Map<Integer, StartPosition> resumePositions;
+  private final Consumer<EventBatch> onPolled;
   private final Set<Integer> unstartedShards;
   private final Map<Integer, ShardFailedException> failuresByShard = new TreeMap<>();
   private final List<ShardFailedException> unreportedFailures = new ArrayList<>();
@@ -53,6 +55,11 @@ public final class Subscription implements AutoCloseable {
   private boolean closed;
 
   Subscription(Map<Integer, StartPosition> startPositions) {
+    this(startPositions, batch -> {});
+  }
+
+  Subscription(Map<Integer, StartPosition> startPositions, Consumer<EventBatch> onPolled) {
+    this.onPolled = onPolled;
     resumePositions = new TreeMap<>(startPositions);
     unstartedShards = new HashSet<>(startPositions.keySet());
   }
@@ -241,6 +248,7 @@ public final class Subscription implements AutoCloseable {
     }
     resumePositions.put(queued.batch().getShard(), queued.batch().getResumePosition());
     queued.onConsumed().run();
+    onPolled.accept(queued.batch());
     return queued.batch();
   }
 }
