@@ -251,6 +251,7 @@ public final class DifferentialRun implements AutoCloseable {
           for (NodeStatus replica : replicas) {
             try {
               checker.checkTokenReads(replica, token, true);
+              checker.checkRelatedReads(replica, token, true);
             } catch (AssertionError e) {
               if (!replica.id().equals(killedNodeId)
                   || !isUnrepaired.test(checker.getLoad().getSchema().getDatabase())) {
@@ -269,6 +270,7 @@ public final class DifferentialRun implements AutoCloseable {
           for (NodeStatus node : nodes) {
             checker.checkCopy(node);
             checker.checkTokenReads(node, repairedToken, false);
+            checker.checkRelatedReads(node, repairedToken, false);
           }
           checker.checkSnapshotAndEvents(repairedToken);
         });

@@ -17,8 +17,12 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.ReadRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +44,7 @@ final class SchemaChecker implements AutoCloseable {
   private final Map<TableName, EventMirror> mirrors;
   private final Map<TableName, List<Row>> expectedRows = new TreeMap<>();
   private final Map<TableName, TableSchema> schemas = new TreeMap<>();
+  private final Map<TableName, Set<String>> indexedColumns = new TreeMap<>();
 
   SchemaChecker(
       TestCluster cluster, int shard, TidemarkClient client, SchemaLoad load, Counters counters)
@@ -65,6 +70,8 @@ final class SchemaChecker implements AutoCloseable {
       for (TableName table : mirrors.keySet()) {
         schemas.put(table, copy.readSchema(table));
         expectedRows.put(table, copy.selectRows(table));
+        indexedColumns.put(
+            table, schemas.get(table).hasPrimaryKey() ? copy.listLeadingColumns(table) : Set.of());
       }
       for (SqlSession session : load.getSessions()) {
         assertThat(copy.selectRows(new TableName(database, session.getName())))
@@ -93,6 +100,48 @@ final class SchemaChecker implements AutoCloseable {
         counters.increment("reads refused retryably");
       }
     }
+  }
+
+  /** Reads every likely value of every indexed column from {@code node}, in one request. */
+  void checkRelatedReads(NodeStatus node, Token token, boolean allowsRefusal) throws Exception {
+    List<ReadRequest> requests = new ArrayList<>();
+    indexedColumns.forEach(
+        (table, columns) -> {
+          for (int value = 0; value <= 2 * RandomSchema.MAX_ID; value++) {
+            for (String column : columns) {
+              requests.add(ReadRequest.ofWhere(table.toString(), column, String.valueOf(value)));
+            }
+          }
+        });
+    try {
+      Iterator<List<Row>> results =
+          CopyReader.readWhere(cluster, node, token, schemas, requests).iterator();
+      for (ReadRequest request : requests) {
+        List<Row> expected = selectExpectedRows(request);
+        assertThat(toValues(results.next()))
+            .as("%s on %s", request, node.id())
+            .isEqualTo(toValues(expected));
+        counters.add("rows read by where", expected.size());
+      }
+    } catch (RetryableException e) {
+      assertThat(allowsRefusal).as("%s may refuse with %s", node.id(), e).isTrue();
+      counters.increment("reads refused retryably");
+    }
+  }
+
+  /** Every primary key is {@code (id)} or {@code (id, v)}, and an id is a number or its digits. */
+  private List<Row> selectExpectedRows(ReadRequest where) {
+    Object value = where.keys().get(0).getValues().get(0);
+    return expectedRows.get(where.table()).stream()
+        .filter(row -> value.equals(String.valueOf(row.getObject(where.keyColumns().get(0)))))
+        .sorted(
+            Comparator.comparing(
+                    (Row row) ->
+                        row.getObject("id") instanceof String text
+                            ? text
+                            : "%20s".formatted(row.getObject("id")))
+                .thenComparing(row -> row.getLong("v")))
+        .toList();
   }
 
   /** Compares the rows of {@code node}'s MySQL server, which must have applied the log. */
