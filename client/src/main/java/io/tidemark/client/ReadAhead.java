@@ -53,7 +53,7 @@ final class ReadAhead {
   /** An event whose row has not been requested. It does not retain the event's rows. */
   private static final class Entry {
     final Token token;
-final TableName table;
+    final TableName table;
     final Key key;
     final int rowBytes;
     final Sequence sequence;
@@ -63,7 +63,7 @@ final TableName table;
 
     Entry(ChangeEvent event, Key key, Sequence sequence) {
       token = event.token();
-table = event.table();
+      table = event.table();
       rowBytes = event.after() == null ? 0 : event.after().getLength();
       this.key = key;
       this.sequence = sequence;
@@ -110,10 +110,12 @@ table = event.table();
     synchronized (this) {
       loads.removeIf(this::tryExpireLoad);
       entry = entries.get(event.key());
-      if (entry == null || !entry.token.equals(event.token()) || !entry.table.equals(event.table())) {
-return List.of();
-}
-future = findOrStartLoad(entry);
+      if (entry == null
+          || !entry.token.equals(event.token())
+          || !entry.table.equals(event.table())) {
+        return List.of();
+      }
+      future = findOrStartLoad(entry);
       entries.remove(event.key());
     }
     try {
@@ -156,8 +158,7 @@ future = findOrStartLoad(entry);
     return load.answer == null;
   }
 
-  private @Nullable CompletableFuture<@Nullable Answer> findOrStartLoad(
-      Entry entry) {
+  private @Nullable CompletableFuture<@Nullable Answer> findOrStartLoad(Entry entry) {
     Sequence sequence = entry.sequence;
     int keyCount = Math.min(MAX_READ_KEY_COUNT, KEYS_PER_USED_ROW * sequence.usedCount++);
     if (entry.load == null) {
@@ -169,8 +170,7 @@ future = findOrStartLoad(entry);
     return entry.load.answer;
   }
 
-  private CompletableFuture<@Nullable Answer> startLoad(
-      Entry first, int keyCount) {
+  private CompletableFuture<@Nullable Answer> startLoad(Entry first, int keyCount) {
     Load load = new Load();
     List<Key> keys = new ArrayList<>(keyCount);
     Token token = first.token;

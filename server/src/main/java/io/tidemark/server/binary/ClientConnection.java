@@ -176,6 +176,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     }
   }
 
+  void sendResults(int requestId, long historyId, SharedResults.Result result) {
+    if (!isClosed) {
+      admitResult(result.payload().length);
+      writer.writeResults(requestId, historyId, result);
+    }
+  }
+
   private void admitResult(long resultBytes) {
     long pendingBytes = output.getPendingBytes();
     if (pendingBytes > MAX_PENDING_RESULT_BYTES

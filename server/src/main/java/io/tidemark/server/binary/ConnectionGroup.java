@@ -30,6 +30,7 @@ final class ConnectionGroup {
   final ListenerResources resources;
   final DeliveryScheduler scheduler;
   final ReadFrames readFrames = new ReadFrames(ReadFrames.BATCH_BYTES);
+  final SharedResults sharedResults = new SharedResults();
   final ReusableBuffer receiveBuffer = new ReusableBuffer();
   final ReusableBuffer sendBuffer = new ReusableBuffer();
   private final EventExecutor executor;

@@ -135,6 +135,7 @@ final class ConnectionReads {
   /** Answers one complete MULTI_READ frame, or fails only that request. */
   void handleMultiRead(ByteBuf frame) {
     int id = Frames.getId(frame, frame.readerIndex());
+    boolean isShareable = frame.readableBytes() <= SharedResults.MAX_FRAME_BYTES;
     ShardReader reader = null;
     try {
       MultiReadCodec.MultiRead read = MultiReadCodec.readRequest(frame, this::getDefinition);
@@ -143,19 +144,34 @@ final class ConnectionReads {
       reader = dispatcher.getReader();
       long currentHistoryId = reader.checkShard(token.shard());
       reader.admitRead(ReadRequest.countKeys(read.requests()));
-      List<RowSet> results =
-          token.historyId() == currentHistoryId
-              ? reader.tryRead(token.position(), read.requests())
-              : null;
-      if (results != null) {
-        connection.sendResults(id, currentHistoryId, results);
-      } else {
+      if (token.historyId() != currentHistoryId || !trySendCached(id, read, reader, isShareable)) {
         submitRead(
             new WaitingRead(id, FrameType.MULTI_READ, read, reader, currentHistoryId), dispatcher);
       }
     } catch (TidemarkException e) {
       failRead(id, reader, e);
     }
+  }
+
+  /** Answers an admitted read of the current history, or returns false on a cache miss. */
+  private boolean trySendCached(
+      int id, MultiReadCodec.MultiRead read, ShardReader reader, boolean isShareable) {
+    long nowNs = System.nanoTime();
+    SharedResults.Result shared = isShareable ? group.sharedResults.findResult(read, nowNs) : null;
+    if (shared != null) {
+      reader.recordHit();
+      connection.sendResults(id, read.token().historyId(), shared);
+      return true;
+    }
+    List<RowSet> results = reader.tryRead(read.token().position(), read.requests());
+    if (results == null) {
+      return false;
+    }
+    if (isShareable && ReadRequest.countKeys(read.requests()) > 0) {
+      group.sharedResults.offerResults(read, results, nowNs);
+    }
+    connection.sendResults(id, read.token().historyId(), results);
+    return true;
   }
 
   /** Consumes at least one frame, and stops early if the output is congested. */

@@ -54,21 +54,36 @@ final class FrameWriter {
 
   /** Writes one MULTI_READ_RESULT frame. */
   void writeResults(int requestId, long historyId, List<RowSet> results) {
-    long payloadBytes = 0;
-    for (RowSet rows : results) {
-      writeSchemaOnce(rows.schema());
-      payloadBytes += MultiReadCodec.ROWS_HEADER_BYTES + measureRows(rows);
-    }
+    long payloadBytes = measureResults(results);
+    results.forEach(rows -> writeSchemaOnce(rows.schema()));
     MultiReadCodec.writeResultHeader(
         output.getBuffer(), requestId, historyId, results.get(0).position(), payloadBytes);
     for (RowSet rows : results) {
-      MultiReadCodec.writeRowsHeader(
-          output.getBuffer(),
-          rows.schema().getFingerprint(),
-          rows.isCacheable(),
-          rows.getRowCount());
+      writeRowsHeader(output.getBuffer(), rows);
       appendRows(rows);
     }
+  }
+
+  void writeResults(int requestId, long historyId, SharedResults.Result result) {
+    byte[] payload = result.payload();
+    result.schemas().forEach(this::writeSchemaOnce);
+    MultiReadCodec.writeResultHeader(
+        output.getBuffer(), requestId, historyId, result.position(), payload.length);
+    output.appendShared(payload, 0, payload.length);
+  }
+
+  static void writeRowsHeader(ByteBuf buffer, RowSet rows) {
+    MultiReadCodec.writeRowsHeader(
+        buffer, rows.schema().getFingerprint(), rows.isCacheable(), rows.getRowCount());
+  }
+
+  /** Returns the size of a MULTI_READ_RESULT frame without its header. */
+  static long measureResults(List<RowSet> results) {
+    long payloadBytes = 0;
+    for (RowSet rows : results) {
+      payloadBytes += MultiReadCodec.ROWS_HEADER_BYTES + measureRows(rows);
+    }
+    return payloadBytes;
   }
 
   /** Writes one EVENTS frame and returns its length. */

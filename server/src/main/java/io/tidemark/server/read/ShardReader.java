@@ -234,6 +234,11 @@ public final class ShardReader {
     return Token.endOf(copy.getHistoryId(), copy.shard(), position);
   }
 
+  /** Counts a read that has received the cached answer of an equal read. */
+  public void recordHit() {
+    metrics.recordHits(1);
+  }
+
   /** Counts a failed read or wait in the metrics. */
   public void recordFailure(TidemarkException error) {
     metrics.recordFailure(error.getCode());
