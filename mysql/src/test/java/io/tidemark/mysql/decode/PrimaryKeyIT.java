@@ -250,7 +250,7 @@ class PrimaryKeyIT extends RecordingTest {
         "INSERT INTO t VALUES (1, REPEAT('x', 2000)), (2, '')");
     assertThatThrownBy(() -> readRows(Key.of(1), Key.of(2)))
         .isInstanceOf(TidemarkException.class)
-        .hasMessageContaining("exceed 1000 bytes");
+        .hasMessageContaining("exceeds max_result_bytes=1000");
     assertThat(readRows(Key.of(1))).doesNotContainNull();
   }
 
