@@ -47,6 +47,7 @@ public final class ChangeReader implements AutoCloseable {
   private final ValueDecoder valueDecoder;
   private final Queue<Change> pendingChanges = new ArrayDeque<>(2);
   private @Nullable RowsEventReader rows;
+  private @Nullable ColumnSelection selection;
   private boolean isAtEnd;
   private @Nullable List<TableName> fallbackTables;
   private @Nullable Gtid unreportedTransactionId;
@@ -66,6 +67,11 @@ public final class ChangeReader implements AutoCloseable {
     this.catalog = catalog;
     this.statements = new StatementTracker(catalog, tableMapCache);
     this.valueDecoder = valueDecoder;
+  }
+
+  /** Converts only some columns. Call it before the first change is read. */
+  public void selectColumns(ColumnSelection columns) {
+    selection = columns;
   }
 
   /** Lowers the stored size above which a row is not loaded from a stream, and is refused. */
@@ -216,7 +222,11 @@ public final class ChangeReader implements AutoCloseable {
       byte[] body = statements.encodeTableMap(event);
       tableMap = TableMapParser.parseTableMap(new ByteCursor(body, 0, body.length));
     }
-    return new RowsEventReader(cursor, tableMap, catalog, statements.getSuspects());
+    var reader = new RowsEventReader(cursor, tableMap, catalog, statements.getSuspects());
+    if (selection != null) {
+      reader.selectColumns(selection);
+    }
+    return reader;
   }
 
   /** Adds an undetermined cascade for each table that can have changes without rows events. */

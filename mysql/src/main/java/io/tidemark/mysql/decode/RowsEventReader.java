@@ -14,11 +14,14 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the rows of one write, update or delete event into changes. Not thread-safe. */
 final class RowsEventReader {
+  private static final BitSet NO_COLUMNS = new BitSet();
+
   private final RowCursor rows;
   private final TableMap tableMap;
   private final Catalog catalog;
@@ -27,6 +30,8 @@ final class RowsEventReader {
   private final @Nullable RowImage beforeImage;
   private final @Nullable RowImage afterImage;
   private final boolean mayCascade;
+  private BitSet omittedBeforeColumns = NO_COLUMNS;
+  private BitSet omittedAfterColumns = NO_COLUMNS;
 
   /** The foreign key through which a cascade can have changed the current row, if any. */
   private @Nullable ForeignKey suspectKey;
@@ -46,6 +51,11 @@ final class RowsEventReader {
   /** Returns the change which tells that unknown rows of a table can have changed. */
   static Change createUndeterminedCascade(TableSchema columns) {
     return new Change(Operation.CASCADE, columns, null, null, null, null, CachePolicy.NONE);
+  }
+
+  void selectColumns(ColumnSelection selection) {
+    omittedBeforeColumns = selection.findOmittedColumns(tableMap.schema(), catalog);
+    omittedAfterColumns = selection.includesAfterImages() ? NO_COLUMNS : omittedBeforeColumns;
   }
 
   TableName getTable() {
@@ -106,14 +116,20 @@ final class RowsEventReader {
   }
 
   private void addChanges(ValueDecoder decoder, Queue<Change> changes) {
-    Row before = beforeImage == null ? null : decoder.decodeRow(tableMap, beforeImage, null);
+    Row before =
+        beforeImage == null
+            ? null
+            : decoder.decodeRow(tableMap, beforeImage, null, omittedBeforeColumns);
     // Frees the stored values early, unless the after image of a partial update modifies them.
     if (beforeImage != null
         && rows.isStreamed()
         && rows.getType() != EventType.PARTIAL_UPDATE_ROWS) {
       beforeImage.omitLargeObjects(tableMap.schema().getPrimaryKeyIndexes());
     }
-    Row after = afterImage == null ? null : decoder.decodeRow(tableMap, afterImage, beforeImage);
+    Row after =
+        afterImage == null
+            ? null
+            : decoder.decodeRow(tableMap, afterImage, beforeImage, omittedAfterColumns);
     if (before != null && after != null && !rows.isKeyChanged()) {
       changes.add(createChange(Operation.UPDATE, after, before, after));
     } else {

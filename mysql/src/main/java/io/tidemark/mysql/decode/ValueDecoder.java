@@ -15,6 +15,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.RowWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the stored values of a row image to the values that SELECT returns. Not thread-safe. */
@@ -29,13 +30,15 @@ final class ValueDecoder {
    * Decodes {@code image}.
    *
    * @param beforeImage the image that partial JSON values in {@code image} modify
+   * @param omittedColumns the indexes of the columns that become NULL
    */
-  Row decodeRow(TableMap tableMap, RowImage image, @Nullable RowImage beforeImage) {
+  Row decodeRow(
+      TableMap tableMap, RowImage image, @Nullable RowImage beforeImage, BitSet omittedColumns) {
     ColumnFormat[] columns = tableMap.columns();
     int index = 0;
     try {
       for (; index < columns.length; index++) {
-        if (image.isNull(index)) {
+        if (image.isNull(index) || omittedColumns.get(index)) {
           writer.writeNull();
         } else if (!image.isJsonDiff(index)) {
           writeValue(columns[index], image.getValue(index));

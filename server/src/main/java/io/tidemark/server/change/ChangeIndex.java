@@ -22,21 +22,24 @@ public final class ChangeIndex {
   /** The number of one table's transactions that share a reusable {@link EffectIndex}. */
   static final int SEGMENT_LENGTH = 128;
 
+  /** A transaction with more effects on a table is a segment of its own, so it is indexed once. */
+  private static final int MAX_SHARED_EFFECT_COUNT = 32;
+
   private static final int BYTES_PER_POSITION = 12;
   private static final int BYTES_PER_TABLE = 384;
 
-  /** Consecutive decoded transactions of one table, or a single large one. */
+  /** Consecutive decoded transactions of one table, or a single one with many rows. */
   static final class Segment {
     final long[] positions;
     final boolean isLarge;
 
-    Segment(long[] positions, boolean isLarge) {
+    /** Whether other ranges have this same segment. */
+    final boolean isComplete;
+
+    Segment(long[] positions, boolean isLarge, boolean isComplete) {
       this.positions = positions;
       this.isLarge = isLarge;
-    }
-
-    boolean isComplete() {
-      return isLarge || positions.length == SEGMENT_LENGTH;
+      this.isComplete = isComplete;
     }
 
     long getLastPosition() {
@@ -47,13 +50,14 @@ public final class ChangeIndex {
   /** Each of a table's transactions is in exactly one list. */
   private static final class TableHistory {
     final PositionList decoded = new PositionList();
+    final PositionList batches = new PositionList();
     final PositionList large = new PositionList();
     final PositionList unlogged = new PositionList();
     final PositionList ddl = new PositionList();
     long lastUnindexedPosition;
 
     PositionList selectList(List<CacheEffect> effects) {
-      PositionList list = decoded;
+      PositionList list = effects.size() > MAX_SHARED_EFFECT_COUNT ? batches : decoded;
       for (CacheEffect effect : effects) {
         if (effect instanceof InvalidateTable invalidation) {
           if (invalidation.cause() == InvalidateTable.Cause.DDL) {
@@ -67,7 +71,7 @@ public final class ChangeIndex {
     }
 
     int removeThrough(long position) {
-      return Stream.of(decoded, large, unlogged, ddl)
+      return Stream.of(decoded, batches, large, unlogged, ddl)
           .mapToInt(list -> list.removeThrough(position))
           .sum();
     }
@@ -175,7 +179,10 @@ public final class ChangeIndex {
     TableHistory history = getHistory(table);
     List<Segment> segments = new ArrayList<>(2);
     for (long largePosition : history.large.copyBetween(afterPosition, lastPosition)) {
-      segments.add(new Segment(new long[] {largePosition}, true));
+      segments.add(new Segment(new long[] {largePosition}, true, true));
+    }
+    for (long batchPosition : history.batches.copyBetween(afterPosition, lastPosition)) {
+      segments.add(new Segment(new long[] {batchPosition}, false, true));
     }
     long startIndex = history.decoded.findIndexAfter(afterPosition);
     long endIndex = history.decoded.findIndexAfter(lastPosition);
@@ -183,9 +190,9 @@ public final class ChangeIndex {
       startIndex -= startIndex % SEGMENT_LENGTH;
     }
     for (long index = startIndex; index < endIndex; index += SEGMENT_LENGTH) {
-      segments.add(
-          new Segment(
-              history.decoded.copyRange(index, Math.min(endIndex, index + SEGMENT_LENGTH)), false));
+      long[] positions =
+          history.decoded.copyRange(index, Math.min(endIndex, index + SEGMENT_LENGTH));
+      segments.add(new Segment(positions, false, positions.length == SEGMENT_LENGTH));
     }
     segments.sort(Comparator.comparingLong(Segment::getLastPosition).reversed());
     return segments;

@@ -33,7 +33,7 @@ public final class ChangeWindowLoader {
 
   private static final int OVERHEAD_BYTES_PER_EFFECT = 192;
 
-  private record SegmentId(IndexDefinition definition, long epoch, long lastPosition) {}
+  private record SegmentId(IndexDefinition definition, long epoch, long lastPosition, int length) {}
 
   private final ChangeIndex changes;
   private final DecodedTransactionSource tail;
@@ -77,7 +77,7 @@ public final class ChangeWindowLoader {
       return new ChangeWindow(
           definition, List.of(), afterPosition, lastPosition, block -> List.of());
     }
-    if (segments.size() > 1 || segments.get(0).isComplete()) {
+    if (segments.size() > 1 || segments.get(0).isComplete) {
       return null;
     }
     EffectIndex index = new EffectIndex(definition);
@@ -114,11 +114,13 @@ public final class ChangeWindowLoader {
     long remainingBytes = maxIndexBytes / 2;
     for (Segment segment : findSegments(table, afterPosition, lastPosition)) {
       try {
-        var id = new SegmentId(definition, epoch, segment.getLastPosition());
-        EffectIndex index = segment.isComplete() ? indexes.get(id) : null;
+        var id =
+            new SegmentId(definition, epoch, segment.getLastPosition(), segment.positions.length);
+        EffectIndex index = indexes.get(id);
         if (index == null) {
           index = reader.buildIndex(definition, segment, remainingBytes);
-          if (segment.isComplete()) {
+          // A rarely written table keeps its last segment for long, and beyond the tail.
+          if (segment.isComplete || tail.getDecoded(segment.positions[0]) == null) {
             indexes.put(id, index, index.getSizeBytes());
           }
         }
@@ -165,6 +167,7 @@ public final class ChangeWindowLoader {
             TransactionSplitter.splitTransaction(
                 readTransaction(position),
                 table,
+                definition.columns(),
                 (block, effects) -> {
                   index.addBlock(block, effects);
                   checkSize(index, maxBytes);

@@ -23,6 +23,7 @@ final class EffectIndex {
             .thenComparingInt(Reference::ordinal);
   }
 
+  private static final int OVERHEAD_BYTES = 384;
   private static final int BYTES_PER_BLOCK = 48;
   private static final int BYTES_PER_RANGE = 256;
 
@@ -86,7 +87,7 @@ final class EffectIndex {
   }
 
   long getSizeBytes() {
-    return blockBytes + (long) Long.BYTES * entryCount;
+    return OVERHEAD_BYTES + blockBytes + (long) Long.BYTES * entryCount;
   }
 
   List<EffectBlock> getBlocks() {

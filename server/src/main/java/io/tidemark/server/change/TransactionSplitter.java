@@ -7,6 +7,7 @@ import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.row.ByteCursor;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.ColumnSelection;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.row.TableName;
@@ -102,9 +103,12 @@ final class TransactionSplitter {
 
   private TransactionSplitter() {}
 
-  /** Decodes {@code transaction}, and passes on the blocks that have effects on {@code table}. */
+  /**
+   * Decodes {@code transaction}, and passes on the blocks that have effects on {@code table}. Their
+   * rows have only the primary key and {@code columns}.
+   */
   static void splitTransaction(
-      LoggedTransaction transaction, TableName table, BlockConsumer consumer)
+      LoggedTransaction transaction, TableName table, List<String> columns, BlockConsumer consumer)
       throws UnresolvedException {
     LoggedTransaction source =
         Objects.requireNonNullElse(transaction.getPreparedTransaction(), transaction);
@@ -117,7 +121,7 @@ final class TransactionSplitter {
             boundaries.add(new Boundary(events));
           }
         };
-    try (ChangeReader changes = openChanges(events, source)) {
+    try (ChangeReader changes = openChanges(events, source, new ColumnSelection(columns, false))) {
       List<CacheEffect> effects = new ArrayList<>();
       Change change;
       do {
@@ -149,13 +153,18 @@ final class TransactionSplitter {
     }
   }
 
-  /** Decodes the effects on {@code table} in one block of {@link #splitTransaction}. */
+  /**
+   * Decodes the effects on {@code table} in one block of {@link #splitTransaction}, with complete
+   * after images.
+   */
   static List<CacheEffect> decodeRange(EffectBlock.EventRange range, TableName table)
       throws UnresolvedException {
     var events =
         new TrackingReader(
             range.source().openStream(range.offset()), range.tableMaps(), range.eventCount());
-    List<CacheEffect> effects = readEffects(openChanges(events, range.source()), table);
+    List<CacheEffect> effects =
+        readEffects(
+            openChanges(events, range.source(), new ColumnSelection(List.of(), true)), table);
     // The whole transaction has no invalidation, but a partial statement can look malformed.
     effects.removeIf(effect -> effect instanceof InvalidateTable);
     if (computeChecksum(effects) != range.checksum()) {
@@ -185,9 +194,11 @@ final class TransactionSplitter {
     }
   }
 
-  private static ChangeReader openChanges(BinlogEventReader events, LoggedTransaction source) {
+  private static ChangeReader openChanges(
+      BinlogEventReader events, LoggedTransaction source, ColumnSelection selection) {
     ChangeReader changes = new TransactionDecoder().openChanges(events, source.getCatalog());
     changes.setMaxRowBytes(HeapLimit.LARGE_BUFFER_BYTES / 2);
+    changes.selectColumns(selection);
     return changes;
   }
 

@@ -30,6 +30,9 @@ public final class RowPrefetcher {
   /** Misses that were in flight during a run must not repeat it. */
   private static final long MIN_REPEAT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A run indexes all later changes of its table, which would delay its overlays beyond this. */
+  private static final int MAX_LAG = 16_384;
+
   private static final int OVERHEAD_BYTES_PER_ROW = 48;
 
   /** Loads consecutive blocks, one per task, so that the table's overlays run between them. */
@@ -95,7 +98,8 @@ public final class RowPrefetcher {
       List<@Nullable Row> rows = new ArrayList<>();
       for (PutRow put : window.loadBlock(position, nextBlockIndex)) {
         try {
-          Row row = window.resolveKey(put.key(), put.before());
+          // The window contains this change, so the row before it does not matter.
+          Row row = window.resolveKey(put.key(), null);
           keys.add(put.key());
           rows.add(row);
           loadedBytes += row == null ? 0 : row.getLength();
@@ -144,7 +148,8 @@ public final class RowPrefetcher {
   public void recordMiss(QueryResult result, long tokenPosition) {
     ReadRequest request = result.request();
     IndexDefinition definition =
-        changes.isLargeTransaction(request.table(), tokenPosition)
+        changes.getPosition() - tokenPosition <= MAX_LAG
+                && changes.isLargeTransaction(request.table(), tokenPosition)
             ? ChangeOverlay.findDefinition(result)
             : null;
     if (definition == null

@@ -89,6 +89,7 @@ final class QueryBatch {
 
   void addLoadedRows(List<RowSet> rows) {
     loadedRows = rows;
+    queries.forEach(query -> query.isLoaded = true);
     for (ReadRequest request : missedRequests) {
       results.put(
           request, new QueryResult(request, merged.selectRows(rows, request), start.startPosition));

@@ -53,6 +53,9 @@ final class QueryQueue {
 
     boolean isRunning;
 
+    /** Whether MySQL has answered, so that only an overlay is left. */
+    volatile boolean isLoaded;
+
     /** Whether the query must run alone, because a batch that included it was invalid. */
     boolean isIsolated;
 

@@ -35,6 +35,9 @@ final class QueryScheduler {
   interface Registration {
     /** Withdraws the request. If its query has started, the callback still runs. */
     void cancel();
+
+    /** Returns whether the request no longer waits for MySQL. */
+    boolean isLoaded();
   }
 
   /**
@@ -124,7 +127,17 @@ final class QueryScheduler {
     if (canStartBatch) {
       startBatches();
     }
-    return () -> cancelCallback(query, callback);
+    return new Registration() {
+      @Override
+      public void cancel() {
+        cancelCallback(query, callback);
+      }
+
+      @Override
+      public boolean isLoaded() {
+        return query.isLoaded;
+      }
+    };
   }
 
   synchronized long getQueuedKeyCount() {

@@ -381,7 +381,10 @@ public final class ReadDispatcher implements AutoCloseable {
     }
   }
 
-  /** A read's own timeout applies while its position is not visible, as it would at the gate. */
+  /**
+   * A read's own timeout applies, as at the gate, while it waits for a MySQL server that is behind.
+   * An overlay is not lag: refusing the read would send its client to the primary.
+   */
   private void expireMisses(long nowNs) {
     long visiblePosition = visible.get();
     for (int remainingCount = pendingMisses.size(); remainingCount > 0; remainingCount--) {
@@ -390,13 +393,15 @@ public final class ReadDispatcher implements AutoCloseable {
       if (miss == null || read == null) {
         continue;
       }
-      boolean isVisible = read.getPosition() <= visiblePosition;
-      if (!isVisible
-          && (read.deadlineNs - nowNs <= 0 || miss.queryDeadlineNs - nowNs <= 0)
-          && miss.mode.mayOverlay()) {
+      boolean isQueryExpired = miss.queryDeadlineNs - nowNs <= 0;
+      boolean isWaitExpired =
+          read.deadlineNs - nowNs <= 0 && !requireNonNull(miss.registration).isLoaded();
+      if ((isQueryExpired || isWaitExpired)
+          && miss.mode.mayOverlay()
+          && read.getPosition() > visiblePosition) {
         miss.cancelQuery();
         startFallback(read);
-      } else if (miss.queryDeadlineNs - nowNs <= 0) {
+      } else if (isQueryExpired) {
         miss.cancelQuery();
         failRequest(
             read,

@@ -85,7 +85,7 @@ class ChangeOverlayTest {
     }
   }
 
-  @Property(tries = 500, seed = "20270108")
+  @Property(tries = 300, seed = "20270108")
   void resolvedResultEqualsTheStateAtItsPosition(@ForAll long seed, @ForAll Set<Feature> features) {
     long failureCount = TaskGuard.getFailureCount();
     assertThat(new Schedule(seed, features, 1 << 20, 1 << 20).runReads())

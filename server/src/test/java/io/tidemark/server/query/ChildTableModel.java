@@ -81,7 +81,7 @@ final class ChildTableModel {
   void commitTransaction() {
     SortedMap<String, Row> state = new TreeMap<>(states.get(getLastPosition()));
     List<CacheEffect> effects = new ArrayList<>();
-    for (int count = 1 + random.nextInt(3); count > 0; count--) {
+    for (int count = random.nextInt(100) == 0 ? 50 : 1 + random.nextInt(3); count > 0; count--) {
       int kind = random.nextInt(60);
       if (kind == 0 && features.contains(Feature.INVALIDATIONS)) {
         changeRow(state, new ArrayList<>());

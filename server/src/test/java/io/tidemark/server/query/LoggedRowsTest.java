@@ -112,6 +112,17 @@ class LoggedRowsTest {
     }
   }
 
+  @Test
+  void findsTheRowsThatEnterAWhere() throws UnresolvedException {
+    List<String> columns = List.of("id");
+    ChangeWindow window =
+        createLoader(2 << 20, Long.MAX_VALUE)
+            .openWindow(
+                new IndexDefinition(definition.schema(), definition.policy(), columns), 0, 1);
+    assertThat(window.resolveWhere(Key.of(5_000L).withColumnNames(columns), List.of(), 1 << 20))
+        .containsExactly(Row.of(definition.schema(), 5_000L, expectedNotes.get(5_000L)));
+  }
+
   @ParameterizedTest
   @CsvSource({"100000, 100000000", "2000000, 1000000"})
   void transactionBeyondALimitIsDecodedAtMostOnce(long maxBytes, long maxTransactionBytes) {

@@ -21,6 +21,7 @@ import io.tidemark.server.watermark.Watermarks;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadDispatcherTest {
   private final TestShard shard = new TestShard();
   private final Watermarks watermarks = shard.watermarks();
+  private long timeoutMs = 60_000;
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final ReadDispatcher dispatcher =
       new ReadDispatcher(shard.reader, channel.eventLoop(), new FairLimit(1 << 20), shard.memory);
@@ -108,6 +110,28 @@ class ReadDispatcherTest {
     assertThat(result).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
     IntStream.range(0, 200).forEach(index -> shard.commitChange("later", 3));
     assertThat(watermarks.isVisibleExpedited()).isFalse();
+  }
+
+  @Test
+  void timeoutEndsTheWaitForMysqlButNotAnOverlay() throws InterruptedException {
+    long position = shard.feedChange("new", 1);
+    watermarks.primaryVisible().advance(position);
+    shard.feedChange("newer", 1);
+    timeoutMs = 1;
+    channel.freezeTime();
+    CompletableFuture<Row> overlaidResult = submitRead(position, 1, 2);
+    completeLoad();
+    CompletableFuture<Row> queriedResult = submitRead(position, 1, 3);
+
+    Thread.sleep(2 * timeoutMs);
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+    assertThatThrownBy(() -> queriedResult.getNow(null))
+        .hasMessageContaining("did not become visible");
+
+    watermarks.primaryVisible().advance(position + 1);
+    channel.runPendingTasks();
+    assertThat(overlaidResult).isCompletedWithValue(Row.of(SCHEMA, 1, "newer"));
   }
 
   @Test
@@ -204,7 +228,7 @@ class ReadDispatcherTest {
     CompletableFuture<Row> result = new CompletableFuture<>();
     dispatcher.submitRequest(
         new GatedRequest.Read(
-            PRINCIPAL, position, 60_000, TestShard.createRequests(createKeys(ids))) {
+            PRINCIPAL, position, timeoutMs, TestShard.createRequests(createKeys(ids))) {
           @Override
           protected void onRows(List<RowSet> results) {
             result.complete(results.get(0).rows()[0]);
