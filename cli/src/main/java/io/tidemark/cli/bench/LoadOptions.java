@@ -38,6 +38,14 @@ final class LoadOptions {
   private int consumerCount;
 
   @Option(
+      names = "--consumer-api",
+      paramLabel = "API",
+      defaultValue = "subscription",
+      description =
+          "What each consumer uses, one of: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private LoadSettings.ConsumerApi consumerApi;
+
+  @Option(
       names = "--duration",
       paramLabel = "TIME",
       defaultValue = "15s",
@@ -160,6 +168,7 @@ final class LoadOptions {
         coldReads,
         keysOnly,
         watchedShards,
-        seed);
+        seed,
+        consumerApi);
   }
 }

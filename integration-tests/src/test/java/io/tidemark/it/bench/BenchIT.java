@@ -73,6 +73,14 @@ class BenchIT {
     assertThat(report.at("/details/read_back_ms_by_worker")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"group", "http"})
+  void checksReadBacksOfEachConsumerApi(String consumerApi) throws Exception {
+    JsonNode report = runBench("--consumer-api", consumerApi);
+    assertThat(report.at("/settings/consumer_api").asText()).isEqualTo(consumerApi);
+    assertThat(cluster.runCommand("groups", "list").stdout()).doesNotContain("tidemark_bench");
+  }
+
   @Test
   void checksReadBacksOfKeysOnlyEvents() throws Exception {
     JsonNode report = runBench("--keys-only", "--workload=single-row");
@@ -81,7 +89,11 @@ class BenchIT {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"--seed=1", "--traffic=plain,bulk-transactions,long-alter,old-reads,replay"})
+      strings = {
+        "--seed=1",
+        "--consumer-api=http",
+        "--traffic=plain,bulk-transactions,long-alter,old-reads,replay"
+      })
   void checksEveryConsumerOfTheMixedWorkload(String option) throws Exception {
     JsonNode report =
         cluster

@@ -8,7 +8,9 @@ import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.testkit.history.HistoryRecord;
+import io.tidemark.testkit.load.LoadSettings.ConsumerApi;
 import io.tidemark.testkit.workload.BenchSchema;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The consumers of one process. Each is a client with its own connections, and they share I/O
@@ -35,6 +37,10 @@ final class ConsumerPool implements AutoCloseable {
   private final List<Runnable> replayStarters = new ArrayList<>();
   private final CompletableFuture<Void> subscriptionFailure = new CompletableFuture<>();
 
+  private final List<GroupMember> groupMembers = new ArrayList<>();
+  private final List<CompletableFuture<?>> starts = new ArrayList<>();
+  private @Nullable HttpConsumerFactory httpConsumers;
+
   ConsumerPool(RunContext context) {
     this.context = context;
   }
@@ -47,8 +53,12 @@ final class ConsumerPool implements AutoCloseable {
       Supplier<Recorder> recorderFactory)
       throws IOException, InterruptedException {
     List<Token> startTokens = assignment.startTokens().stream().map(Token::parse).toList();
+    if (context.settings().consumerApi() == ConsumerApi.HTTP) {
+      httpConsumers =
+          new HttpConsumerFactory(
+              config, context.schema(), startTokens, subscriptionFailure::completeExceptionally);
+    }
     List<Recorder> recorders = new ArrayList<>();
-    List<CompletableFuture<?>> starts = new ArrayList<>();
     for (int consumerIndex : assignment.consumerIndexes()) {
       int threadIndex = clients.size() % threadCount;
       if (threadIndex == eventLoops.size()) {
@@ -62,26 +72,19 @@ final class ConsumerPool implements AutoCloseable {
                   .withClientName(HistoryRecord.JAVA_CONSUMER_PREFIX + consumerIndex)
                   .withEventLoops(eventLoops.get(threadIndex)));
       clients.add(client);
-      List<ShardConsumer> handlers =
-          IntStream.range(0, context.settings().countShards())
-              .mapToObj(
-                  shard ->
-                      new ShardConsumer(
-                          context, client, recorders.get(threadIndex), consumerIndex, shard))
-              .toList();
-      shardConsumers.addAll(handlers);
-      startTokens.stream()
-          .collect(Collectors.groupingBy(token -> handlers.get(token.shard()).getSelection()))
-          .forEach(
-              (selection, tokens) -> {
-                if (selection.kind() == ConsumerKind.REPLAY) {
-                  replayStarters.add(() -> openSubscription(client, selection, tokens, handlers));
-                } else {
-                  starts.add(openSubscription(client, selection, tokens, handlers));
-                }
-              });
+      var starter =
+          new ConsumerStarter(consumerIndex, threadIndex, client, recorders.get(threadIndex));
+      var tokensBySelection =
+          startTokens.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      token ->
+                          ShardConsumer.createSelection(context, consumerIndex, token.shard())));
+      for (var tokens : tokensBySelection.entrySet()) {
+        starter.startShards(tokens.getKey(), tokens.getValue());
+      }
     }
-    if (!awaitAll(starts, START_TIMEOUT)) {
+    if (!awaitAll(starts, START_TIMEOUT) || !awaitGroups()) {
       throw new IOException(
           "the consumers did not subscribe within " + START_TIMEOUT.toSeconds() + " s");
     }
@@ -101,17 +104,105 @@ final class ConsumerPool implements AutoCloseable {
   @Override
   public void close() {
     shardConsumers.forEach(ShardConsumer::abandonReads);
+    if (httpConsumers != null) {
+      httpConsumers.close();
+    }
+    groupMembers.stream()
+        .map(
+            member ->
+                CompletableFuture.runAsync(member::deleteGroup, task -> new Thread(task).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
+    groupMembers.clear();
     clients.forEach(TidemarkClient::close);
     clients.clear();
     eventLoops.forEach(EventLoops::close);
     eventLoops.clear();
   }
 
-  private CompletableFuture<Void> openSubscription(
-      TidemarkClient client,
-      ShardConsumer.Selection selection,
-      List<Token> tokens,
-      List<ShardConsumer> handlers) {
+  /** Starts the shards of one consumer. */
+  private final class ConsumerStarter {
+    private final int consumerIndex;
+    private final int threadIndex;
+    private final TidemarkClient client;
+    private final Recorder recorder;
+    private final ShardConsumer[] handlers = new ShardConsumer[context.settings().countShards()];
+
+    ConsumerStarter(int consumerIndex, int threadIndex, TidemarkClient client, Recorder recorder) {
+      this.consumerIndex = consumerIndex;
+      this.threadIndex = threadIndex;
+      this.client = client;
+      this.recorder = recorder;
+    }
+
+    void startShards(ShardConsumer.Selection selection, List<Token> tokens)
+        throws InterruptedException {
+      SubscriptionRequest request = createRequest(selection, tokens);
+      boolean isMeasured = selection.kind().getTimer() == Measurements.Timer.READ_BACK;
+      if (isMeasured && httpConsumers != null) {
+        List<TableName> tables =
+            request.getTables().isEmpty()
+                ? List.of(context.schema().getTable("*"))
+                : request.getTables();
+        for (Token token : tokens) {
+          HttpConsumer consumer =
+              httpConsumers.createConsumer(consumerIndex, threadIndex, token.shard());
+          addHandlers(List.of(token), consumer);
+          starts.add(consumer.openStream(tables, token, this::dispatchBatch));
+        }
+      } else if (isMeasured
+          && context.settings().consumerApi() == ConsumerApi.GROUP
+          && tokens.size() == handlers.length) {
+        var member = new GroupMember(client, context.schema().database() + "-" + consumerIndex);
+        groupMembers.add(member);
+        addHandlers(tokens, member);
+        member.joinGroup(request, this::dispatchBatch);
+      } else {
+        addHandlers(tokens, new RowReader.Direct(client));
+        if (selection.kind() == ConsumerKind.REPLAY) {
+          replayStarters.add(() -> openSubscription(request));
+        } else {
+          starts.add(openSubscription(request));
+        }
+      }
+    }
+
+    private void addHandlers(List<Token> tokens, RowReader reader) {
+      for (Token token : tokens) {
+        handlers[token.shard()] =
+            new ShardConsumer(context, reader, recorder, consumerIndex, token.shard());
+        shardConsumers.add(handlers[token.shard()]);
+      }
+    }
+
+    private CompletableFuture<Void> openSubscription(SubscriptionRequest request) {
+      Subscription subscription = client.subscribe(request);
+      subscription.setReadableListener(() -> pollBatches(subscription));
+      return subscription.whenStarted();
+    }
+
+    private void pollBatches(Subscription subscription) {
+      try {
+        for (EventBatch batch = subscription.pollBatch();
+            batch != null;
+            batch = subscription.pollBatch()) {
+          dispatchBatch(batch);
+        }
+      } catch (RuntimeException e) {
+        subscriptionFailure.completeExceptionally(e);
+      }
+    }
+
+    private void dispatchBatch(EventBatch batch) {
+      try {
+        handlers[batch.getShard()].handleBatch(batch);
+      } catch (RuntimeException e) {
+        subscriptionFailure.completeExceptionally(e);
+      }
+    }
+  }
+
+  private SubscriptionRequest createRequest(ShardConsumer.Selection selection, List<Token> tokens) {
     var request = SubscriptionRequest.builder().keysOnly(selection.keysOnly());
     if (!context.settings().traffic().isEmpty()) {
       String prefix = context.schema().database() + ".";
@@ -119,21 +210,18 @@ final class ConsumerPool implements AutoCloseable {
       request.table(prefix + BenchSchema.MARKERS);
     }
     tokens.forEach(token -> request.shard(token.shard()).from(token));
-    Subscription subscription = client.subscribe(request.build());
-    subscription.setReadableListener(() -> dispatchBatches(subscription, handlers));
-    return subscription.whenStarted();
+    return request.build();
   }
 
-  private void dispatchBatches(Subscription subscription, List<ShardConsumer> handlers) {
-    try {
-      for (EventBatch batch = subscription.pollBatch();
-          batch != null;
-          batch = subscription.pollBatch()) {
-        handlers.get(batch.getShard()).handleBatch(batch);
+  private boolean awaitGroups() throws InterruptedException {
+    long deadlineNs = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (!groupMembers.stream().allMatch(GroupMember::ownsAllShards)) {
+      if (System.nanoTime() - deadlineNs > 0) {
+        return false;
       }
-    } catch (RuntimeException e) {
-      subscriptionFailure.completeExceptionally(e);
+      Thread.sleep(50);
     }
+    return true;
   }
 
   /** Returns false on timeout, and throws if a subscription has failed. */

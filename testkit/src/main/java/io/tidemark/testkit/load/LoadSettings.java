@@ -40,7 +40,8 @@ public record LoadSettings(
     ColdReads coldReads,
     boolean keysOnly,
     Set<Integer> watchedShards,
-    long seed) {
+    long seed,
+    ConsumerApi consumerApi) {
   /** The Zipf exponent of YCSB. */
   public static final double DEFAULT_KEY_SKEW = 0.99;
 
@@ -60,6 +61,53 @@ public record LoadSettings(
     public String toString() {
       return name().toLowerCase(Locale.ROOT);
     }
+  }
+
+  /** How the consumers whose latency is {@code read_back_ms} receive events and read rows. */
+  public enum ConsumerApi {
+    /** A Java subscription. */
+    SUBSCRIPTION,
+    /** A Java consumer group each, with a batch handler. */
+    GROUP,
+    /** The HTTP API of a replica. */
+    HTTP;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Creates settings whose consumers are Java subscriptions. */
+  public LoadSettings(
+      WorkloadKind workload,
+      Set<Traffic> traffic,
+      List<Double> ratesPerSecond,
+      int consumerCount,
+      long warmupMs,
+      long durationMs,
+      int orderCount,
+      double keySkew,
+      int writerCount,
+      ColdReads coldReads,
+      boolean keysOnly,
+      Set<Integer> watchedShards,
+      long seed) {
+    this(
+        workload,
+        traffic,
+        ratesPerSecond,
+        consumerCount,
+        warmupMs,
+        durationMs,
+        orderCount,
+        keySkew,
+        writerCount,
+        coldReads,
+        keysOnly,
+        watchedShards,
+        seed,
+        ConsumerApi.SUBSCRIPTION);
   }
 
   /** Validates the fields. */
@@ -84,6 +132,9 @@ public record LoadSettings(
       throw new IllegalArgumentException(
           "the workload is %s and the traffic is %s; only %s has traffic parts, and at least one"
               .formatted(workload, traffic, WorkloadKind.MIXED));
+    }
+    if (consumerApi == ConsumerApi.HTTP && keysOnly) {
+      throw new IllegalArgumentException("the consumer API is http, which has no keys-only events");
     }
     if (keysOnly && (workload != WorkloadKind.SINGLE_ROW || coldReads != ColdReads.NONE)) {
       throw new IllegalArgumentException(

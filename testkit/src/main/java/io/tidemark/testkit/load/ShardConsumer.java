@@ -1,6 +1,5 @@
 package io.tidemark.testkit.load;
 
-import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
@@ -38,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * One consumer's handling of one shard: it reads every event's row back and checks the answer.
  *
  * <p>One consumer per shard also audits the event sequence. The others only hash it; equal hashes
- * extend the audit to them without per-key state. Confined to the client's I/O thread, except where
- * a method says otherwise.
+ * extend the audit to them without per-key state. Confined to its reader's thread, except where a
+ * method says otherwise.
  */
 final class ShardConsumer {
   /** A history has the events and reads of this many consumers. */
@@ -62,7 +61,7 @@ final class ShardConsumer {
       long receivedUs) {}
 
   private final RunContext context;
-  private final TidemarkClient client;
+  private final RowReader reader;
   private final Recorder recorder;
   private final int consumerIndex;
   private final String name;
@@ -93,13 +92,14 @@ final class ShardConsumer {
   private long timedPosition;
 
   ShardConsumer(
-      RunContext context, TidemarkClient client, Recorder recorder, int consumerIndex, int shard) {
+      RunContext context, RowReader reader, Recorder recorder, int consumerIndex, int shard) {
     this.context = context;
-    this.client = client;
+    this.reader = reader;
     this.recorder = recorder;
     this.consumerIndex = consumerIndex;
     this.shard = shard;
-    kind = ConsumerKind.selectKind(context.settings(), consumerIndex, shard);
+    Selection selection = createSelection(context, consumerIndex, shard);
+    kind = selection.kind();
     readsOldRows =
         kind.getTimer() == Timer.READ_BACK
             && context.settings().traffic().contains(Traffic.OLD_READS);
@@ -117,15 +117,17 @@ final class ShardConsumer {
                 context.violations())
             : null;
     history = consumerIndex < RECORDED_CONSUMER_COUNT ? context.history() : null;
-    versions =
-        context.settings().keysOnly() && auditor == null && history == null
-            ? new OrderVersions(context.settings().orderCount())
-            : null;
+    versions = selection.keysOnly() ? new OrderVersions(context.settings().orderCount()) : null;
     appendRecord(new HistoryRecord.Subscribe(name, shard));
   }
 
-  Selection getSelection() {
-    return new Selection(kind, versions != null);
+  static Selection createSelection(RunContext context, int consumerIndex, int shard) {
+    LoadSettings settings = context.settings();
+    boolean needsRows =
+        ConsumerKind.isAuditor(settings, consumerIndex, shard)
+            || (consumerIndex < RECORDED_CONSUMER_COUNT && context.history() != null);
+    return new Selection(
+        ConsumerKind.selectKind(settings, consumerIndex, shard), settings.keysOnly() && !needsRows);
   }
 
   void handleBatch(EventBatch batch) {
@@ -268,9 +270,10 @@ final class ShardConsumer {
   private CompletableFuture<ReadResult> readRow(ChangeEvent event, RowId rowId) {
     RelatedRows related = relatedRows;
     if (related == null || !rowId.table().equals(BenchSchema.ORDERS)) {
-      return client.readAsync(event);
+      return reader.readAsync(
+          event.token(), event.table(), List.of(Objects.requireNonNull(event.key())));
     }
-    return client
+    return reader
         .readAsync(event.token(), related.createRequests(Objects.requireNonNull(event.key())))
         .thenApply(
             result -> {
@@ -340,7 +343,7 @@ final class ShardConsumer {
         };
     Key key = Key.of(1L + Math.floorMod(index, customerCount));
     pendingColdReadCount++;
-    client
+    reader
         .readAsync(token, context.schema().getTable(BenchSchema.CUSTOMERS), List.of(key))
         .whenComplete(
             (result, error) -> {
