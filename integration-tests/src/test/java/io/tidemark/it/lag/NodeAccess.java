@@ -17,16 +17,7 @@ record NodeAccess(TestCluster cluster, String id) {
   }
 
   double readMetric(String name) throws IOException, InterruptedException {
-    String prefix = "tidemark_" + name + " ";
-    return cluster
-        .sendHttpRequest(cluster.newHttpRequest(id, "/metrics"))
-        .body()
-        .lines()
-        .filter(line -> line.startsWith(prefix))
-        .mapToDouble(
-            line -> Double.parseDouble(line.substring(prefix.length()).replace("Inf", "Infinity")))
-        .findAny()
-        .orElseThrow();
+    return cluster.readMetric(id, "tidemark_" + name + " ");
   }
 
   String readLog() throws IOException {

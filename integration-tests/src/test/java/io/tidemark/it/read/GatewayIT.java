@@ -18,6 +18,7 @@ import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import java.io.IOException;
@@ -144,6 +145,45 @@ class GatewayIT {
   }
 
   @Test
+  void fetchesALargeTransactionOnlyForItsSubscribersAndOnlyOnce() throws Exception {
+    int rowCount = 20_000;
+    createTable("shop.small");
+    cluster.executeSql(0, "CREATE TABLE shop.archive (id INT PRIMARY KEY, note TEXT)");
+    var config = cluster.getClientConfig().withGateways(ADDRESSES.subList(0, 1));
+    try (TidemarkClient oneGateway = TidemarkClient.connect(config);
+        Subscription small = subscribeTo(oneGateway, "shop.small")) {
+      double initialEventCount = countEventsFromNodes();
+      cluster.executeSql(
+          0,
+          "SET cte_max_recursion_depth = " + rowCount,
+          "INSERT INTO shop.archive WITH RECURSIVE n (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n"
+              + (" WHERE id < " + rowCount + ") SELECT id, SHA2(id, 512) FROM n"),
+          "INSERT INTO shop.small VALUES (1, 1)");
+      Token token = takeEvents(small, 1).get(0).token();
+      assertThat(oneGateway.readRow(token, "shop.archive", Key.of(1))).isNotNull();
+      assertThat(countEventsFromNodes() - initialEventCount).isLessThan(100);
+
+      try (Subscription first = subscribeTo(oneGateway, "shop.archive");
+          Subscription second = subscribeTo(oneGateway, "shop.archive")) {
+        cluster.executeSql(
+            0, "UPDATE shop.archive SET note = id", "DELETE FROM shop.archive WHERE id = 2");
+        List<ChangeEvent> events = takeEvents(first, rowCount + 1);
+        assertThat(takeEvents(second, rowCount + 1)).isEqualTo(events);
+        assertThat(events.subList(0, rowCount))
+            .allMatch(
+                event ->
+                    event
+                        .after()
+                        .getString("note")
+                        .equals(String.valueOf(event.token().index() + 1)));
+        assertThat(oneGateway.readRow(events.get(0))).isEqualTo(events.get(0).after());
+      }
+      assertThat(countEventsFromNodes() - initialEventCount)
+          .isBetween((double) rowCount, rowCount + 100.0);
+    }
+  }
+
+  @Test
   void enforcesTablePermissionsAndRevocation() throws Exception {
     createTable("shop.allowed");
     createTable("shop.secret");
@@ -182,6 +222,14 @@ class GatewayIT {
         0, "INSERT INTO shop.markers VALUES (1, 0) ON DUPLICATE KEY UPDATE version = version + 1");
     Row child = client.readRow(takeEvents(markers, 1).get(0).token(), "shop.children", Key.of(1));
     return child == null ? null : child.getInt("version");
+  }
+
+  private static double countEventsFromNodes() throws Exception {
+    double eventCount = 0;
+    for (String node : List.of("s0-a", "s0-b", "s0-c")) {
+      eventCount += cluster.readMetric(node, "tidemark_binary_events_total");
+    }
+    return eventCount;
   }
 
   private static Process startGateway(int index) throws IOException, InterruptedException {

@@ -133,7 +133,7 @@ record RepairCluster(TestCluster cluster) {
   }
 
   double readMetric(String nodeId, String name) throws IOException, InterruptedException {
-    return readMetric(cluster.newHttpRequest(nodeId, "/metrics"), name);
+    return cluster.readMetric(nodeId, name);
   }
 
   double readMetric(HttpRequest.Builder request, String name)

@@ -409,4 +409,16 @@ public final class TestCluster implements AutoCloseable {
       }
     }
   }
+
+  /** Returns the first sample of {@code nodeId} whose line starts with {@code prefix}. */
+  public double readMetric(String nodeId, String prefix) throws IOException, InterruptedException {
+    return sendHttpRequest(newHttpRequest(nodeId, "/metrics"))
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> line.substring(line.lastIndexOf(' ')).replace("Inf", "Infinity"))
+        .mapToDouble(Double::parseDouble)
+        .findFirst()
+        .orElseThrow();
+  }
 }
