@@ -136,6 +136,7 @@ public final class LargeRowAdmission {
   /** Synchronized, so that two threads cannot both be admitted to the same free memory. */
   private synchronized byte[] allocateLargeArray(long length, HeapLimit limit) {
     limit.checkSize(length);
+    tryFreeMemory(length + permitBytes); // Cached rows must not cause the refusal below.
     boolean isAdmitted = tryFreeMemory(length) || limit == HeapLimit.MESSAGE;
     if (!isAdmitted || budget.getLargeArrayBytes() + permitBytes + length > heapBytes / 2) {
       throw createOverloadError();
