@@ -60,9 +60,18 @@ final class SessionDependencies {
   private final Map<String, Column> columnsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Set<Column> dependentColumns = new LinkedHashSet<>();
   private final Set<Column> zoneDependentColumns = new HashSet<>();
+  private final Set<Column> virtualColumnsWithTrigger = new HashSet<>();
 
   SessionDependencies(List<Column> columns) {
     columns.forEach(column -> columnsByName.put(column.name(), column));
+  }
+
+  /**
+   * Declares a virtual column of a table that has a trigger. With IGNORE or without strict mode,
+   * MySQL then computes it before it replaces NULL in a NOT NULL operand by the type's default.
+   */
+  void addVirtualColumnWithTrigger(Column column) {
+    virtualColumnsWithTrigger.add(column);
   }
 
   /** Returns the names of the analyzed generated columns that can depend on any variable. */
@@ -92,8 +101,11 @@ final class SessionDependencies {
     }
     boolean canSubtractUnsigned = keywords.contains("-") && hasUnsignedOperand(sql, columns);
     boolean hasPaddedOperand = hasType(columns, Set.of(ColumnType.CHAR));
+    boolean hasAdjustedOperand =
+        virtualColumnsWithTrigger.contains(target) && !columns.stream().allMatch(Column::nullable);
     columns.add(target);
     if (canSubtractUnsigned // NO_UNSIGNED_SUBTRACTION
+        || hasAdjustedOperand // The strict modes
         || hasPaddedOperand // PAD_CHAR_TO_FULL_LENGTH
         || sql.contains("\\") // NO_BACKSLASH_ESCAPES
         || hasType(columns, TEMPORAL_TYPES) // TIME_TRUNCATE_FRACTIONAL and the date modes

@@ -29,6 +29,10 @@ final class TableDefinitionReader {
       "SELECT TABLE_SCHEMA, TABLE_NAME, CONSTRAINT_NAME FROM information_schema.TABLE_CONSTRAINTS"
           + " WHERE CONSTRAINT_TYPE = 'CHECK' AND ENFORCED = 'YES' AND %s";
 
+  private static final String TRIGGERS_SQL =
+      "SELECT * FROM (SELECT EVENT_OBJECT_SCHEMA AS TABLE_SCHEMA, EVENT_OBJECT_TABLE AS TABLE_NAME"
+          + " FROM information_schema.TRIGGERS) AS t WHERE %s";
+
   /** MySQL's join with TABLE_CONSTRAINTS is quadratic in the number of a database's tables. */
   private static final String CHECK_CLAUSES_SQL =
       "SELECT CONSTRAINT_NAME, CHECK_CLAUSE FROM information_schema.CHECK_CONSTRAINTS"
@@ -42,6 +46,7 @@ final class TableDefinitionReader {
     final Set<String> uniqueIndexes = new HashSet<>();
     final Set<String> uniqueColumns = new TreeSet<>();
     boolean hasUniqueExpression;
+    boolean hasTrigger;
 
     boolean hasExpressions() {
       return !expressionsByColumn.isEmpty() || !otherExpressions.isEmpty();
@@ -94,6 +99,9 @@ final class TableDefinitionReader {
                 .expressionsByColumn
                 .put(row.getString(3), decodeExpression(row.getString(4))));
     executeQuery(KEY_PARTS_SQL, selection, this::addKeyPart);
+    if (rowsByTable.values().stream().anyMatch(TableRows::hasExpressions)) {
+      executeQuery(TRIGGERS_SQL, selection, row -> getTableRows(row).hasTrigger = true);
+    }
     Map<String, Map<String, TableRows>> constraintsByDatabase = new HashMap<>();
     executeQuery(
         CONSTRAINTS_SQL,
@@ -161,6 +169,9 @@ final class TableDefinitionReader {
       String name = column.column().name();
       String expression = rows.expressionsByColumn.get(name);
       boolean isIndexed = rows.indexedColumns.contains(name);
+      if (rows.hasTrigger && column.isVirtual()) {
+        dependencies.addVirtualColumnWithTrigger(column.column());
+      }
       if (expression != null && dependencies.analyzeExpression(expression, column.column())) {
         needsTimeZone |= isIndexed || column.isStoredGenerated();
       }

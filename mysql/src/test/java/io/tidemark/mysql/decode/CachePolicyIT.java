@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what a {@link CachePolicy} concludes without MySQL against MySQL. */
 class CachePolicyIT extends RecordingTest {
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -79,7 +80,7 @@ class CachePolicyIT extends RecordingTest {
     session.recordChanges(
         """
         CREATE TABLE t (id INT PRIMARY KEY, n INT, document JSON, note TEXT,
-          product BIGINT AS (n * id), name TEXT AS (document->>'$.name'), part JSON AS (document->'$.a'),
+          product BIGINT AS (n * 2), name TEXT AS (document->>'$.name'), part JSON AS (document->'$.a'),
           label VARCHAR(20) AS (UPPER(LEFT(note, 3))), derived INT AS (product + 1), KEY (label))
         """,
         "CREATE TRIGGER add_one BEFORE UPDATE ON t FOR EACH ROW SET NEW.n = NEW.n + 1");
@@ -96,6 +97,47 @@ class CachePolicyIT extends RecordingTest {
       assertThat(change.cachePolicy().hasExactImages()).isTrue();
       assertThat(session.selectRows("t")).as(sql).containsExactly(change.after());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DO 0",
+        "CREATE TRIGGER x AFTER INSERT ON t FOR EACH ROW DO 0",
+        "CREATE TRIGGER x BEFORE INSERT ON t FOR EACH ROW DO 0",
+        "CREATE TRIGGER x BEFORE UPDATE ON t FOR EACH ROW DO 0"
+      })
+  void trustsNoVirtualValueThatMysqlComputedBeforeItAdjustedAnOperand(String triggerSql)
+      throws Exception {
+
+    session.recordChanges(
+        "SET sql_mode = ''",
+        """
+      CREATE TABLE t (id INT PRIMARY KEY, n TINYINT NOT NULL, s VARCHAR(3) NOT NULL,
+        e ENUM('a', 'b') NOT NULL, j JSON NOT NULL, d DECIMAL(3,1) NOT NULL DEFAULT (1 + 1),
+        vn INT AS (IFNULL(n, 7)), vs VARCHAR(9) AS (CONCAT(s, 'x')), ve VARCHAR(9) AS (CONCAT(e, 'x')),
+        vj VARCHAR(20) AS (JSON_TYPE(j)), vd DECIMAL(9,3) AS (d * 2))
+      """,
+        triggerSql);
+    session.refreshCatalog();
+    List<String> wrongImages = new ArrayList<>();
+    for (String sql :
+        List.of(
+            "INSERT INTO t (id) VALUES (1)",
+            "INSERT IGNORE INTO t (id, n, s, e, j, d) VALUES (2, NULL, 's', 'b', '1', 1), (3, 1, NULL, 'b', '1', 1), (4, 1, 's', NULL, '1', 1), (5, 1, 's', 'b', NULL, 1), (6, 1, 's', 'b', '1', NULL)",
+            "INSERT INTO t (id, n, s, e, j, d) VALUES (7, 999, 'long text', 'b', '1', 1.55)",
+            "INSERT INTO t (id, n) SELECT 8, NULL",
+            "UPDATE t SET n = NULL WHERE id = 3",
+            "UPDATE t JOIN (SELECT 4 AS id) AS other USING (id) SET n = NULL",
+            "INSERT IGNORE INTO t (id) VALUES (7) ON DUPLICATE KEY UPDATE s = NULL")) {
+      for (Change change : session.recordChanges(sql)) {
+        if (change.cachePolicy().hasExactImages()
+            && !session.selectRows("t").contains(change.after())) {
+          wrongImages.add(change.after().toString());
+        }
+      }
+    }
+    assertThat(wrongImages).isEmpty();
   }
 
   private void assertComparisonsAgree(String type, List<String> literals) throws Exception {
