@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param schema the table's columns in that state; a read of zero keys returns only this
  * @param token a read with this token, on any copy, returns this state or a newer one
  * @param nodeId the node that answered
- * @param cacheable whether the table's events describe every change to its rows
+ * @param cacheable whether the table's row events alone determine its rows
  */
 public record ReadResult(
     List<@Nullable Row> rows, TableSchema schema, Token token, String nodeId, boolean cacheable) {

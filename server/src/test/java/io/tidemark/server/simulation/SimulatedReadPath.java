@@ -11,6 +11,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.CacheEffect;
+import io.tidemark.server.change.CacheEffect.InvalidateTable;
 import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.config.SettingsBinder;
@@ -179,8 +180,13 @@ final class SimulatedReadPath implements ShardCopy {
 
   private @Nullable DecodedTransaction decodeTransaction(long position) {
     Transaction transaction = node.consensus.getLog().findTransaction(position);
-    if (transaction == null || transaction.isDdl()) {
+    if (transaction == null) {
       return null;
+    }
+    if (transaction.isDdl()) {
+      return new DecodedTransaction(
+          position,
+          List.of(new InvalidateTable(TableState.SCHEMA.getTable(), InvalidateTable.Cause.DDL)));
     }
     List<CacheEffect> images = new ArrayList<>();
     for (int keyIndex : transaction.keys()) {
