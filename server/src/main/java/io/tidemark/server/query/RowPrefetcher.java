@@ -33,9 +33,10 @@ public final class RowPrefetcher {
   /** A run indexes all later changes of its table, which would delay its overlays beyond this. */
   private static final int MAX_LAG = 16_384;
 
+  private static final int BLOCKS_PER_STEP = 8;
   private static final int OVERHEAD_BYTES_PER_ROW = 48;
 
-  /** Loads consecutive blocks, one per task, so that the table's overlays run between them. */
+  /** Loads consecutive blocks, a few per task, so that the table's overlays run between them. */
   private final class Run {
     final IndexDefinition definition;
     final long position;
@@ -60,8 +61,12 @@ public final class RowPrefetcher {
         long lastPosition = changes.getPosition();
         ChangeWindow window = windows.openWindow(definition, position - 1, lastPosition);
         if (firstBlockIndex >= 0 || trySelectFirstBlock(window, missedKey, previousRun)) {
-          loadBlock(window, lastPosition);
-          hasNextStep = ++nextBlockIndex < window.countBlocks(position) && loadedBytes < maxBytes;
+          int blockCount = window.countBlocks(position);
+          int endIndex = Math.min(blockCount, nextBlockIndex + BLOCKS_PER_STEP);
+          for (; nextBlockIndex < endIndex && loadedBytes < maxBytes; nextBlockIndex++) {
+            loadBlock(window, lastPosition);
+          }
+          hasNextStep = nextBlockIndex < blockCount && loadedBytes < maxBytes;
           endTimeNs = clockNs.getAsLong();
         }
       } catch (UnresolvedException e) {

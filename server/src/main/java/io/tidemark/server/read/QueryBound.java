@@ -3,6 +3,7 @@ package io.tidemark.server.read;
 import io.tidemark.mysql.control.SafetySettingsCheck;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.LogPrefix;
 import io.tidemark.server.watermark.Watermark;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,6 +17,10 @@ import java.sql.SQLTransientException;
 public final class QueryBound {
   private final CommittedLog log;
   private final Watermark fed;
+
+  // A search for the position of a lagging server reads the log from disk, which these two avoid.
+  private volatile GtidSet fedGtids = GtidSet.EMPTY;
+  private volatile LogPrefix earlierEnd = new LogPrefix(0, GtidSet.EMPTY);
 
   public QueryBound(CommittedLog log, Watermark fed) {
     this.log = log;
@@ -31,10 +36,20 @@ public final class QueryBound {
     // The GTID set reveals such a commit whatever its cause, also after a setting was restored. The
     // settings cover the moment in which its rows are visible and its GTID is not.
     GtidSet executed = SafetySettingsCheck.checkCommitGate(connection);
+    GtidSet knownGtids = fedGtids; // Read first, so that fedPosition covers it.
     long fedPosition = fed.get();
-    if (!log.getEnd().gtidSet().containsAll(executed)
-        || log.findLongestPrefix(executed) > fedPosition) {
-      throw new SQLTransientException("MySQL may show commits that no quorum has saved");
+    LogPrefix prefix = earlierEnd;
+    if (prefix.position() <= fedPosition) {
+      knownGtids = prefix.gtidSet();
+      fedGtids = knownGtids;
+      earlierEnd = log.getEnd();
+    }
+    if (!knownGtids.containsAll(executed)) {
+      if (!log.getEnd().gtidSet().containsAll(executed)
+          || log.findLongestPrefix(executed) > fedPosition) {
+        throw new SQLTransientException("MySQL may show commits that no quorum has saved");
+      }
+      fedGtids = executed;
     }
     return fedPosition;
   }
