@@ -10,6 +10,7 @@ import http.client
 import json
 import os
 import random
+import select
 import ssl
 import sys
 import threading
@@ -29,7 +30,7 @@ SESSION_TIMEOUT_S = 3.0
 HEARTBEAT_INTERVAL_S = 1.0
 COMMIT_INTERVAL_S = 1.0
 RETRY_DELAY_S = 0.1
-BATCH_BYTES = 65536
+MAX_BATCH_EVENTS = 500
 
 JsonObject = dict[str, Any]
 
@@ -92,12 +93,12 @@ class HttpApi:
 
 def read_batches(response: Any) -> Iterator[list[JsonObject]]:
     """Yield the events that have arrived together, without waiting for more."""
-    partial_line = bytearray()
-    while chunk := response.read1(BATCH_BYTES):
-        partial_line += chunk
-        if b"\n" in chunk:
-            *lines, partial_line = partial_line.split(b"\n")
-            yield [parse_response(bytes(line)) for line in lines]
+    events: list[JsonObject] = []
+    for line in response:
+        events.append(parse_response(line))
+        if len(events) == MAX_BATCH_EVENTS or not select.select([response], [], [], 0)[0]:
+            yield events
+            events = []
 
 
 def handle_events(api: HttpApi, events: list[JsonObject]) -> None:

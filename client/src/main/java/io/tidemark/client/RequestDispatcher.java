@@ -28,6 +28,10 @@ final class RequestDispatcher {
   private static final int HEDGE_COST = 20;
   private static final int MAX_HEDGE_BUDGET = 256 * HEDGE_COST;
 
+  /** A longer pause of the process counts as this long against the timeout of a request. */
+  private static final long MAX_COUNTED_PAUSE_NS = MILLISECONDS.toNanos(500);
+
+  private final TickClock deadlineClock = new TickClock(MAX_COUNTED_PAUSE_NS, System.nanoTime());
   private final NodeSet nodes;
   private final long hedgeDelayNs;
   private final long lagThresholdNs =
@@ -80,6 +84,11 @@ final class RequestDispatcher {
     }
   }
 
+  private long advanceDeadlineClock(long nowNs) {
+    deadlineClock.advanceTime(nowNs);
+    return deadlineClock.getTimeNs();
+  }
+
   private int getStalledMask() {
     return lastHedgedCall == null ? 0 : lastHedgedCall.inFlightMask;
   }
@@ -106,7 +115,7 @@ final class RequestDispatcher {
       this.pending = pending;
       this.request = request;
       pendingFuture = future;
-      deadlineNs = nowNs + timeoutNs;
+      deadlineNs = advanceDeadlineClock(nowNs) + timeoutNs;
       nextActionNs = nowNs;
     }
 
@@ -115,7 +124,7 @@ final class RequestDispatcher {
       if (pendingFuture == null) {
         return checkLag(nowNs);
       }
-      if (nowNs - deadlineNs >= 0 || pendingFuture.isDone()) {
+      if (advanceDeadlineClock(nowNs) - deadlineNs >= 0 || pendingFuture.isDone()) {
         fail(createTimeoutError());
         return false;
       }
@@ -141,7 +150,8 @@ final class RequestDispatcher {
       inFlightMask |= 1 << node;
       lastAttemptNode = node;
       nextActionNs = nowNs + hedgeDelayNs;
-      long remainingMs = Math.max(1, NANOSECONDS.toMillis(deadlineNs - nowNs));
+      long remainingMs =
+          Math.max(1, NANOSECONDS.toMillis(deadlineNs - advanceDeadlineClock(nowNs)));
       Connection connection = nodes.getConnection(node);
       int id = connection.registerExchange(this);
       request.writeTo(

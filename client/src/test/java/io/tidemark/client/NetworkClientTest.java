@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -84,6 +85,25 @@ class NetworkClientTest {
                 .read(EVENT.token(), List.of(ReadRequest.of("shop.orders", Key.of(5))))
                 .getRows(0))
         .hasSize(1);
+  }
+
+  @Test
+  void pauseOfTheClientDoesNotExpireARequest() throws Exception {
+    client.readRow(EVENT);
+    var result = new CompletableFuture<CompletableFuture<ReadResult>>();
+    Subscription subscription = subscribeFromEarliest(1 << 20);
+    subscription.setReadableListener(
+        () -> {
+          if (client.isIoThread() && !result.isDone()) {
+            result.complete(
+                client.readAsync(
+                    EVENT.token(), EVENT.table(), List.of(EVENT.key()), Duration.ofSeconds(3)));
+            new CompletableFuture<>().completeOnTimeout(true, 4, TimeUnit.SECONDS).join();
+          }
+        });
+    setLogPosition(10);
+
+    assertThat(result.get().get().getFirstRow()).isNotNull();
   }
 
   @Test

@@ -14,8 +14,9 @@ public class TidemarkException extends RuntimeException {
   private final ErrorCode code;
 
   TidemarkException(ErrorCode code, String message, @Nullable Throwable cause) {
-    // Refusals must stay cheap under overload, so retryable errors capture no stack trace.
-    super(message, cause, true, !code.isRetryable());
+    // Refusals must stay cheap under overload, so a retryable error has a stack trace only if it
+    // has a cause.
+    super(message, cause, true, !code.isRetryable() || cause != null);
     this.code = code;
   }
 

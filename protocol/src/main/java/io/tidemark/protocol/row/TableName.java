@@ -20,6 +20,11 @@ public record TableName(String database, String table) implements Comparable<Tab
       throw new IllegalArgumentException(
           "table name has " + text.length() + " characters; the limit is " + MAX_TEXT_LENGTH);
     }
+    // Consumers name tables in every read, and the pattern costs more than the rest of a request.
+    int dotIndex = text.indexOf('.');
+    if (dotIndex > 0 && dotIndex < text.length() - 1 && text.indexOf('`') < 0) {
+      return new TableName(text.substring(0, dotIndex), text.substring(dotIndex + 1));
+    }
     Matcher matcher = QUALIFIED_NAME.matcher(text);
     if (!matcher.matches()) {
       throw new IllegalArgumentException(

@@ -5,7 +5,6 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -68,7 +67,7 @@ public record ReadRequest(
    * ascending primary key order. The column must be the first of a B-tree index.
    */
   public static ReadRequest ofWhere(String table, String column, Object value) {
-    return ofWhere(table, Collections.singletonMap(column, value));
+    return ofWhere(TableName.parse(table), Key.of(value).withColumnNames(List.of(column)));
   }
 
   /** Like {@link #ofWhere(String, String, Object)}, for an index's leading columns in any order. */
