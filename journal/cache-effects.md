@@ -14,6 +14,9 @@ use the slots too, and do not invalidate the table.
 
 **`where` entries are key lists in the same ring,** so they need no second memory bound. Each hit checks that its rows still have the values, because a repair's before image
 need not be the cached row. Comparing sequence numbers would be cheaper, but would rewrite the entry at each update of a member. It was not built or timed.
+A hit of three rows took 536, 620 and 780 ns of CPU time with a copy of each row's values, and 452, 544 and 711 ns with a comparison in place (alternating runs of a
+plain loop on a saturated machine). A key in a reused lookup takes 51 to 92 ns. At 437,000 reads a second with two `where` parts each, that is about half a core.
+`CacheModelTest` detected each of seven seeded errors in the versions, fills and entries within three schedules.
 
 **Collation keys for printable ASCII, without weight tables.** Equality needs only case folding and padding. The order of two punctuation characters under a Unicode collation is
 reported as unknown. `CachePolicyIT` compares 160,000 pairs per collation with MySQL.

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -63,7 +64,7 @@ public final class Row extends EncodedValues {
     }
     RowWriter writer = new RowWriter();
     for (int keyIndex : schema.getPrimaryKeyIndexes()) {
-      copyColumn(keyIndex, writer);
+      scanToColumn(keyIndex).copyValue(writer);
     }
     return Key.wrap(writer.toByteArray(), schema.getPrimaryKeyNames());
   }
@@ -72,18 +73,31 @@ public final class Row extends EncodedValues {
   public Key selectColumns(List<String> names) {
     RowWriter writer = new RowWriter();
     for (String name : names) {
-      copyColumn(schema.getColumnIndex(name), writer);
+      scanToColumn(schema.getColumnIndex(name)).copyValue(writer);
     }
     return Key.wrap(writer.toByteArray(), names);
   }
 
+  /** Returns whether the columns from {@code index} on start with the bytes of {@code values}. */
+  public boolean hasValuesAt(int index, Key values) {
+    int start = scanToColumn(index).getValueOffset();
+    int end = Math.min(start + values.getLength(), getOffset() + getLength());
+    return Arrays.equals(
+        getArray(),
+        start,
+        end,
+        values.getArray(),
+        values.getOffset(),
+        values.getOffset() + values.getLength());
+  }
+
   /** Scans, because the offsets of {@link #seekColumn} would stay in memory with every row. */
-  private void copyColumn(int columnIndex, RowWriter writer) {
+  private ValueReader scanToColumn(int columnIndex) {
     ValueReader reader = openReader();
     for (int index = 0; index <= columnIndex; index++) {
       reader.next();
     }
-    reader.copyValue(writer);
+    return reader;
   }
 
   /** Returns whether column {@code index} is SQL NULL. */

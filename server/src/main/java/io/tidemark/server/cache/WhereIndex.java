@@ -49,7 +49,11 @@ final class WhereIndex {
     if (entry == null) {
       return null;
     }
-    CacheLookup lookup = CacheLookup.of(decodeKeys(entry));
+    CacheLookup lookup = new CacheLookup();
+    for (ValueReader keys = openKeys(entry); keys.hasNext(); ) {
+      keys.next();
+      lookup.addKey(keys.getArray(), keys.getPayloadOffset(), keys.getPayloadLength());
+    }
     lookup.position = position;
     store.lookUpKeys(name, lookup);
     if (!lookup.trySelect(0, lookup.keyCount, position)
@@ -57,10 +61,14 @@ final class WhereIndex {
       return null;
     }
     RowSet rows = lookup.toRowSet();
+    List<String> columns = values.getColumnNames();
+    int columnIndex = table.schema.getColumnIndex(columns.get(0));
     for (Row row : rows.rows()) {
+      boolean hasEqualBytes =
+          row != null && columns.size() == 1 && row.hasValuesAt(columnIndex, values);
       // A key stays listed if its row left through a cascade, or a repair with another before
       // image.
-      if (!Objects.equals(collationKey, selectValues(table, row, values.getColumnNames()))) {
+      if (!hasEqualBytes && !Objects.equals(collationKey, selectValues(table, row, columns))) {
         return null;
       }
     }
@@ -186,10 +194,13 @@ final class WhereIndex {
     store.putRecord(id, values, writer.toKey(), sequence, DependencyVersions.NO_SLOTS);
   }
 
+  private static ValueReader openKeys(Probe entry) {
+    return new ValueReader(requireNonNull(entry.segment), entry.rowOffset, entry.rowLength);
+  }
+
   private static List<Key> decodeKeys(Probe entry) {
     List<Key> keys = new ArrayList<>();
-    ValueReader reader =
-        new ValueReader(requireNonNull(entry.segment), entry.rowOffset, entry.rowLength);
+    ValueReader reader = openKeys(entry);
     while (reader.hasNext()) {
       reader.next();
       keys.add(Key.wrap(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength()));
