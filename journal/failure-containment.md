@@ -47,3 +47,15 @@ connection in 3 of 8 tries with `fall 2`, and in none of 8 with `fall 3`. `inter
 
 HAProxy's run-time resolver ignores `/etc/hosts` and search domains, and disables a server whose name DNS lacks. So each named node has a second,
 `backup` server line that is resolved once by libc.
+
+## The SQL cases beside other writers
+
+`benchmarks/sql-cases.sh 3 1`, without `auto_increment_from_local_counter`, on MySQL 9.3.0 and a shared 32-core machine with a load average near 100, so the latencies are rough:
+
+| | Commits/s | p50, ms | p99, ms | One round of the cases, s |
+| --- | --- | --- | --- | --- |
+| One plain server | 1,457, 1,458, 1,457 | 5, 5, 13 | 112, 192, 224 | 10, 11, 16 |
+| Tidemark | 1,457, 1,457, 1,457 | 11, 755, 22 | 606, 1,734, 1,098 | 15, 28, 23 |
+
+The term never changed and no other connection closed. Open-loop writers catch up after a stall, so the equal rates hide stalls that are five to nine times
+as long. Their cause was not traced; the 40 MB transactions of `in_place_rebuild_loses_rows` are the first suspect.

@@ -21,7 +21,11 @@ class SqlCaseLoadBenchmark {
   @Timeout(7200)
   void compareCommitRates(@TempDir Path directory) throws Exception {
     // Both systems have MySQL's default buffer pool and redo log.
-    try (StockMysql plain = StockMysql.create(directory, UUID.randomUUID().toString(), Map.of());
+    try (StockMysql plain =
+            StockMysql.create(
+                directory,
+                UUID.randomUUID().toString(),
+                Map.of("log_bin_trust_function_creators", "1"));
         TestCluster cluster =
             TestCluster.builder()
                 .mysqlOption("innodb_buffer_pool_size", "128M")
