@@ -65,3 +65,13 @@ Seven more removals cover the `clients` and `eviction` profiles. Each campaign h
 | Tables with cascades are not cached | Stale reads of the `ON UPDATE CASCADE` table |
 | Deletes in keys-only streams | 932 violations of the event order |
 | An evicted segment stays readable while one bit of it changes | A read returns a wrong generated value |
+
+## Quarantines and groups
+
+| Removed | Result |
+| --- | --- |
+| Quarantine marks survive a restart | One `repair` fault fails: the table becomes undecided without a promotion |
+| An interrupted handler's event is incomplete | `GroupFaultIT` passed in one run, because a handler of 1 ms is rarely interrupted and a later snapshot restores its row. It fails now that a stop meets blocked handlers. |
+
+The automatic repair had also weakened every campaign: a difference that a fault caused could be repaired before the final comparison. A run
+therefore fails if the nodes' logs show a quarantine that its SQL does not explain.

@@ -31,12 +31,16 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,6 +57,7 @@ class GroupFaultIT {
   private static final long SEED = Long.getLong("group.fault.seed", 1);
   private static final int ROUND_COUNT = Integer.getInteger("group.fault.rounds", 2);
   private static final int ROW_COUNT = 3000;
+  private static final int PARALLELISM = 4;
   private static final List<String> PRIMARY_KEYS =
       List.of("tenant_id, id", "id", "serial", "id, serial", "id, tenant_id");
 
@@ -81,6 +86,7 @@ class GroupFaultIT {
   private final Map<Long, SinkRow> imageSink = new ConcurrentHashMap<>();
   private final Map<Long, Long> readSink = new ConcurrentHashMap<>();
   private final Set<Operation> handledOperations = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> handledVersions = ConcurrentHashMap.newKeySet();
   private final Deque<Member> members = new ArrayDeque<>();
   private final Deque<Process> dispatchers = new ArrayDeque<>();
   private volatile boolean isWriting = true;
@@ -88,11 +94,15 @@ class GroupFaultIT {
 
   /** A member whose handler catches every exception of its slow part, interrupts included. */
   private final class Member {
+    final CountDownLatch blockedHandlers = new CountDownLatch(PARALLELISM);
+    volatile boolean isStopping;
     final TidemarkClient client =
         TidemarkClient.connect(random.nextBoolean() ? gatewayConfig : cluster.getClientConfig());
     final GroupConsumer consumer =
         client.joinGroup(
-            GroupOptions.of("sink").withParallelism(4).withDrainTimeout(Duration.ofMillis(20)),
+            GroupOptions.of("sink")
+                .withParallelism(PARALLELISM)
+                .withDrainTimeout(Duration.ofMillis(20)),
             SubscriptionRequest.builder()
                 .table("sink.items")
                 .from(StartPosition.snapshot())
@@ -101,6 +111,10 @@ class GroupFaultIT {
 
     void handleEvent(ChangeEvent event) {
       try {
+        if (isStopping && event.operation() != Operation.READ) {
+          blockedHandlers.countDown();
+          Thread.sleep(TestCluster.TIMEOUT.toMillis());
+        }
         Thread.sleep(1);
         handledOperations.add(event.operation());
         if (event.key() != null) {
@@ -120,6 +134,9 @@ class GroupFaultIT {
           new SinkRow(
               event.token(), event.after() == null ? null : event.after().getLong("version"));
       imageSink.merge(id, row, (stored, next) -> event.supersedes(stored.token()) ? next : stored);
+      if (event.after() != null && event.operation() != Operation.READ) {
+        handledVersions.add(event.after().getInt("version"));
+      }
     }
 
     void crash() {
@@ -127,7 +144,10 @@ class GroupFaultIT {
       consumer.close();
     }
 
-    void stop() {
+    /** Stops while handlers are blocked, if this member receives changes. */
+    void stop() throws InterruptedException {
+      isStopping = true;
+      boolean unused = blockedHandlers.await(1, TimeUnit.SECONDS);
       consumer.close();
       client.close();
     }
@@ -167,19 +187,23 @@ class GroupFaultIT {
             .collect(Collectors.joining(",", "INSERT sink.items VALUES ", "")));
     // The range of changed ids moves on, so that no later write hides a lost event.
     AtomicInteger writeCount = new AtomicInteger();
+    NavigableSet<Integer> acknowledgedVersions = new ConcurrentSkipListSet<>();
     Future<?> writer =
         startWriter(
             (statement, writerRandom) -> {
               int version = writeCount.incrementAndGet();
               int id =
                   version / 2 + writerRandom.nextInt(writerRandom.nextBoolean() ? 20 : ROW_COUNT);
-              statement.execute(
-                  writerRandom.nextInt(3) == 0
-                      ? "DELETE FROM sink.items WHERE id = " + id
-                      : "REPLACE sink.items VALUES " + formatItem(id, version));
+              if (writerRandom.nextInt(3) == 0) {
+                statement.execute("DELETE FROM sink.items WHERE id = " + id);
+              } else {
+                statement.execute("REPLACE sink.items VALUES " + formatItem(id, version));
+                acknowledgedVersions.add(version);
+              }
             });
     members.add(new Member());
     cluster.waitUntil("the snapshot has started", () -> !imageSink.isEmpty());
+    int startVersion = writeCount.get();
     injectFault(Fault.CRASH);
     members.add(new Member());
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -208,6 +232,12 @@ class GroupFaultIT {
         .hasSameElementsAs(expected);
     assertThat(readSink.entrySet().stream().map(entry -> entry.getKey() + " " + entry.getValue()))
         .hasSameElementsAs(expected);
+    // A later snapshot restores the row of a lost event, so equal sinks do not prove this.
+    assertThat(acknowledgedVersions.tailSet(startVersion, false))
+        .isNotEmpty()
+        .filteredOn(version -> !handledVersions.contains(version))
+        .as("acknowledged writes without a handled event")
+        .isEmpty();
     assertThat(handledOperations)
         .contains(Operation.READ, Operation.CREATE, Operation.DELETE, Operation.DDL);
   }
