@@ -21,8 +21,8 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestJson;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,8 +94,8 @@ public final class ReadCommand extends BaseCommand {
     try (TidemarkClient client =
         TidemarkClient.connect(
             clientConfig.load(), ClientOptions.DEFAULTS.withRequestTimeout(timeout))) {
-      StringWriter text = new StringWriter();
-      try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
+      var json = new ByteArrayOutputStream();
+      try (JsonGenerator generator = Json.MAPPER.createGenerator(json)) {
         if (readsText == null) {
           ReadResultJson.writeResult(
               generator, readTable(client, requireNonNull(table)), int64Options.getFormat());
@@ -107,7 +107,7 @@ public final class ReadCommand extends BaseCommand {
               generator, client.read(token, requests), int64Options.getFormat());
         }
       }
-      printResult(text.toString());
+      printResult(json.toString(UTF_8));
     }
   }
 

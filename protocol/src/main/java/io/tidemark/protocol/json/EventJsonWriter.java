@@ -4,15 +4,11 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.Column;
-import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.row.Row;
-import io.tidemark.protocol.row.ValueReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,10 +85,11 @@ public final class EventJsonWriter implements Closeable {
     if (event.schema() == null || event.key() == null) {
       output.write(JsonOutput.NULL);
     } else {
-      writeValues(
+      output.writeValues(
           event.schema().getPrimaryKeyColumns(),
           SchemaFragments.of(event.schema()).keyPrefixes,
-          event.key());
+          event.key(),
+          int64Format);
     }
   }
 
@@ -129,24 +126,7 @@ public final class EventJsonWriter implements Closeable {
 
   private void writeRow(byte[] prefix, @Nullable Row row) throws IOException {
     output.write(prefix);
-    if (row == null) {
-      output.write(JsonOutput.NULL);
-    } else {
-      writeValues(
-          row.getSchema().getColumns(), SchemaFragments.of(row.getSchema()).rowPrefixes, row);
-    }
-  }
-
-  private void writeValues(List<Column> columns, byte[][] prefixes, EncodedValues values)
-      throws IOException {
-    ValueReader reader = values.openReader();
-    output.write('{');
-    for (int index = 0; index < columns.size(); index++) {
-      reader.next();
-      output.write(prefixes[index]);
-      output.writeValue(columns.get(index), reader, int64Format);
-    }
-    output.write('}');
+    output.writeRow(row, int64Format);
   }
 
   private void writeNumber(byte[] prefix, long value) throws IOException {

@@ -3,6 +3,8 @@ package io.tidemark.protocol.json;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.EncodedValues;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.ValueKind;
 import io.tidemark.protocol.row.ValueReader;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +81,32 @@ final class JsonOutput extends OutputStream {
       RowJson.writeValue(getGenerator(), column, reader, int64Format);
       getGenerator().flush();
     }
+  }
+
+  /** Writes the same bytes as {@link RowJson#writeRow}, without creating a string per value. */
+  void writeRow(@Nullable Row row, Int64Format int64Format) throws IOException {
+    if (row == null) {
+      write(NULL);
+    } else {
+      writeValues(
+          row.getSchema().getColumns(),
+          SchemaFragments.of(row.getSchema()).rowPrefixes,
+          row,
+          int64Format);
+    }
+  }
+
+  void writeValues(
+      List<Column> columns, byte[][] prefixes, EncodedValues values, Int64Format int64Format)
+      throws IOException {
+    ValueReader reader = values.openReader();
+    write('{');
+    for (int index = 0; index < columns.size(); index++) {
+      reader.next();
+      write(prefixes[index]);
+      writeValue(columns.get(index), reader, int64Format);
+    }
+    write('}');
   }
 
   /** Passes the buffered bytes to the target. */

@@ -4,10 +4,13 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.Row;
 import java.io.IOException;
+import java.io.OutputStream;
 
-/** Writes the result of a read as JSON. Stateless and thread-safe. */
+/**
+ * Writes the result of a read to a generator whose target is an {@link OutputStream}. Stateless and
+ * thread-safe.
+ */
 public final class ReadResultJson {
   private ReadResultJson() {}
 
@@ -37,8 +40,14 @@ public final class ReadResultJson {
   private static void writeRows(JsonGenerator generator, ReadResult result, Int64Format int64Format)
       throws IOException {
     generator.writeArrayFieldStart("rows");
-    for (Row row : result.rows()) {
-      RowJson.writeRow(generator, row, int64Format);
+    generator.flush();
+    try (var output = new JsonOutput((OutputStream) generator.getOutputTarget())) {
+      for (int index = 0; index < result.rows().size(); index++) {
+        if (index > 0) {
+          output.write(',');
+        }
+        output.writeRow(result.rows().get(index), int64Format);
+      }
     }
     generator.writeEndArray();
   }
