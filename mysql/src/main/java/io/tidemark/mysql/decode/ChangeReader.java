@@ -49,6 +49,7 @@ public final class ChangeReader implements AutoCloseable {
   private @Nullable RowsEventReader rows;
   private @Nullable ColumnSelection selection;
   private boolean isAtEnd;
+  private boolean needsFallbackTables;
   private @Nullable List<TableName> fallbackTables;
   private @Nullable Gtid unreportedTransactionId;
   private long maxRowBytes = HeapLimit.ROW.getMaxBytes();
@@ -139,6 +140,11 @@ public final class ChangeReader implements AutoCloseable {
   public long countChanges() {
     setMaxRowBytes(HeapLimit.LARGE_BUFFER_BYTES);
     return skipChanges(Long.MAX_VALUE);
+  }
+
+  /** Returns whether the changes so far depend on the tables of {@link #enableFallback}. */
+  public boolean needsFallbackTables() {
+    return needsFallbackTables;
   }
 
   @Override
@@ -235,6 +241,7 @@ public final class ChangeReader implements AutoCloseable {
       return; // Earlier releases share the event indexes of such a log.
     }
     for (TableName table : statements.endTransaction()) {
+      needsFallbackTables |= table.equals(TransactionAnalysis.UNKNOWN_TABLE);
       addUndeterminedChanges(
           table.equals(TransactionAnalysis.UNKNOWN_TABLE)
               ? Objects.requireNonNullElse(fallbackTables, UNKNOWN_TABLES)

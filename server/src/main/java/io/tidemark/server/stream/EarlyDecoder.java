@@ -114,6 +114,7 @@ final class EarlyDecoder {
         Math.toIntExact(eventCount + (change == null ? 0 : 1 + changes.countChanges()));
     LoggedTransaction committed = Objects.requireNonNull(transaction.findResult());
     if (committed.getKind() == TransactionKind.ROWS
+        && !changes.needsFallbackTables()
         && committed.getGtid().toString().equals(incompleteInfo.gtid())
         && committed.getCatalog().equals(transaction.getCatalog())) {
       long commitTimeMs = committed.getCommitTimeMicros() / 1000;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -231,6 +233,22 @@ class EventPipelineTest {
   }
 
   @Test
+  void discardsAnEarlyDecodingWhoseEventsDependOnTheLoggedTables() {
+    log.appendPayload(
+        EntryCodec.encodeCatalog(Catalog.EMPTY.withTableDefinitions(Map.of(), List.of())));
+    Subscription subscription = subscribe(StartPosition.earliest()).subscription;
+    List<Insert> inserts =
+        new ArrayList<>(Collections.nCopies(500, new Insert(ORDERS, 1, "n".repeat(8000))));
+    inserts.add(new Insert(SyntheticTransactions.UNMAPPED_TABLE, 2, ""));
+    appendTransaction(TransactionKind.ROWS, null, inserts);
+    openGate();
+    assertThat(collectEvents(subscription))
+        .hasSize(502)
+        .extracting(ChangeEvent::table)
+        .endsWith(ORDERS, SyntheticTransactions.UNMAPPED_TABLE);
+  }
+
+  @Test
   void summarizesALargeTransactionInADeliveryOfItsOwn() {
     commitInserts(ORDERS, 1, 10);
     commitInserts(ARCHIVE, 500, 8000);
@@ -322,19 +340,9 @@ class EventPipelineTest {
 
     var request =
         new SubscriptionRequest(StartPosition.earliest(), Set.of(), ALL_TABLES, EventFormat.BINARY);
-    List<String> operations = new ArrayList<>();
-    try (Subscription subscription = pipeline.subscribe(request, () -> {})) {
-      for (int round = 0; round < 100; round++) {
-        if (!replayTasks.isEmpty()) {
-          replayTasks.remove(0).run();
-        }
-        Delivery delivery = subscription.poll(1 << 20);
-        if (delivery != null) {
-          delivery.decodeEvents().forEach(event -> operations.add(event.operation().name()));
-        }
-      }
-    }
-    assertThat(operations).containsExactly("CREATE", "CREATE", "CREATE", "DDL", "CREATE");
+    assertThat(collectEvents(pipeline.subscribe(request, () -> {})))
+        .extracting(event -> event.operation().name())
+        .containsExactly("CREATE", "CREATE", "CREATE", "DDL", "CREATE");
     assertThat(pipeline.getDecoded(2).effects()).endsWith(new InvalidateAll());
     assertThat(pipeline.getDecoded(3).effects()).hasSize(1);
   }
@@ -431,6 +439,20 @@ class EventPipelineTest {
 
   private Subscriber subscribeToOrders(StartPosition from) {
     return new Subscriber(from, Set.of(ORDERS), ALL_TABLES, EventFormat.BINARY);
+  }
+
+  private List<ChangeEvent> collectEvents(Subscription subscription) {
+    List<ChangeEvent> events = new ArrayList<>();
+    for (int round = 0; round < 100; round++) {
+      if (!replayTasks.isEmpty()) {
+        replayTasks.remove(0).run();
+      }
+      Delivery delivery = subscription.poll(1 << 20);
+      if (delivery != null) {
+        events.addAll(delivery.decodeEvents());
+      }
+    }
+    return events;
   }
 
   private static void joinThreads(List<Thread> threads) throws InterruptedException {

@@ -21,6 +21,9 @@ import java.util.zip.CRC32;
 
 /** Builds binlog transactions for tables of {@code (id BIGINT PRIMARY KEY, note LONGTEXT)}. */
 public final class SyntheticTransactions {
+  /** The table whose rows have no table map, as in a malformed statement. */
+  static final TableName UNMAPPED_TABLE = new TableName("shop", "unmapped");
+
   /** One inserted row. */
   public record Insert(TableName table, long id, String note) {}
 
@@ -31,7 +34,9 @@ public final class SyntheticTransactions {
     ByteBuf output = Unpooled.buffer();
     writeEvent(output, EventType.GTID, body -> writeGtid(body, number));
     for (Insert insert : inserts) {
-      writeEvent(output, EventType.TABLE_MAP, body -> writeTableMap(body, insert.table()));
+      if (!insert.table().equals(UNMAPPED_TABLE)) {
+        writeEvent(output, EventType.TABLE_MAP, body -> writeTableMap(body, insert.table()));
+      }
       writeEvent(output, EventType.WRITE_ROWS, body -> writeRow(body, insert));
     }
     writeEvent(output, EventType.XID, body -> body.writeLongLE(number));
