@@ -72,6 +72,7 @@ public final class WarehouseDispatch implements EventHandler {
     SubscriptionRequest request =
         SubscriptionRequest.builder()
             .table(ORDERS)
+            .table(ITEMS)
             .table(PAYMENTS)
             .from(StartPosition.earliest())
             .build();

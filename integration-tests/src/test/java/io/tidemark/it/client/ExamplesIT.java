@@ -64,6 +64,15 @@ class ExamplesIT {
     waitForLine(indexer, "lamp: [1, 2]");
     waitForLine(printer, "order 1: PAID");
     assertThat(Files.readAllLines(dispatch.outputFile())).doesNotContain("hold order 1");
+
+    cluster.executeSql(
+        0,
+        "INSERT shop.items VALUES (30, 3, FALSE)",
+        "INSERT shop.payments VALUES (3, 3, 9)",
+        "INSERT shop.orders VALUES (3, 'chair', 9, 'PAID')");
+    waitForLine(dispatch, "hold order 3");
+    cluster.executeSql(0, "UPDATE shop.items SET in_stock = TRUE");
+    waitForLine(dispatch, "dispatch order 3");
   }
 
   private Example startExample(Object... command) throws Exception {
