@@ -13,6 +13,10 @@ The rewriter, quarantines and repairs each passed their own tests. `Differential
 | Stale events and caches after `OPTIMIZE TABLE` | It recomputes stored columns without an event, and is logged after later writes | An undetermined cascade and a quarantine. A `ddl` event was tried first, and came too late for a keyless consumer |
 | Unlogged rows never got events | A clone for one table copied them before their repair | A clone waits up to a minute for other repairs |
 | Clones for equal definitions | `sql_quote_show_create` is not logged, and changes the quotes in stored expressions | Quotes are ignored |
+| A confirmed row was lost with the primary | It was in the log, but without a table map | The capture restores the map from an earlier transaction |
+| A keyless update changed another row | After a hash collision, the applier updates the row that it has just rejected. Omitting stored columns from the before image made `(1, NULL)` collide with `(NULL, 1)` | Keyless updates become deletes and inserts. 8.4.2 has this fault and 9.3.0 has not, so before 9.3 a stored column is forced only in rows that cannot collide |
+| An undecided key without a fault | The repair had read one replica's mark, and the other's arrived 30 ms later | It reads the marks again |
+| Clones after `ALTER TABLE` | A copy checked the orphans of a quarantined table | Such DDL runs unchecked |
 | False alerts | The background pass reported a snapshot from before a finished repair | It ignores those |
 
 ## Stored columns of keyless tables
@@ -21,6 +25,11 @@ The update that forces a logged value must find its row without that value, so i
 Searching with the whole image failed with error 1032. Forcing every keyless table would make each insert into a log table scan it. The feed therefore forces
 tables of up to 1,000 rows; at the 1.2 µs a row of `RewrittenApplyBenchmark`'s scans, that is about a millisecond. Duplicates with differing
 stored values still differ, and end in a clone, so the generator gives tables with duplicates only expressions that depend on no setting.
+
+## Unexplained
+
+Once on 8.4.2, the first `DELETE` of a parent after the primary's crash recovery left its child on all copies, although its event had the cascade. Crashes with open
+transactions, and concurrent first opens of the tables, did not reproduce it on plain MySQL.
 
 ## Reproduced on plain MySQL 9.3.0
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventStream implements Closeable {
   /** Covers the metadata of any event: a table has at most 4,096 columns. */
-  static final int MAX_PREFIX_BYTES = 16 * 1024;
+  public static final int MAX_PREFIX_BYTES = 16 * 1024;
 
   /** A length field is unverified until the checksum, so larger arrays wait for this much data. */
   private static final int MAX_UNCONFIRMED_BYTES = 1 << 20;

@@ -92,6 +92,13 @@ public record MysqlVersion(int major, int minor, int patch) {
     return major == other.major ? minor < other.minor : major < other.major;
   }
 
+  /**
+   * Returns whether the applier can update a keyless row that has only the hash of the logged one.
+   */
+  public boolean hasHashScanBug() {
+    return hasOlderSeriesThan(new MysqlVersion(9, 3, 0));
+  }
+
   @Override
   public String toString() {
     return getSeries() + "." + patch;

@@ -10,6 +10,7 @@ import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
 import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.protocol.SourceSession;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.change.QuarantineCauseFinder;
@@ -46,6 +47,7 @@ final class TransactionSender {
   private final TransactionRewriter rewriter = new TransactionRewriter();
   private final KeylessTableSizes tableSizes;
   private final String defaultTimeZone;
+  private final boolean hasHashScanBug;
 
   /** The caller owns {@code connection}, which is to the replica at {@code endpoint}. */
   TransactionSender(
@@ -61,6 +63,7 @@ final class TransactionSender {
     eventMarker = new ScheduledEventMarker(endpoint, applier);
     causeFinder = new QuarantineCauseFinder(log);
     tableSizes = new KeylessTableSizes(applier);
+    hasHashScanBug = MysqlVersion.readServerVersion(connection).hasHashScanBug();
     defaultTimeZone = applier.readGlobalVariable("time_zone");
   }
 
@@ -134,7 +137,8 @@ final class TransactionSender {
             Objects.requireNonNullElse(content.getInfo().attributes().timeZone(), defaultTimeZone),
             isExactDdl ? Set.of() : plan.mode.quarantinedTables(),
             plan.mode.omittedTables(),
-            smallTables);
+            smallTables,
+            hasHashScanBug);
     byte[] correction = Objects.requireNonNull(content.pollCorrection(), "correction");
     rewriter.rewriteTransaction(
         () -> CorrectedEventReader.wrap(content.openEvents(), correction),

@@ -65,7 +65,8 @@ public final class XaTranslator {
                   transaction.getInfo().attributes().timeZone(),
                   quarantinedTables,
                   Set.of(),
-                  Set.of());
+                  Set.of(),
+                  true);
           PreparedXaTransactions.prepareTransaction(
               connection, xid, transaction::openEvents, transaction.getCatalog(), options);
         }

@@ -20,7 +20,6 @@ import io.tidemark.mysql.protocol.BinlogOffset;
 import io.tidemark.mysql.protocol.DumpClient;
 import io.tidemark.mysql.protocol.SourceSession;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.log.CommittedLog;
@@ -32,9 +31,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -70,7 +67,7 @@ public final class BinlogCapture extends ReplicationTask {
       new ChunkBuffer(LogWriter.TARGET_ENTRY_BYTES, this::proposeChunk);
 
   private final List<CapturedTransaction> batch = new ArrayList<>();
-  private final Map<Long, TableName> recentTablesById = new HashMap<>();
+  private final RecentTableMaps recentMaps = new RecentTableMaps();
   private int batchBytes;
   private BinlogOffset batchEnd;
   private Catalog loggedCatalog;
@@ -152,7 +149,7 @@ public final class BinlogCapture extends ReplicationTask {
         proposeBatch();
         refreshCatalogWhileIdle();
       }
-      CapturedTransaction captured = new CapturedTransaction(recentTablesById);
+      CapturedTransaction captured = new CapturedTransaction(recentMaps);
       TransactionInfo info = dump.readTransaction(buffer, captured);
       if (info != null) {
         addTransaction(captured, new BinlogTransaction(info, buffer.takeRemainder()));
@@ -169,7 +166,10 @@ public final class BinlogCapture extends ReplicationTask {
     ByteBuf leadingBytes = isChunked ? buffer.takeLeadingBytes() : Unpooled.wrappedBuffer(bytes);
     DdlStatement statement =
         info.kind() == TransactionKind.DDL ? parseStatement(info, leadingBytes) : null;
-    captured.complete(scanned, statement);
+    boolean restoresMaps = !isChunked && !captured.getUnmappedIds().isEmpty();
+    captured.complete(
+        restoresMaps ? recentMaps.restoreTableMaps(scanned, captured.getUnmappedIds()) : scanned,
+        statement);
     if (isChunked) {
       TransactionInfo annotated =
           annotator.annotateBatch(List.of(captured), loggedCatalog).get(0).info();

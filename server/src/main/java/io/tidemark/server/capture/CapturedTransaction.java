@@ -17,35 +17,35 @@ import io.tidemark.protocol.row.TableName;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the capture learns about one transaction before it logs it. Not thread-safe. */
 final class CapturedTransaction implements RowEventListener {
-  private static final long TABLE_ID_MASK = (1L << 48) - 1;
-  private static final int MAX_RECENT_TABLE_COUNT = 16_384;
 
   private final Map<Long, TableName> tablesById = new LinkedHashMap<>(4);
   private boolean hasUnknownTables;
-  private final Map<Long, TableName> recentTablesById;
-  private boolean hasUnmappedRows;
+  private final RecentTableMaps recentMaps;
+  private final Set<Long> unmappedIds = new LinkedHashSet<>();
   private boolean hasUnresolvedId;
   private boolean isStatementEnded;
   private @Nullable QueryEvent begin;
   private @Nullable BinlogTransaction transaction;
   private @Nullable DdlStatement statement;
 
-  /** Reads and extends {@code recentTablesById}, which earlier transactions have mapped. */
-  CapturedTransaction(Map<Long, TableName> recentTablesById) {
-    this.recentTablesById = recentTablesById;
+  CapturedTransaction(RecentTableMaps recentMaps) {
+    this.recentMaps = recentMaps;
   }
 
   @Override
   public void handleEvent(@Nullable QueryEvent beginEvent, BinlogEvent prefix) {
     begin = beginEvent;
     ByteBuffer body = prefix.getBody();
-    long tableId = body.getLong() & TABLE_ID_MASK;
+    body.position(Long.BYTES); // The id and the flags.
+    long tableId = RecentTableMaps.readTableId(prefix);
     boolean isTableMap = prefix.getType() == EventType.TABLE_MAP;
     isStatementEnded =
         !isTableMap && (body.get(TableMap.ID_BYTES) & RowCursor.STATEMENT_END_FLAG) != 0;
@@ -53,17 +53,18 @@ final class CapturedTransaction implements RowEventListener {
       return;
     }
     TableName table =
-        isTableMap ? new TableName(readName(body), readName(body)) : recentTablesById.get(tableId);
-    hasUnmappedRows |= !isTableMap;
+        isTableMap ? new TableName(readName(body), readName(body)) : recentMaps.findTable(tableId);
+    if (!isTableMap) {
+      unmappedIds.add(tableId);
+    }
     if (table == null) {
       hasUnresolvedId = true;
       return;
     }
     tablesById.put(tableId, table);
-    if (recentTablesById.size() >= MAX_RECENT_TABLE_COUNT) {
-      recentTablesById.clear();
+    if (isTableMap) {
+      recentMaps.addTableMap(table, prefix);
     }
-    recentTablesById.put(tableId, table);
     // A repair writes system tables, and has events for the tables that their rows name.
     hasUnknownTables |= SystemDatabases.contains(table.database());
   }
@@ -92,9 +93,14 @@ final class CapturedTransaction implements RowEventListener {
     return hasUnknownTables || hasUnnamedTables();
   }
 
+  /** Returns the table ids of the rows events that have no table map. */
+  Set<Long> getUnmappedIds() {
+    return unmappedIds;
+  }
+
   /** Returns whether it has, or can have lost, rows of a table that no table map has named. */
   boolean hasUnnamedTables() {
-    return hasUnresolvedId || (hasUnmappedRows && !isStatementEnded);
+    return hasUnresolvedId || (!unmappedIds.isEmpty() && !isStatementEnded);
   }
 
   /** Returns whether appliers need the writer's time zone for its rows, and the events lack it. */

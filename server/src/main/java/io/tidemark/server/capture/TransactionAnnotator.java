@@ -96,7 +96,8 @@ final class TransactionAnnotator {
           "an account statement blocks the read of the changed foreign keys of "
               + captured.getTables());
     }
-    boolean isUncertain = catalogTracker.isStaleFor(captured.getTables());
+    boolean isUncertain =
+        !captured.getUnmappedIds().isEmpty() || catalogTracker.isStaleFor(captured.getTables());
     String timeZone = null;
     if (captured.lacksTimeZone(catalog)) {
       isUncertain |= timeZones == null;

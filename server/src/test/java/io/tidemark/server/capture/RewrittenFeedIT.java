@@ -2,6 +2,7 @@ package io.tidemark.server.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
 import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
@@ -15,6 +16,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -176,7 +178,7 @@ class RewrittenFeedIT extends ReplicationFixture {
   void forcesTheLoggedValuesOfStoredColumns(String key) throws SQLException {
     runScript(
         """
-        CREATE TABLE totals (id INT %s, quantity INT NOT NULL, doubled INT AS (quantity * 2) STORED, note INT);
+        CREATE TABLE totals (id INT %s, quantity INT NOT NULL, doubled INT AS (quantity * 2) STORED, note INT DEFAULT 0);
         CREATE TRIGGER on_insert BEFORE INSERT ON totals FOR EACH ROW SET NEW.id = ABS(NEW.id);
         INSERT IGNORE INTO totals (id, quantity) VALUES (1, NULL), (2, 5), (3, NULL), (4, NULL)"""
             .formatted(key));
@@ -215,8 +217,11 @@ class RewrittenFeedIT extends ReplicationFixture {
   void reportsRowsWithoutAnyTableMap(String script) throws SQLException {
     runScript("ALTER TABLE orders FORCE"); // Gives the table an id that no table map has had.
     runLocked(script.formatted("INSERT INTO orders (id) VALUES (5)"));
-    assertThat(replica.policy.causes).containsOnlyKeys(ORDERS, ITEMS);
-    assertThat(readLogAfter(getLastPosition() - 1).get(0).getTables()).containsOnly(ORDERS, ITEMS);
+    LoggedTransaction last = readLogAfter(getLastPosition() - 1).get(0);
+    LoggedTransaction rows = Objects.requireNonNullElse(last.getPreparedTransaction(), last);
+    assertThat(rows.getInfo().attributes().divergenceRisk())
+        .isEqualTo(DivergenceRisk.UNLOGGED_STATE);
+    assertThat(last.getTables()).containsOnly(ORDERS, ITEMS);
   }
 
   @Test
@@ -310,6 +315,30 @@ class RewrittenFeedIT extends ReplicationFixture {
         SET sql_log_bin = 0; INSERT INTO orders (id) VALUES (4); SET sql_log_bin = 1;
         INSERT INTO items (id, order_id) VALUES (40, 4); ALTER TABLE items FORCE, ALGORITHM = COPY""");
     assertThat(replica.queryValue("SELECT COUNT(*) FROM shop.items")).isEqualTo("4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INT", "INT AS (IFNULL(debit, 0) * 2) STORED"})
+  void updatesTheRightOneOfKeylessRowsWithEqualHashes(String total) throws SQLException {
+    runScript(
+        """
+        CREATE TABLE entries (debit INT, credit INT, payer VARCHAR(9), payee VARCHAR(9), total %s);
+        INSERT INTO entries (debit, credit, payer, payee)
+          VALUES (1, NULL, 'x', ''), (NULL, 1, 'x', ''), (NULL, 1, '', 'x')"""
+            .formatted(total));
+    assertEqualWithoutCause();
+    runScript("UPDATE entries SET debit = 7 WHERE payee = 'x'");
+    assertEqualWithoutCause();
+    runScript("DELETE FROM entries WHERE debit IS NULL");
+    assertEqualWithoutCause();
+  }
+
+  @Test
+  void restoresATableMapFromAnEarlierTransaction() throws SQLException {
+    runLocked(
+        "UPDATE orders SET note = 1; SAVEPOINT a; COMMIT; UNLOCK TABLES; INSERT INTO orders (id) VALUES (5)");
+    assertCopiesEqual();
+    assertThat(describeLastChanges()).containsExactly("CREATE orders");
   }
 
   @Test

@@ -15,15 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param omittedTables the tables whose rows are removed
  * @param smallTables the keyless tables that the applier can afford to scan for each written row,
  *     in order to force its stored columns
+ * @param hasHashScanBug whether an update can reach another keyless row with an equal hash
  */
 public record RewriteOptions(
     @Nullable String timeZone,
     Set<TableName> quarantinedTables,
     Set<TableName> omittedTables,
-    Set<TableName> smallTables) {
+    Set<TableName> smallTables,
+    boolean hasHashScanBug) {
   /** Returns the options for a copy that equals the primary. */
   public static RewriteOptions of(@Nullable String timeZone) {
-    return new RewriteOptions(timeZone, Set.of(), Set.of(), Set.of());
+    return new RewriteOptions(timeZone, Set.of(), Set.of(), Set.of(), true);
   }
 
   /** Returns whether the events rewritten with these options need the IDEMPOTENT mode. */

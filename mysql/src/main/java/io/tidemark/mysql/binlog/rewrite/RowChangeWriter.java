@@ -2,6 +2,7 @@ package io.tidemark.mysql.binlog.rewrite;
 
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.row.ByteCursor;
+import io.tidemark.mysql.binlog.row.ColumnFormat;
 import io.tidemark.mysql.binlog.row.RowCursor;
 import io.tidemark.mysql.binlog.row.RowImage;
 import io.tidemark.mysql.catalog.TableDefinition;
@@ -10,7 +11,9 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.zip.CRC32;
 
 /**
@@ -35,6 +38,9 @@ final class RowChangeWriter {
   private final BitSet forcedColumns = new BitSet();
   private final StatementBuilder builder;
 
+  /** The after images of keyless updates, which follow the buffered deletes. */
+  private final StatementBuilder insertBuilder;
+
   // The hashes of the keyless updates in the current statement.
   private final Set<Integer> beforeImageHashes = new HashSet<>();
   private final Set<Integer> afterImageHashes = new HashSet<>();
@@ -43,7 +49,10 @@ final class RowChangeWriter {
   private boolean hasFreedUniqueValue;
 
   RowChangeWriter(
-      RowCursor rows, TableDefinition definition, boolean isSmallTable, StatementBuilder builder) {
+      RowCursor rows,
+      TableDefinition definition,
+      boolean isSmallTable,
+      Supplier<StatementBuilder> builders) {
     this.rows = rows;
     TableSchema schema = rows.getTableMap().schema();
     hasKey = schema.hasPrimaryKey();
@@ -62,7 +71,8 @@ final class RowChangeWriter {
     if (hasKey || isSmallTable) {
       forcedColumns.or(storedColumns);
     }
-    this.builder = builder;
+    builder = builders.get();
+    insertBuilder = builders.get();
   }
 
   /**
@@ -72,7 +82,7 @@ final class RowChangeWriter {
    */
   void beginRow(boolean interactsWithCascade) throws IOException {
     boolean dependsOnOrder = !hasKey && (interactsWithCascade || isDependentKeylessUpdate());
-    if (dependsOnOrder || builder.isFull()) {
+    if (dependsOnOrder || builder.isFull() || insertBuilder.isFull()) {
       endStatement();
     }
     RowImage before = rows.getBeforeImage();
@@ -105,6 +115,15 @@ final class RowChangeWriter {
         after);
   }
 
+  /**
+   * Writes a keyless update as a delete and an insert. The applier applies an update to any row
+   * with the same hash, such as ('x', '') for ('', 'x'), but compares the values for a delete.
+   */
+  void replaceKeylessRow() throws IOException {
+    deleteUnchecked(Objects.requireNonNull(rows.getBeforeImage()));
+    insertBuilder.addRow(createUncheckedForm(EventType.WRITE_ROWS), null, rows.getAfterImage());
+  }
+
   void upsertUnchecked(RowImage image) throws IOException {
     builder.addRow(createUncheckedForm(EventType.WRITE_ROWS), null, image);
   }
@@ -121,6 +140,7 @@ final class RowChangeWriter {
   void forceStoredColumns() throws IOException {
     RowImage after = rows.getAfterImage();
     if (after != null && !forcedColumns.isEmpty()) {
+      endStatement();
       builder.addRow(
           new StatementBuilder.Form(
               EventType.UPDATE_ROWS,
@@ -133,8 +153,29 @@ final class RowChangeWriter {
     }
   }
 
+  /**
+   * Returns whether the applier's search for the keyless after image meets no row with an equal
+   * hash. That hash covers neither NULLs nor the boundaries of strings.
+   */
+  boolean hasDistinctHash() {
+    RowImage after = rows.getAfterImage();
+    if (after == null || forcedColumns.isEmpty()) {
+      return true;
+    }
+    ColumnFormat[] columns = rows.getTableMap().columns();
+    boolean hasUniqueValue =
+        !uniqueColumns.isEmpty() && uniqueColumns.stream().noneMatch(after::isNull);
+    return hasUniqueValue
+        || (keyColumns.stream().noneMatch(after::isNull)
+            && keyColumns.stream()
+                    .filter(index -> columns[index].layout().prefixBytes() > 0)
+                    .count()
+                <= 1);
+  }
+
   void endStatement() throws IOException {
     builder.endStatement();
+    insertBuilder.endStatement();
     beforeImageHashes.clear();
     afterImageHashes.clear();
   }

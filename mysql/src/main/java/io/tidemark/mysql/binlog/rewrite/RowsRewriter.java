@@ -83,7 +83,7 @@ final class RowsRewriter implements AutoCloseable {
             rows,
             catalog.getTableDefinition(table),
             options.smallTables().contains(table),
-            new StatementBuilder(event, eventIndex, columns, tableMapBody, copier, sink));
+            () -> new StatementBuilder(event, eventIndex, columns, tableMapBody, copier, sink));
     while (rows.nextRow(MAX_LOADED_IMAGE_BYTES)) {
       rewriteRow(rows, table, role, writer);
     }
@@ -111,13 +111,17 @@ final class RowsRewriter implements AutoCloseable {
       return;
     } else if (role == RepairTables.Role.ROWS || (isQuarantined && hasKey && !isSuspect)) {
       overwriteRow(rows, canCascade, writer);
+    } else if (!hasKey && rows.getType() == EventType.UPDATE_ROWS && !isSuspect && !canCascade) {
+      writer.replaceKeylessRow();
     } else {
       // The applier deletes an event's keyless rows in its own order, which a check could refuse.
       boolean omitsChecks =
           checksOnlyCascades || isQuarantined || (!hasKey && rows.getAfterImage() == null);
       writer.applyChange(omitsChecks ? canCascade : rows.isChecked(), isSuspect);
     }
-    writer.forceStoredColumns();
+    if (hasKey || !options.hasHashScanBug() || writer.hasDistinctHash()) {
+      writer.forceStoredColumns();
+    }
   }
 
   /** Gives a keyed row its logged state, whatever state the copy has. */
