@@ -36,7 +36,7 @@ A gateway forwards a missed request whole. Its own position never trails a token
 
 ## Measurements
 
-Single runs with 30 consumers, on 32 cores with a load average of 100 to 230 from other work. The counters are meaningful, and the times are rough. No answer was wrong.
+Single runs with 30 consumers, on 32 cores with a load average of 45 to 230 from other work. The counters are meaningful, and the times are rough. No answer was wrong.
 
 `--traffic long-alter,old-reads --rate 700 --orders 40000 --warmup 5s --duration 30s`:
 
@@ -44,6 +44,10 @@ Single runs with 30 consumers, on 32 cores with a load average of 100 to 230 fro
 | --- | --- | --- | --- | --- |
 | d0cc66c | 233,661 | 193 | 1,221 ms | 1,028 ms; commits stalled as long |
 | Overlay | 0 | 0 | 102 ms | 89 ms |
+
+That ALTER takes only a few seconds. With `--orders 250000 --rate 1000 --consumers 10` and `related-reads,cascades,text-keys,virtual-column,json` added, a replica stayed at one
+position for over 27 s and 27,000 transactions. The nodes answered 5,400 misses a second with no fallback, refusal or read on the primary. The read-backs' median in each second
+was 4 to 11 ms during that backlog, and 5 to 10 ms in the 25 s before it.
 
 `--traffic bulk-transactions --rate 300 --orders 100000 --warmup 5s --duration 20s`, in which 3 consumers read 100,000 rows back:
 
@@ -55,6 +59,9 @@ Single runs with 30 consumers, on 32 cores with a load average of 100 to 230 fro
 
 The other consumers' gain comes from delivery, which skips the transaction for them. These runs do not show the subscribers finishing four times sooner. The index pass
 took 150 to 170 ms of CPU time for 100,000 rows, but 750 to 1,320 ms of elapsed time.
+
+With `continuous-batches`, the job's subscribers had a p99 of 3.3 s and the others 115 ms, while commits had 89 ms. The primary answered 108 reads. Neither was explained;
+the job's own writer may have been behind its schedule.
 
 The two priorities have unit tests but no measurement. Neither have the separate segments or the shortcut in `QueryBound`, which both came from reading the code.
 
