@@ -57,7 +57,9 @@ enum FaultProfile {
                 "sql_reads_after_wait",
                 "jdbc_reads",
                 "multi_key_reads",
-                "gateway_multi_key_reads"));
+                "gateway_multi_key_reads",
+                "multi_key_related_reads",
+                "gateway_multi_key_related_reads"));
     names.addAll(
         switch (this) {
           case SQL -> List.of("confirmed receipts", "keys read", "table copies compared");
