@@ -24,6 +24,8 @@ Times are two passes of a new JVM at a load average of 190 on 32 cores, so only 
 
 A query with a list of two names took 6 to 9 ms at 3,900 tables, so up to eight tables are read one at a time.
 
+One run of `bench --traffic plain,frequent-ddl` at 300 tx/s, whose 5,000 tables have no foreign keys, had a slowest commit of 12.7 ms in 14 s.
+
 ## Not built
 
 - **Logging differences.** A changed catalog is logged whole, and decoded by the thread that applies the log. With thousands of foreign keys that is now the larger cost. It needs a new entry type.

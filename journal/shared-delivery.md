@@ -45,3 +45,11 @@ One run of `bench --traffic plain,bulk-transactions` at 200 tx/s with ten consum
 read-back of another table both took 999 ms, and the subscriber's replica decoded exactly 110,000 events.
 
 HTTP read results used Jackson for every value. With the events' writer, a response of seven 280-byte rows takes 2.6 µs of CPU instead of 7.2.
+
+Two alternating runs of `single-row` with 30 consumers, while the machine's other load was falling, which the commit latency shows:
+
+| `--consumer-api` | Read-back p50, ms | Read-back p99, ms | Commit p99, ms | Load generator's cores |
+| --- | --- | --- | --- | --- |
+| `subscription` | 6.9, 4.7 | 32, 18 | 18, 11 | 1.0, 1.3 |
+| `group` | 5.2, 4.3 | 17, 7.7 | 11, 5.5 | 2.4, 3.0 |
+| `http` | 8.0, 6.1 | 43, 17 | 31, 11 | 2.0, 2.0 |
