@@ -198,9 +198,6 @@ final class FaultRun {
     cluster.runCommand("check").assertSuccess();
     List<String> quarantines =
         new NodeLogs(cluster).findLines("Quarantined |differs from the primary's");
-    if (quarantines.isEmpty()) {
-      assertThat(counts).doesNotContainKey("forwarded_waits");
-    }
     assertThat(quarantines)
         .as("quarantines of tables whose SQL gives no cause for one")
         .filteredOn(line -> !INEXACT_DATABASE.matcher(line).find())

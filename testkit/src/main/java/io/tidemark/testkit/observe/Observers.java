@@ -81,8 +81,7 @@ public final class Observers implements AutoCloseable {
         streams.add(stream);
         startObserver(stream, StreamObserver::recordStream);
         startObserver(
-            new ReadObserver(shard, node, jdbc.getNodeDataSource(node)),
-            reads -> reads.recordReads(() -> isStopped));
+            new ReadObserver(shard, node, jdbc), reads -> reads.recordReads(() -> isStopped));
       }
     }
   }

@@ -2,6 +2,7 @@ package io.tidemark.testkit.observe;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.JdbcClient;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.testkit.history.RowId;
@@ -11,10 +12,11 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps reading from one node, whatever its role or health, with the tokens of a {@link
  * ReadPlanner}. It alternates between {@code /v1/read} of several rows and {@code /v1/wait}
- * followed by SQL. Not thread-safe.
+ * followed by SQL on the server that it names. Not thread-safe.
  */
 final class ReadObserver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadObserver.class);
@@ -31,15 +33,15 @@ final class ReadObserver {
 
   private final ObservedShard shard;
   private final ClientConfig.Node node;
-  private final DataSource mysql;
+  private final JdbcClient jdbc;
   private final ReadPlanner planner;
-  private @Nullable Connection connection;
-  private @Nullable String mysqlAddress;
+  private final Map<ClientConfig.Node, Connection> connections = new HashMap<>();
+  private final Map<String, ClientConfig.Node> nodesByMysqlAddress = new HashMap<>();
 
-  ReadObserver(ObservedShard shard, ClientConfig.Node node, DataSource mysql) {
+  ReadObserver(ObservedShard shard, ClientConfig.Node node, JdbcClient jdbc) {
     this.shard = shard;
     this.node = node;
-    this.mysql = mysql;
+    this.jdbc = jdbc;
     planner = new ReadPlanner(shard);
   }
 
@@ -47,6 +49,7 @@ final class ReadObserver {
     try {
       while (!isStopped.getAsBoolean()) {
         try {
+          fetchMysqlAddresses();
           ObservedShard.ObservedChange change = planner.selectChange();
           readWithHttp(change.token(), ReadPlanner.drawRows(change.row()));
           readWithSql(planner.selectChange());
@@ -55,12 +58,12 @@ final class ReadObserver {
           }
         } catch (IOException | SQLException e) {
           LOGGER.debug("A read from {} failed", node.id(), e);
-          closeConnection();
+          closeConnections();
         }
         Thread.sleep(INTERVAL_MS);
       }
     } finally {
-      closeConnection();
+      closeConnections();
     }
   }
 
@@ -127,35 +130,37 @@ final class ReadObserver {
     if (shard.recordError(name, response)) {
       return;
     }
-    // A replica with a quarantined table offers the primary's MySQL, which has its own observer.
-    if (!response.path("mysql_address").asText().equals(getMysqlAddress())) {
-      shard.countCase("forwarded_waits");
-      return;
-    }
+    // A primary names a replica, and a replica with a quarantined table names the primary.
+    String address = response.path("mysql_address").asText();
+    ClientConfig.Node namedNode = Objects.requireNonNull(nodesByMysqlAddress.get(address), address);
+    Connection connection = connections.get(namedNode);
     if (connection == null) {
-      connection = mysql.getConnection();
+      connection = jdbc.getNodeDataSource(namedNode).getConnection();
+      connections.put(namedNode, connection);
     }
-    shard.recordSqlRead(name, node.id(), change, connection, startUs);
+    shard.recordSqlRead(name, namedNode.id(), change, connection, startUs);
     shard.countCase("sql_reads_after_wait");
   }
 
-  /** Returns the address that the node reports. The client's configuration may name a proxy. */
-  private String getMysqlAddress() throws IOException, InterruptedException {
-    if (mysqlAddress == null) {
-      String status =
-          shard
-              .http()
-              .sendGet(node, "/v1/status", ObservedShard.REQUEST_TIMEOUT, BodyHandlers.ofString())
-              .body();
-      mysqlAddress = Json.MAPPER.readTree(status).required("mysql_address").asText();
+  /** Asks each node once for its address, because the configuration may name a proxy. */
+  private void fetchMysqlAddresses() throws IOException, InterruptedException {
+    for (ClientConfig.Node peer : shard.config().getNodes(shard.getShard())) {
+      if (!nodesByMysqlAddress.containsValue(peer)) {
+        String status =
+            shard
+                .http()
+                .sendGet(peer, "/v1/status", ObservedShard.REQUEST_TIMEOUT, BodyHandlers.ofString())
+                .body();
+        nodesByMysqlAddress.put(
+            Json.MAPPER.readTree(status).required("mysql_address").asText(), peer);
+      }
     }
-    return mysqlAddress;
   }
 
-  private void closeConnection() throws SQLException {
-    if (connection != null) {
+  private void closeConnections() throws SQLException {
+    for (Connection connection : connections.values()) {
       connection.abort(Runnable::run);
-      connection = null;
     }
+    connections.clear();
   }
 }
