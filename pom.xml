@@ -10,8 +10,8 @@
 
   <modules>
     <module>protocol</module>
+    <module>client-core</module>
     <module>client</module>
-    <module>client-shaded</module>
     <module>mysql</module>
     <module>server</module>
     <module>testkit</module>

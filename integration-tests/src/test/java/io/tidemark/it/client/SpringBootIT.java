@@ -24,9 +24,7 @@ class SpringBootIT {
       Launcher.PROJECT_DIRECTORY.resolve("integration-tests/src/test/resources/spring-boot");
   private static final Path CLIENT_JAR =
       Launcher.PROJECT_DIRECTORY.resolve(
-          "client-shaded/target/tidemark-client-"
-              + System.getProperty("tidemark.version")
-              + ".jar");
+          "client/target/tidemark-client-" + System.getProperty("tidemark.version") + ".jar");
 
   private static TestCluster cluster;
 
