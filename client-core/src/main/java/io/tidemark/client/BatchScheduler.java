@@ -6,6 +6,7 @@ import io.tidemark.protocol.StartPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchScheduler implements HandlerScheduler {
   private final BiConsumer<List<ChangeEvent>, Runnable> runner;
+  private final Predicate<ChangeEvent> filter;
+  private final EventBudget.Account memory;
   private final List<ChangeEvent> waitingEvents = new ArrayList<>();
   private @Nullable StartPosition receivedOffset;
   private @Nullable StartPosition offset;
@@ -21,7 +24,12 @@ final class BatchScheduler implements HandlerScheduler {
   /**
    * Creates a scheduler; {@code runner} handles events asynchronously and then runs the callback.
    */
-  BatchScheduler(BiConsumer<List<ChangeEvent>, Runnable> runner) {
+  BatchScheduler(
+      Predicate<ChangeEvent> filter,
+      EventBudget.Account memory,
+      BiConsumer<List<ChangeEvent>, Runnable> runner) {
+    this.filter = filter;
+    this.memory = memory;
     this.runner = runner;
   }
 
@@ -32,7 +40,7 @@ final class BatchScheduler implements HandlerScheduler {
 
   @Override
   public boolean hasCapacity() {
-    return waitingEvents.size() < WINDOW_EVENT_COUNT;
+    return memory.hasCapacity() && waitingEvents.size() < PREFETCH_EVENT_COUNT;
   }
 
   @Override
@@ -42,7 +50,13 @@ final class BatchScheduler implements HandlerScheduler {
 
   @Override
   public void addBatch(EventBatch batch) {
-    waitingEvents.addAll(batch.events());
+    for (ChangeEvent received : batch.events()) {
+      ChangeEvent event = EventBudget.detachRows(received);
+      if (filter.test(event)) {
+        waitingEvents.add(event);
+        memory.addBytes(EventBudget.estimateBytes(event));
+      }
+    }
     receivedOffset = batch.getResumePosition();
     if (!isRunning) {
       runWaitingEvents();
@@ -61,6 +75,7 @@ final class BatchScheduler implements HandlerScheduler {
     runner.accept(
         events,
         () -> {
+          memory.addBytes(-events.stream().mapToLong(EventBudget::estimateBytes).sum());
           offset = endOffset;
           runWaitingEvents();
         });

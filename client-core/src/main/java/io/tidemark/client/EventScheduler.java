@@ -2,21 +2,26 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Runs the events of one key in order, events of different keys concurrently, and an event that
- * concerns many keys alone. Not thread-safe.
+ * Runs the events of one row or ordering key in order, other events concurrently, and an event that
+ * concerns many rows alone. A filtered event is scheduled without a handler call, because other
+ * events can be ordered through it. Not thread-safe.
  */
 final class EventScheduler implements HandlerScheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EventScheduler.class);
+
   /** Handles an event asynchronously, then runs {@code onHandled} on the scheduler's thread. */
   interface EventRunner {
     void runEvent(ChangeEvent event, Runnable onHandled);
@@ -24,44 +29,56 @@ final class EventScheduler implements HandlerScheduler {
 
   private record RowId(TableName table, @Nullable Key key) {}
 
-  private static final class Task {
-    final ChangeEvent event;
-    final RowId rowId;
-    @Nullable StartPosition offset;
-    @Nullable Task successor;
-    boolean handled;
+  private record Task(
+      ChangeEvent event,
+      OffsetTracker.Entry entry,
+      boolean isSelected,
+      boolean isBarrier,
+      @Nullable Object orderingKey) {}
 
-    Task(ChangeEvent event, @Nullable StartPosition offset) {
-      this.event = event;
-      this.offset = offset;
-      rowId = new RowId(event.table(), event.key());
-    }
-  }
-
+  private final GroupOptions options;
+  private final Predicate<ChangeEvent> filter;
+  private final EventBudget.Account memory;
   private final EventRunner runner;
-  private final Deque<Task> window = new ArrayDeque<>();
+  private final OffsetTracker offsets = new OffsetTracker();
+  private final TaskGraph graph = new TaskGraph();
   private final Queue<Task> unscheduledTasks = new ArrayDeque<>();
-  private final Map<RowId, Task> lastScheduledTasks = new HashMap<>();
-  private boolean isBarrierRunning;
-  private @Nullable StartPosition offset;
+  private boolean isLastScheduledTaskBarrier;
+  private long lastStartedSequence;
+  private long endSequence = Long.MAX_VALUE;
 
-  EventScheduler(EventRunner runner) {
+  EventScheduler(
+      GroupOptions options,
+      Predicate<ChangeEvent> filter,
+      EventBudget.Account memory,
+      EventRunner runner) {
+    this.options = options;
+    this.filter = filter;
+    this.memory = memory;
     this.runner = runner;
   }
 
   @Override
   public @Nullable StartPosition getOffset() {
-    return offset;
+    return offsets.getOffset();
   }
 
   @Override
   public boolean hasCapacity() {
-    return window.size() < WINDOW_EVENT_COUNT;
+    return memory.hasCapacity() && unscheduledTasks.size() < PREFETCH_EVENT_COUNT;
   }
 
   @Override
   public boolean isIdle() {
-    return window.isEmpty();
+    return offsets.getOldestSequence() >= endSequence;
+  }
+
+  /** Leaves a long backlog to the next owner, unless that would repeat a later, started event. */
+  @Override
+  public void startDrain() {
+    if (!isIdle()) {
+      endSequence = lastStartedSequence + 1 + PREFETCH_EVENT_COUNT;
+    }
   }
 
   @Override
@@ -69,68 +86,85 @@ final class EventScheduler implements HandlerScheduler {
     // Resuming from an event's token would skip the rest of a snapshot.
     boolean isSnapshot = BatchSplitter.isSnapshotBatch(batch);
     for (ChangeEvent event : batch.events()) {
-      Task task = new Task(event, isSnapshot ? null : StartPosition.after(event.token()));
-      window.add(task);
-      unscheduledTasks.add(task);
+      unscheduledTasks.add(createTask(EventBudget.detachRows(event), offsets.addEntry()));
+      memory.addBytes(EventBudget.estimateBytes(event));
+      if (!isSnapshot) {
+        offsets.addOffset(StartPosition.after(event.token()));
+      }
     }
-    if (window.isEmpty()) {
-      offset = batch.getResumePosition();
-    } else {
-      window.getLast().offset = batch.getResumePosition();
-    }
+    offsets.addOffset(batch.getResumePosition());
     scheduleTasks();
+  }
+
+  private Task createTask(ChangeEvent event, OffsetTracker.Entry entry) {
+    boolean isSelected = filter.test(event);
+    boolean isBarrier = concernsManyRows(event);
+    if (!isSelected || isBarrier || options.orderingKey() == null) {
+      return new Task(event, entry, isSelected, isBarrier, null);
+    }
+    try {
+      return new Task(event, entry, true, false, options.orderingKey().apply(event));
+    } catch (RuntimeException e) {
+      LOGGER.warn(
+          "orderingKey of group {} failed for event {} of {}, which therefore runs alone",
+          options.group(),
+          event.token(),
+          event.table(),
+          e);
+      return new Task(event, entry, true, true, null);
+    }
   }
 
   private void scheduleTasks() {
-    while (!isBarrierRunning && !unscheduledTasks.isEmpty()) {
-      Task task = unscheduledTasks.element();
-      if (isBarrier(task.event)) {
-        if (!lastScheduledTasks.isEmpty()) {
-          return;
-        }
-        isBarrierRunning = true;
+    while (!unscheduledTasks.isEmpty()) {
+      boolean isBarrier = unscheduledTasks.element().isBarrier();
+      if ((isBarrier || isLastScheduledTaskBarrier) && !graph.isEmpty()) {
+        return;
       }
-      unscheduledTasks.remove();
-      Task predecessor = lastScheduledTasks.put(task.rowId, task);
-      if (predecessor == null) {
-        runTask(task);
-      } else {
-        predecessor.successor = task;
-      }
+      isLastScheduledTaskBarrier = isBarrier;
+      scheduleTask(unscheduledTasks.remove());
     }
   }
 
-  private void runTask(Task task) {
-    runner.runEvent(task.event, () -> finishTask(task));
+  private void scheduleTask(Task task) {
+    ChangeEvent event = task.event();
+    RowId rowId = new RowId(event.table(), event.key());
+    boolean isDelete = event.operation() == Operation.DELETE;
+    CollationGroup group =
+        task.isBarrier() || event.operation() == Operation.UPDATE
+            ? null
+            : CollationGroup.findGroup(event);
+    graph.addTask(
+        onDone -> runTask(task, onDone),
+        task.orderingKey() == null ? List.of(rowId) : List.of(rowId, task.orderingKey()),
+        group != null && isDelete ? group.listContainingGroups() : List.of(),
+        group != null && !isDelete ? group.listConflictingGroups() : List.of());
   }
 
-  private void finishTask(Task task) {
-    task.handled = true;
-    isBarrierRunning = false;
-    while (!window.isEmpty() && window.getFirst().handled) {
-      StartPosition taskOffset = window.removeFirst().offset;
-      offset = taskOffset == null ? offset : taskOffset;
+  private void runTask(Task task, Runnable onDone) {
+    if (!task.isSelected()) {
+      finishTask(task, onDone);
+    } else if (task.entry().sequence < endSequence) {
+      lastStartedSequence = Math.max(lastStartedSequence, task.entry().sequence);
+      runner.runEvent(
+          task.event(),
+          () -> {
+            finishTask(task, onDone);
+            scheduleTasks();
+          });
     }
-    if (task.successor == null) {
-      lastScheduledTasks.remove(task.rowId);
-    } else {
-      runTask(task.successor);
-    }
-    scheduleTasks();
   }
 
-  /**
-   * Under a collation, 'a' and 'A' are one key with different bytes. The bytes change only through
-   * a delete, so running such deletes alone keeps that key's events in order.
-   */
-  private static boolean isBarrier(ChangeEvent event) {
+  private void finishTask(Task task, Runnable onDone) {
+    offsets.finishEntry(task.entry());
+    memory.addBytes(-EventBudget.estimateBytes(task.event()));
+    onDone.run();
+  }
+
+  private static boolean concernsManyRows(ChangeEvent event) {
     return switch (event.operation()) {
       case DDL, TRUNCATE, CASCADE -> true;
-      case CREATE, UPDATE, READ -> false;
-      case DELETE ->
-          event.schema() != null
-              && event.schema().getPrimaryKeyColumns().stream()
-                  .anyMatch(column -> column.type().isCollated());
+      case CREATE, UPDATE, DELETE, READ -> false;
     };
   }
 }

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class GroupConsumer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupConsumer.class);
   private static final long TICK_MS = 25;
+  private static final long WATCHDOG_INTERVAL_MS = 1000;
 
   /** The time after the drain timeout for the last commit, after which the consumer just stops. */
   private static final long LEAVE_TIMEOUT_MS = 10_000;
@@ -69,6 +70,7 @@ public final class GroupConsumer implements AutoCloseable {
     coordinator = new SerialExecutor(timer, client::isIoThread, this::requestStop);
     workers = createExecutor("tidemark-handler", options.parallelism());
     handlerPool = new HandlerPool(workers, starts.size());
+    var watchdog = new HandlerWatchdog(options.group(), LOGGER::warn);
     var context =
         new GroupContext(
             client,
@@ -80,10 +82,14 @@ public final class GroupConsumer implements AutoCloseable {
             coordinator,
             handlerPool,
             new GroupOrigin(starts.size()),
+            new EventBudget(options.maxBufferedBytes(), starts.size()),
+            watchdog,
             this::requestStop);
     starts.forEach((shard, start) -> memberships.add(new ShardMembership(context, shard, start)));
     timer.scheduleWithFixedDelay(
         () -> coordinator.executeInline(this::onTick), 0, TICK_MS, MILLISECONDS);
+    timer.scheduleWithFixedDelay(
+        () -> watchdog.logStuckCalls(System.nanoTime()), 0, WATCHDOG_INTERVAL_MS, MILLISECONDS);
   }
 
   /** Returns the random id under which this member appears as a shard's owner. */

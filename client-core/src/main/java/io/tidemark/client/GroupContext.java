@@ -9,6 +9,7 @@ import java.util.function.Consumer;
  * @param coordinator owns the consumer's state
  * @param workers the threads that call the handler
  * @param origin confined to the coordinator
+ * @param budget confined to the coordinator
  * @param onFailure stops the consumer with an error; thread-safe
  */
 record GroupContext(
@@ -21,4 +22,6 @@ record GroupContext(
     SerialExecutor coordinator,
     HandlerPool workers,
     GroupOrigin origin,
+    EventBudget budget,
+    HandlerWatchdog watchdog,
     Consumer<Throwable> onFailure) {}

@@ -20,6 +20,7 @@ final class HandlerPool {
     final Queue<Runnable> waitingTasks = new ArrayDeque<>();
 
     int admittedCount;
+    int delayedCount;
   }
 
   private final ScheduledThreadPoolExecutor workers;
@@ -48,13 +49,24 @@ final class HandlerPool {
     return workers.isShutdown();
   }
 
+  /** Returns the number of tasks of {@code shard} that wait for a thread or a retry. */
+  synchronized int getWaitingTaskCount(int shard) {
+    return shards.get(shard).waitingTasks.size() + shards.get(shard).delayedCount;
+  }
+
   synchronized void submitTask(int shard, Runnable task) {
     shards.get(shard).waitingTasks.add(task);
     admitTasks(shards.get(shard));
   }
 
-  void scheduleTask(int shard, Runnable task, long delayNs) {
-    workers.schedule(() -> submitTask(shard, task), delayNs, TimeUnit.NANOSECONDS);
+  synchronized void scheduleTask(int shard, Runnable task, long delayNs) {
+    shards.get(shard).delayedCount++;
+    workers.schedule(() -> submitDelayedTask(shard, task), delayNs, TimeUnit.NANOSECONDS);
+  }
+
+  private synchronized void submitDelayedTask(int shard, Runnable task) {
+    shards.get(shard).delayedCount--;
+    submitTask(shard, task);
   }
 
   private synchronized void admitTasks(ShardTasks shard) {

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  * starts no thread. Not thread-safe.
  */
 interface HandlerScheduler {
-  /** No batch is accepted while this many events wait. */
-  int WINDOW_EVENT_COUNT = 1024;
+  /**
+   * No batch is accepted while this many events wait for a thread, a retry, a batch or a barrier.
+   */
+  int PREFETCH_EVENT_COUNT = 1024;
 
   /** Returns the position up to which every event is handled, or null if there is none yet. */
   @Nullable StartPosition getOffset();
@@ -18,6 +20,9 @@ interface HandlerScheduler {
   boolean hasCapacity();
 
   boolean isIdle();
+
+  /** Announces that no further batch will be added. */
+  default void startDrain() {}
 
   void addBatch(EventBatch batch);
 }

@@ -41,6 +41,13 @@ public final class InMemoryClient extends TidemarkClient {
   private final List<InMemoryGroups> groups;
   private final Map<TableName, TableSchema> schemas = new HashMap<>();
   private final Map<TableName, List<List<String>>> indexesByTable = new HashMap<>();
+  private final List<Runnable> pendingNotifications = new ArrayList<>();
+
+  /**
+   * Serializes all listeners, as an I/O thread does. Never acquired under this client's monitor.
+   */
+  private final Object listenerLock = new Object();
+
   private @Nullable ErrorCode readError;
   private boolean closed;
 
@@ -67,15 +74,16 @@ public final class InMemoryClient extends TidemarkClient {
   }
 
   /** Inserts or updates the row of {@code values} in {@code database.table}; returns its event. */
-  public synchronized ChangeEvent putRow(int shard, String table, @Nullable Object... values) {
+  public ChangeEvent putRow(int shard, String table, @Nullable Object... values) {
     Row row = Row.of(getSchema(TableName.parse(table)), values);
-    return getShard(shard).writeRow(row.getSchema(), Objects.requireNonNull(row.getKey()), row);
+    return applyChange(
+        () -> getShard(shard).writeRow(row.getSchema(), Objects.requireNonNull(row.getKey()), row));
   }
 
   /** Deletes an existing row of {@code database.table} and returns its event. */
-  public synchronized ChangeEvent deleteRow(int shard, String table, Key key) {
+  public ChangeEvent deleteRow(int shard, String table, Key key) {
     TableSchema schema = getSchema(TableName.parse(table));
-    return getShard(shard).writeRow(schema, schema.normalizeKey(key), null);
+    return applyChange(() -> getShard(shard).writeRow(schema, schema.normalizeKey(key), null));
   }
 
   /** Makes every read and wait fail with {@code code}, until it is set to null. */
@@ -89,9 +97,14 @@ public final class InMemoryClient extends TidemarkClient {
   }
 
   @Override
-  public synchronized Subscription subscribe(SubscriptionRequest request) {
+  public Subscription subscribe(SubscriptionRequest request) {
+    return applyChange(() -> openSubscription(request));
+  }
+
+  private Subscription openSubscription(SubscriptionRequest request) {
     Map<Integer, StartPosition> starts = request.resolveStartPositions(shards.size());
-    Subscription subscription = new Subscription(starts);
+    Subscription subscription =
+        new Subscription(starts, batch -> {}, listenerLock, pendingNotifications::add);
     if (closed) {
       subscription.fail(createClosedError());
     }
@@ -145,9 +158,26 @@ public final class InMemoryClient extends TidemarkClient {
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
-    shards.forEach(InMemoryShard::failSubscriptions);
+  public void close() {
+    applyChange(
+        () -> {
+          closed = true;
+          shards.forEach(InMemoryShard::failSubscriptions);
+          return this;
+        });
+  }
+
+  /** Runs {@code change} under the monitor, and then the listeners that it notified without it. */
+  private <T> T applyChange(Supplier<T> change) {
+    T result;
+    List<Runnable> notifications;
+    synchronized (this) {
+      result = change.get();
+      notifications = List.copyOf(pendingNotifications);
+      pendingNotifications.clear();
+    }
+    notifications.forEach(Runnable::run);
+    return result;
   }
 
   @Override

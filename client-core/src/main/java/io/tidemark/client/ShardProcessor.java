@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -24,11 +25,24 @@ final class ShardProcessor {
   private static final long MAX_RETRY_DELAY_MS = 10_000;
   private static final long LEASE_POLL_INTERVAL_MS = 100;
 
+  /**
+   * One attempt to handle {@code events}.
+   *
+   * @param deadLetterCause if not null, the attempt calls the dead-letter handler
+   */
+  private record Attempt(
+      List<ChangeEvent> events,
+      int number,
+      @Nullable Exception deadLetterCause,
+      Runnable onHandled) {}
+
   private final GroupContext context;
   private final int shard;
   private final long epoch;
   private final Consumer<TidemarkException> onStreamFailure;
   private final Subscription subscription;
+  private final GroupFilter filter;
+  private final EventBudget.Account memory;
   private final HandlerScheduler scheduler;
   private final AtomicInteger runningHandlerCount = new AtomicInteger();
   private volatile long leaseExpiryNs = System.nanoTime();
@@ -48,10 +62,16 @@ final class ShardProcessor {
     this.shard = shard;
     this.epoch = epoch;
     isStartDurable = start.getLogToken() != null || start.equals(StartPosition.earliest());
+    filter = new GroupFilter(context.options().filter());
+    memory = context.budget().openAccount();
     scheduler =
         context.usesBatches()
-            ? new BatchScheduler(this::submitEvents)
-            : new EventScheduler((event, onHandled) -> submitEvents(List.of(event), onHandled));
+            ? new BatchScheduler(filter::admitEvent, memory, this::submitEvents)
+            : new EventScheduler(
+                context.options(),
+                filter::admitEvent,
+                memory,
+                (event, onHandled) -> submitEvents(List.of(event), onHandled));
     subscription = context.client().subscribe(context.request().restrictToShard(shard, start));
     subscription.setReadableListener(() -> context.coordinator().execute(this::acceptBatches));
   }
@@ -85,6 +105,8 @@ final class ShardProcessor {
       draining = true;
       drainDeadlineNs = System.nanoTime() + NANOSECONDS.convert(context.options().drainTimeout());
       subscription.close();
+      scheduler.startDrain();
+      memory.close();
     }
   }
 
@@ -102,9 +124,15 @@ final class ShardProcessor {
     return cancelled && runningHandlerCount.get() == 0;
   }
 
+  /** Counts waiting retries too, which bounds the calls to a dependency that is down. */
+  private boolean hasCapacity() {
+    return scheduler.hasCapacity()
+        && context.workers().getWaitingTaskCount(shard) < HandlerScheduler.PREFETCH_EVENT_COUNT;
+  }
+
   private void acceptBatches() {
     try {
-      while (!draining && scheduler.hasCapacity() && (isStartDurable || getOffset() == null)) {
+      while (!draining && hasCapacity() && (isStartDurable || getOffset() == null)) {
         EventBatch batch = subscription.pollBatch();
         if (batch == null) {
           return;
@@ -117,7 +145,7 @@ final class ShardProcessor {
   }
 
   private void submitEvents(List<ChangeEvent> events, Runnable onHandled) {
-    context.workers().submitTask(shard, () -> callHandler(events, 0, onHandled));
+    context.workers().submitTask(shard, () -> callHandler(new Attempt(events, 1, null, onHandled)));
   }
 
   /** Submits the events from {@code index} on one at a time, which isolates a failing one. */
@@ -127,7 +155,8 @@ final class ShardProcessor {
         index + 1 == events.size() ? onHandled : () -> submitSingly(events, index + 1, onHandled));
   }
 
-  private void callHandler(List<ChangeEvent> events, int failureCount, Runnable onHandled) {
+  private void callHandler(Attempt attempt) {
+    List<ChangeEvent> events = attempt.events();
     // Incremented before cancelled is read, so that checkDrained cannot miss this call.
     runningHandlerCount.incrementAndGet();
     try {
@@ -135,29 +164,28 @@ final class ShardProcessor {
         return;
       }
       if (System.nanoTime() - leaseExpiryNs >= 0) {
-        long delayNs = MILLISECONDS.toNanos(LEASE_POLL_INTERVAL_MS);
-        scheduleHandler(events, failureCount, onHandled, delayNs);
+        scheduleAttempt(attempt, MILLISECONDS.toNanos(LEASE_POLL_INTERVAL_MS));
         return;
       }
-      handleUnlessObsolete(events);
+      runAttempt(attempt);
       // The handler may have caught the interrupt, and may have cleared the thread's flag.
       if (Thread.interrupted() || context.workers().isStopped()) {
         throw new InterruptedException("the handler was interrupted");
       }
-      context.coordinator().executeInline(() -> finishEvent(onHandled));
+      context.coordinator().executeInline(() -> finishAttempt(attempt));
     } catch (Exception e) {
       if (context.workers().isStopped()) {
         return;
       }
       if (events.size() == 1) {
-        retryEvent(events.get(0), failureCount + 1, onHandled, e);
+        retryEvent(attempt, e);
       } else {
         LOGGER.warn(
             "Handler of group {} failed for {} events; retrying them one at a time",
             context.options().group(),
             events.size(),
             e);
-        submitSingly(events, 0, onHandled);
+        submitSingly(events, 0, attempt.onHandled());
       }
     } catch (Error e) {
       context.onFailure().accept(e);
@@ -166,9 +194,27 @@ final class ShardProcessor {
     }
   }
 
+  private void runAttempt(Attempt attempt) throws Exception {
+    ChangeEvent firstEvent = attempt.events().get(0);
+    context.watchdog().startCall(firstEvent, attempt.number());
+    try {
+      if (attempt.deadLetterCause() == null) {
+        handleUnlessObsolete(attempt.events());
+      } else {
+        requireNonNull(context.options().deadLetterHandler())
+            .handleDeadLetter(firstEvent, attempt.deadLetterCause());
+      }
+    } finally {
+      context.watchdog().finishCall();
+    }
+  }
+
   private void handleUnlessObsolete(List<ChangeEvent> events) throws Exception {
     try {
-      context.handler().handleEvents(events);
+      List<ChangeEvent> selectedEvents = filter.selectEvents(events);
+      if (!selectedEvents.isEmpty()) {
+        context.handler().handleEvents(selectedEvents);
+      }
     } catch (Exception e) {
       ChangeEvent event = events.get(0);
       if (events.size() > 1 || !context.client().isObsoleteEventFailure(event, e)) {
@@ -182,32 +228,43 @@ final class ShardProcessor {
     }
   }
 
-  private void finishEvent(Runnable onHandled) {
-    onHandled.run();
+  private void finishAttempt(Attempt attempt) {
+    filter.releaseEvents(attempt.events());
+    attempt.onHandled().run();
     acceptBatches();
   }
 
-  private void retryEvent(
-      ChangeEvent event, int failureCount, Runnable onHandled, Exception error) {
+  private void retryEvent(Attempt failed, Exception error) {
+    ChangeEvent event = failed.events().get(0);
+    Exception deadLetterCause = failed.deadLetterCause();
     LOGGER.warn(
-        "Handler of group {} failed attempt {} at event {} of {}",
+        "{} of group {} failed attempt {} at event {} of {} with key {}",
+        deadLetterCause == null ? "Handler" : "Dead-letter handler",
         context.options().group(),
-        failureCount,
+        failed.number(),
         event.token(),
         event.table(),
+        event.key(),
         error);
-    if (failureCount >= context.options().maxAttempts()) {
-      context.onFailure().accept(error);
-    } else {
-      long delayNs = Backoff.computeDelayNs(failureCount, MAX_RETRY_DELAY_MS);
-      scheduleHandler(List.of(event), failureCount, onHandled, delayNs);
+    long delayNs = Backoff.computeDelayNs(failed.number(), MAX_RETRY_DELAY_MS);
+    if (failed.number() == context.options().maxAttempts()) {
+      if (context.options().deadLetterHandler() == null) {
+        context.onFailure().accept(error);
+        return;
+      }
+      LOGGER.error(
+          "Group {} passes event {} to its dead-letter handler",
+          context.options().group(),
+          event.token());
+      deadLetterCause = error;
+      delayNs = 0;
     }
+    scheduleAttempt(
+        new Attempt(failed.events(), failed.number() + 1, deadLetterCause, failed.onHandled()),
+        delayNs);
   }
 
-  private void scheduleHandler(
-      List<ChangeEvent> events, int failureCount, Runnable onHandled, long delayNs) {
-    context
-        .workers()
-        .scheduleTask(shard, () -> callHandler(events, failureCount, onHandled), delayNs);
+  private void scheduleAttempt(Attempt attempt, long delayNs) {
+    context.workers().scheduleTask(shard, () -> callHandler(attempt), delayNs);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,8 @@ public final class Subscription implements AutoCloseable {
           QUANTUM_EVENT_COUNT, queued -> Math.max(1, queued.batch().events().size()));
   private final Map<Integer, StartPosition> resumePositions;
   private final Consumer<EventBatch> onPolled;
+  private final Object listenerLock;
+  private final Executor listenerExecutor;
   private final Set<Integer> unstartedShards;
   private final Map<Integer, ShardFailedException> failuresByShard = new TreeMap<>();
   private final List<ShardFailedException> unreportedFailures = new ArrayList<>();
@@ -59,6 +62,20 @@ public final class Subscription implements AutoCloseable {
   }
 
   Subscription(Map<Integer, StartPosition> startPositions, Consumer<EventBatch> onPolled) {
+    this(startPositions, onPolled, new Object(), Runnable::run);
+  }
+
+  /**
+   * The readable listener is notified through {@code listenerExecutor} and holds {@code
+   * listenerLock}.
+   */
+  Subscription(
+      Map<Integer, StartPosition> startPositions,
+      Consumer<EventBatch> onPolled,
+      Object listenerLock,
+      Executor listenerExecutor) {
+    this.listenerLock = listenerLock;
+    this.listenerExecutor = listenerExecutor;
     this.onPolled = onPolled;
     resumePositions = new TreeMap<>(startPositions);
     unstartedShards = new HashSet<>(startPositions.keySet());
@@ -129,7 +146,6 @@ public final class Subscription implements AutoCloseable {
    * thread hand-off, but it must not block. An exception from it fails the subscription.
    */
   public void setReadableListener(Runnable listener) {
-    Object listenerLock = new Object();
     Runnable serializedListener =
         () -> {
           synchronized (listenerLock) {
@@ -234,6 +250,10 @@ public final class Subscription implements AutoCloseable {
   }
 
   private void notifyListener() {
+    listenerExecutor.execute(this::runListener);
+  }
+
+  private void runListener() {
     try {
       readableListener.run();
     } catch (RuntimeException | Error e) {

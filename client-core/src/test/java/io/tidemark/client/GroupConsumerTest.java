@@ -10,6 +10,8 @@ import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,9 +21,12 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class GroupConsumerTest {
@@ -91,6 +96,97 @@ class GroupConsumerTest {
     assertThat(handled).endsWith(events.get(3), events.get(4));
     handled.clear();
     assertNextMemberHandles(putOrder(6));
+  }
+
+  @Test
+  void deadLetterIsPassedOnlyOnceItsHandlerSucceeds() throws Exception {
+    AtomicInteger attemptCount = new AtomicInteger();
+    EventHandler handler =
+        event -> {
+          throw new IOException("attempt " + attemptCount.incrementAndGet());
+        };
+    List<String> causes = new CopyOnWriteArrayList<>();
+    DeadLetterHandler failingStore =
+        (event, error) -> {
+          causes.add(error.getMessage());
+          throw new IOException("injected");
+        };
+    ChangeEvent expected;
+    GroupOptions failing =
+        OPTIONS.withDeadLetterHandler(2, failingStore).withDrainTimeout(Duration.ZERO);
+    try (GroupConsumer consumer = joinGroup(failing, handler)) {
+      expected = putOrder(1);
+      waitUntil("the dead letter is retried", () -> causes.size() >= 2);
+    }
+    assertThat(causes).containsOnly("attempt 2");
+    GroupOptions storing = OPTIONS.withDeadLetterHandler(1, (event, error) -> handled.add(event));
+    try (GroupConsumer consumer = joinGroup(storing, handler)) {
+      waitUntil("the dead letter is stored", () -> handled.contains(expected));
+    }
+    handled.clear();
+    assertNextMemberHandles(putOrder(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filterOmitsEventsAndItsExceptionIsAFailedAttempt(boolean usesBatches) throws Exception {
+    List<ChangeEvent> events = List.of(putOrder(0), putOrder(2), putOrder(1), putOrder(2));
+    List<ChangeEvent> deadLetters = new CopyOnWriteArrayList<>();
+    GroupOptions options =
+        OPTIONS
+            .withFilter(event -> 1 / event.key().getLong(0) == 1)
+            .withDeadLetterHandler(2, (event, error) -> deadLetters.add(event));
+    var request = SubscriptionRequest.builder().from(StartPosition.earliest()).build();
+    try (GroupConsumer consumer =
+        usesBatches
+            ? client.joinGroupWithBatches(options, request, handled::addAll)
+            : client.joinGroup(options, request, handled::add)) {
+      waitUntil("both handlers are called", () -> !handled.isEmpty() && !deadLetters.isEmpty());
+    }
+    assertThat(deadLetters).containsExactly(events.get(0));
+    assertThat(handled).containsExactly(events.get(2));
+    handled.clear();
+    assertNextMemberHandles(putOrder(3));
+  }
+
+  @Test
+  void orderingKeyOrdersEventsAcrossTables() throws Exception {
+    var payments =
+        new TableSchema(TableName.parse("shop.payments"), Orders.SCHEMA.getColumns(), List.of(0));
+    var shop = new InMemoryClient(1, Orders.SCHEMA, payments);
+    ChangeEvent order = shop.putRow(0, "shop.orders", 1, "customer-1");
+    ChangeEvent payment = shop.putRow(0, "shop.payments", 2, "customer-1");
+    ChangeEvent otherPayment = shop.putRow(0, "shop.payments", 3, "customer-2");
+    EventHandler handler =
+        event -> {
+          if (event.equals(order)) {
+            waitUntil("the other customer is handled", () -> handled.contains(otherPayment));
+          }
+          handled.add(event);
+        };
+    GroupOptions options =
+        OPTIONS.withParallelism(2).withOrderingKey(event -> event.after().getString(1));
+    var request = SubscriptionRequest.builder().from(StartPosition.earliest()).build();
+    try (GroupConsumer consumer = shop.joinGroup(options, request, handler)) {
+      waitUntil("all events are handled", () -> handled.size() == 3);
+    }
+    assertThat(handled).containsExactly(otherPayment, order, payment);
+  }
+
+  @Test
+  void stuckCallIsLoggedOncePerInterval() {
+    List<String> warnings = new CopyOnWriteArrayList<>();
+    var watchdog = new HandlerWatchdog("dispatch", (message, stackTrace) -> warnings.add(message));
+    long startNs = System.nanoTime();
+    watchdog.startCall(putOrder(7), 3);
+    watchdog.logStuckCalls(startNs + HandlerWatchdog.STUCK_THRESHOLD_NS - 1);
+    assertThat(warnings).isEmpty();
+    long stuckNs = System.nanoTime() + HandlerWatchdog.STUCK_THRESHOLD_NS;
+    watchdog.logStuckCalls(stuckNs);
+    watchdog.logStuckCalls(stuckNs + 1);
+    watchdog.finishCall();
+    watchdog.logStuckCalls(stuckNs + HandlerWatchdog.STUCK_THRESHOLD_NS);
+    assertThat(warnings).singleElement().asString().contains("table=shop.orders key=(7) attempt=3");
   }
 
   @Test

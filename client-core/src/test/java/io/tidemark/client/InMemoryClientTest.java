@@ -18,6 +18,9 @@ import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.ReadRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class InMemoryClientTest {
@@ -45,6 +48,30 @@ class InMemoryClientTest {
     var request = SubscriptionRequest.builder().from(insert.token()).build();
     assertThatThrownBy(() -> client.subscribe(request))
         .hasMessageContaining("shard 0 has no start position");
+  }
+
+  @Test
+  void listenerReadsWhileAnotherThreadWrites() throws Exception {
+    Subscription subscription = client.subscribe(SubscriptionRequest.builder().build());
+    Thread writer = new Thread(() -> client.putRow(1, "shop.orders", 7, "PAID"));
+    writer.setDaemon(true);
+    List<String> statuses = new CopyOnWriteArrayList<>();
+    Runnable listener =
+        () -> {
+          if (statuses.isEmpty()) {
+            writer.start();
+            Conditions.waitUntil(
+                "the writer waits for this listener",
+                () ->
+                    writer.getState() == Thread.State.BLOCKED
+                        && client.readRow(insert).getString("status").equals("PAID"));
+          }
+          statuses.add(client.readAsync(insert).join().getFirstRow().getString("status"));
+        };
+    CompletableFuture.runAsync(() -> subscription.setReadableListener(listener))
+        .get(60, TimeUnit.SECONDS);
+    writer.join();
+    assertThat(statuses).containsExactly("PAID", "PAID");
   }
 
   @Test
