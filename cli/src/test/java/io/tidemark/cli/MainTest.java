@@ -77,12 +77,37 @@ class MainTest {
       a b c/d e        | hosts:2: expected 3 host(s) on each line
       a b c:3306       | hosts:1: expected a host name or an IP address without a port
       a b 127.0.0.256  | hosts:1: expected a host name
+      A,B,C/a.x,b.x,c.x | hosts: [A, B, C] looks like a header
+      one two three/db1 db2 db3 | looks like a header
+      Primary Replica1 Replica2/db1 db2 db3 | looks like a header
       host/a/b/c       | expected three hosts per shard and no header, found 4
       """)
   void rejectsInvalidHostList(String lines, String expectedMessage) throws IOException {
     assertThat(initializeCluster(lines.replace('/', '\n'))).isEqualTo(1);
     assertThat(stderr.toString()).contains(expectedMessage);
     assertThat(directory.resolve("out")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "primary replica1 replica2",
+        "node0 node1 node2\nnode3 node4 node5",
+        "node7 node8 node9\nnode10 node11 node12"
+      })
+  void acceptsHostsThatResembleColumnTitles(String hosts) throws IOException {
+    assertThat(initializeCluster(hosts)).isZero();
+  }
+
+  @Test
+  void namesFileWithUndecodableByte() throws IOException {
+    Path file = Files.write(directory.resolve("hosts"), new byte[] {'#', (byte) 0xe9, '\n'});
+
+    assertThat(
+            runCommand(
+                "cluster init --hosts " + file + " --output-dir " + directory.resolve("out")))
+        .isEqualTo(1);
+    assertThat(stderr.toString()).contains(file + ": contains an undecodable byte");
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parses {@code client.json} with Jackson's streaming API, because initializing its data binding
- * would double the time to a new process's first event. It ignores unknown fields. Not thread-safe.
+ * would double the time to a new process's first event. It ignores unknown fields, which a later
+ * release can add, unless they resemble a known one. Not thread-safe.
  */
 @SuppressWarnings("NullAway") // The records' constructors report the missing fields.
 final class ClientConfigParser {
@@ -42,9 +44,12 @@ final class ClientConfigParser {
       } catch (JsonProcessingException e) {
         // Jackson's messages quote the input, which contains secrets.
         problem =
-            "invalid JSON; check for a missing quote, an extra comma, a comment or a repeated field";
+            "invalid JSON; check for a missing quote, an extra comma, a comment or a repeated field,"
+                + " and save the file as UTF-8";
       }
       throw new IOException(file + ":" + parser.currentLocation().getLineNr() + ": " + problem);
+    } catch (CharConversionException e) {
+      throw new IOException(file + ": contains an undecodable byte; save the file as UTF-8", e);
     }
   }
 
@@ -74,7 +79,9 @@ final class ClientConfigParser {
         case "ca_certificate" -> caCertificate = readText();
         case "shards" -> shards = readObjects(this::readShard);
         case "gateways" -> gateways = readObjects(this::readGateway);
-        default -> parser.skipChildren();
+        default ->
+            skipUnknownField(
+                "api_key", "admin_key", "mysql", "ca_certificate", "shards", "gateways");
       }
     }
     return new ClientConfig(apiKey, adminKey, mysql, caCertificate, shards, gateways);
@@ -87,7 +94,7 @@ final class ClientConfigParser {
       switch (parser.currentName()) {
         case "user" -> user = readText();
         case "password" -> password = readText();
-        default -> parser.skipChildren();
+        default -> skipUnknownField("user", "password");
       }
     }
     return new ClientConfig.MysqlAccount(user, password);
@@ -100,7 +107,7 @@ final class ClientConfigParser {
       switch (parser.currentName()) {
         case "shard" -> shard = readInt();
         case "nodes" -> nodes = readObjects(this::readNode);
-        default -> parser.skipChildren();
+        default -> skipUnknownField("shard", "nodes");
       }
     }
     return new ClientConfig.Shard(shard, nodes);
@@ -117,7 +124,7 @@ final class ClientConfigParser {
         case "address" -> address = readText();
         case "http_url" -> httpUrl = readText();
         case "mysql_address" -> mysqlAddress = readText();
-        default -> parser.skipChildren();
+        default -> skipUnknownField("id", "address", "http_url", "mysql_address");
       }
     }
     return new ClientConfig.Node(id, address, httpUrl, mysqlAddress);
@@ -130,10 +137,21 @@ final class ClientConfigParser {
       switch (parser.currentName()) {
         case "address" -> address = readText();
         case "tls" -> usesTls = readBoolean();
-        default -> parser.skipChildren();
+        default -> skipUnknownField("address", "tls");
       }
     }
     return new ClientConfig.Gateway(address, usesTls);
+  }
+
+  private void skipUnknownField(String... knownNames) throws IOException {
+    String name = parser.currentName();
+    for (String knownName : knownNames) {
+      if (FieldNames.isMisspelling(name, knownName)) {
+        throw new IllegalArgumentException(
+            "unknown field '" + name + "'; did you mean '" + knownName + "'?");
+      }
+    }
+    parser.skipChildren();
   }
 
   /** Moves to the object's next value that is not null, or returns false at its end. */

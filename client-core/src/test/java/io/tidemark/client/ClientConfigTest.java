@@ -42,6 +42,20 @@ class ClientConfigTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "gateway, gateways",
+    "Gateways, gateways",
+    "gatewyas, gateways",
+    "getaways, gateways",
+    "caCertificate, ca_certificate"
+  })
+  void rejectsMisspelledField(String name, String expectedName) {
+    assertThatThrownBy(() -> loadConfig("{\"" + name + "\": [], " + VALID_JSON.substring(1)))
+        .hasMessageStartingWith(directory.toString())
+        .hasMessageEndingWith(":1: unknown field '%s'; did you mean '%s'?", name, expectedName);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0.0, 1, true", "\"0\", \"True\", true", "0e0, 0, false"})
   void acceptsOtherSpellingsOfNumbersAndBooleans(String shard, String tls, boolean expectedTls)
       throws IOException {
@@ -60,12 +74,14 @@ class ClientConfigTest {
     "}]}]}, '}]}, null]}', field 'shards[]' is missing",
     "}]}]}, '}, 7]}]}', field 'shards.nodes' has a value of the wrong type",
     "\"app\", {}, field 'mysql.user' has a value of the wrong type",
-    "api_key, apikey, field 'api_key' is missing",
+    "api_key, apikey, did you mean 'api_key'?",
+    "api_key, other, field 'api_key' is missing",
     "\"secretkey\", secretkey, client.json:1: invalid JSON",
     "\"shard\": 0, \"shard\": 1, expected 0",
     "\"mysql\":, '\"api_key\": \"secret2\", \"mysql\":', a repeated field",
     "\"shard\": 0, \"shard\": \"secret\", field 'shards.shard' has a value of the wrong type",
-    "nodes, node, field 'nodes' is missing",
+    "nodes, node, did you mean 'nodes'?",
+    "nodes, other, field 'nodes' is missing",
     ":7100, :7100/?user=root, is not host:port",
     "http://, ftp://, is not an HTTP(S) URL"
   })

@@ -1,5 +1,6 @@
 package io.tidemark.cli.adoption;
 
+import com.mysql.cj.exceptions.MysqlErrorNumbers;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.mysql.adoption.Adoption;
@@ -14,8 +15,8 @@ import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.PrivateFiles;
+import io.tidemark.server.config.TextFiles;
 import io.tidemark.server.supervisor.MysqlConfigs;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,9 +25,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import org.yaml.snakeyaml.reader.UnicodeReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -148,16 +147,32 @@ public final class AdoptCommand extends BaseCommand {
         : MysqlLocator.SYSTEM.locateDefault();
   }
 
-  private MysqlEndpoint readSourceEndpoint() throws IOException {
-    String password;
-    try (BufferedReader reader =
-        new BufferedReader(new UnicodeReader(Files.newInputStream(passwordFile)))) {
-      password = Objects.requireNonNullElse(reader.readLine(), "");
-    }
+  private MysqlEndpoint readSourceEndpoint() throws IOException, SQLException {
+    String password = TextFiles.readText(passwordFile).lines().findFirst().orElse("");
     checkUsage(sourcePort >= 1 && sourcePort <= 65_535, "--source-port must be from 1 to 65535");
     checkUsage(
         password.getBytes(StandardCharsets.UTF_8).length <= MAX_PASSWORD_BYTES,
         "MySQL cannot replicate with a password of more than " + MAX_PASSWORD_BYTES + " bytes");
-    return new MysqlEndpoint(MysqlAccounts.LOOPBACK_HOST, sourcePort, user, password, true);
+    var source = new MysqlEndpoint(MysqlAccounts.LOOPBACK_HOST, sourcePort, user, password, true);
+    checkPassword(source, password);
+    return source;
+  }
+
+  /** Asks MySQL, because an empty password and one with surrounding whitespace can be valid. */
+  private void checkPassword(MysqlEndpoint source, String password) throws SQLException {
+    try {
+      source.openConnection().close();
+    } catch (SQLException e) {
+      if (e.getErrorCode() != MysqlErrorNumbers.ER_ACCESS_DENIED_ERROR) {
+        throw e;
+      }
+      String problem = "check --user and the password on the first line";
+      if (password.isEmpty()) {
+        problem = "the first line is empty";
+      } else if (!password.equals(password.strip())) {
+        problem = "the first line starts or ends with whitespace";
+      }
+      throw new CommandException(passwordFile + ": " + problem + ": " + e.getMessage(), e);
+    }
   }
 }

@@ -3,18 +3,30 @@ package io.tidemark.cli.cluster;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.ShardSpec;
-import java.io.BufferedReader;
+import io.tidemark.server.config.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import org.yaml.snakeyaml.reader.UnicodeReader;
+import java.util.stream.Stream;
 
 /** Reads the host list of {@code cluster init}. Thread-safe. */
 final class HostList {
   private static final Pattern HOST = Pattern.compile("[^\\s\\h,;\"]+");
+
+  /**
+   * Forms of a column title: a name without a domain, a name without a digit, and a known title.
+   */
+  private static final List<Predicate<String>> TITLE_FORMS =
+      Stream.of(
+              "(?!localhost$)[^.:]+",
+              "(?!localhost$)[a-z-]+",
+              "(primary|replica|leader|follower|master|slave|source|secondary|standby"
+                  + "|host|name|node|server|machine|address|ip|zone|az|rack|-)++[0-9]*[a-z]?")
+          .map(form -> Pattern.compile(form, Pattern.CASE_INSENSITIVE).asMatchPredicate())
+          .toList();
 
   private HostList() {}
 
@@ -23,11 +35,7 @@ final class HostList {
    * one host, or all hold three. Blank lines and text after {@code #} are ignored.
    */
   static List<String> read(Path file) throws IOException {
-    List<String> lines;
-    try (BufferedReader reader =
-        new BufferedReader(new UnicodeReader(Files.newInputStream(file)))) {
-      lines = reader.lines().toList();
-    }
+    List<String> lines = TextFiles.readText(file).lines().toList();
     List<String> hosts = new ArrayList<>();
     int hostsPerLine = 0;
     for (int index = 0; index < lines.size(); index++) {
@@ -52,7 +60,26 @@ final class HostList {
               + hosts.size()
               + " hosts");
     }
+    checkNoHeader(file, hosts);
     return hosts;
+  }
+
+  /** Column titles are valid host names, so a header is detected by a form that no host shares. */
+  private static void checkNoHeader(Path file, List<String> hosts) {
+    List<String> firstNames = hosts.subList(0, ShardSpec.NODES_PER_SHARD);
+    List<String> otherNames = hosts.subList(ShardSpec.NODES_PER_SHARD, hosts.size());
+    for (Predicate<String> form : TITLE_FORMS) {
+      if (!otherNames.isEmpty()
+          && firstNames.stream().allMatch(form)
+          && otherNames.stream().noneMatch(form)) {
+        throw new CommandException(
+            file
+                + ": "
+                + firstNames
+                + " looks like a header; start that line with #,"
+                + " or, if these are hosts, write their fully qualified names or IP addresses");
+      }
+    }
   }
 
   private static List<String> parseLine(String line) {

@@ -102,6 +102,19 @@ class AdoptionIT {
   }
 
   @Test
+  @Order(0)
+  void namesEmptyPasswordFile() throws Exception {
+    Path file = directory.resolve("password");
+    byte[] content = Files.readAllBytes(file);
+    Files.writeString(file, "");
+    try {
+      assertThat(runAdopt("--check").stderr()).contains(file + ": the first line is empty");
+    } finally {
+      Files.write(file, content);
+    }
+  }
+
+  @Test
   @Order(1)
   void preflightNamesEachObstacleAndChangesNothing() throws Exception {
     String executed = source.queryValue("@@gtid_executed");

@@ -2,7 +2,6 @@ package io.tidemark.server.config;
 
 import io.tidemark.client.ClientConfig;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -56,7 +55,7 @@ public record ClusterConfig(
   public ClientConfig createClientConfig() throws IOException {
     return createClientConfig(
         Credentials.load(credentialsDirectory),
-        Files.readString(credentialsDirectory.resolve(Credentials.AUTHORITY_FILE_NAME)));
+        TextFiles.readText(credentialsDirectory.resolve(Credentials.AUTHORITY_FILE_NAME)));
   }
 
   /** Returns the content of {@code client.json} for the given secrets and authorities. */

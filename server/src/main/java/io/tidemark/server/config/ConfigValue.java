@@ -3,7 +3,7 @@ package io.tidemark.server.config;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
-import java.nio.file.Files;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +25,6 @@ import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
-import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
  * A possibly absent value of a YAML file, which knows its key and line. Immutable.
@@ -51,12 +50,14 @@ public final class ConfigValue {
 
   /** Returns the root value of {@code file}. */
   public static ConfigValue load(Path file) {
-    try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
-      return compose(file.toString(), reader);
+    try {
+      return compose(file.toString(), new StringReader(TextFiles.readText(file)));
     } catch (NoSuchFileException e) {
       throw new ConfigException(file + ": no such file", e);
-    } catch (IOException e) {
+    } catch (FileSystemException e) {
       throw new ConfigException(file + ": cannot be read: " + e, e);
+    } catch (IOException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.security;
 import io.netty.util.NetUtil;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.PrivateFiles;
+import io.tidemark.server.config.TextFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -83,7 +84,7 @@ public final class CertificateAuthority {
     Path authorityFile = CertificateFiles.getAuthorityFile(credentialsDirectory);
     List<X509Certificate> authorities = new ArrayList<>(List.of(certificate));
     if (Files.exists(authorityFile)) {
-      Pem.parseCertificates(Files.readString(authorityFile)).stream()
+      Pem.parseCertificates(TextFiles.readText(authorityFile)).stream()
           .filter(other -> !other.getPublicKey().equals(certificate.getPublicKey()))
           .forEach(authorities::add);
     }
@@ -112,7 +113,7 @@ public final class CertificateAuthority {
 
   /** Loads the issuing authority of {@code credentialsDirectory}. */
   public static CertificateAuthority load(Path credentialsDirectory) throws IOException {
-    String text = Files.readString(credentialsDirectory.resolve(KEY_FILE_NAME));
+    String text = TextFiles.readText(credentialsDirectory.resolve(KEY_FILE_NAME));
     return new CertificateAuthority(
         credentialsDirectory, Pem.parseCertificates(text).get(0), Pem.parsePrivateKey(text));
   }
@@ -144,7 +145,7 @@ public final class CertificateAuthority {
     PeerIdentity identity = new PeerIdentity(GATEWAY_NAME, NodeSpec.FIRST_GENERATION);
     PrivateFiles.write(
         output.authorityFile(),
-        Files.readString(CertificateFiles.getAuthorityFile(credentialsDirectory)));
+        TextFiles.readText(CertificateFiles.getAuthorityFile(credentialsDirectory)));
     PrivateFiles.write(
         output.identityFile(), createIdentityPem(identity, host, DEFAULT_NODE_VALIDITY));
   }

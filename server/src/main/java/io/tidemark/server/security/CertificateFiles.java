@@ -2,8 +2,8 @@ package io.tidemark.server.security;
 
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 
@@ -27,7 +27,7 @@ public record CertificateFiles(Path authorityFile, Path identityFile) {
 
   /** Reads the node's certificate. */
   public X509Certificate readCertificate() throws IOException {
-    return Pem.parseCertificates(Files.readString(identityFile)).get(0);
+    return Pem.parseCertificates(TextFiles.readText(identityFile)).get(0);
   }
 
   public static Path getAuthorityFile(Path credentialsDirectory) {

@@ -6,8 +6,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
@@ -114,8 +114,8 @@ public final class NodeTls {
    * @throws IOException if the new content is invalid; the previous certificate stays in use
    */
   public synchronized boolean reloadIfChanged() throws IOException {
-    if (Files.readString(files.identityFile()).equals(contexts.identityPem)
-        && Files.readString(files.authorityFile()).equals(contexts.authorityPem)) {
+    if (TextFiles.readText(files.identityFile()).equals(contexts.identityPem)
+        && TextFiles.readText(files.authorityFile()).equals(contexts.authorityPem)) {
       return false;
     }
     contexts = loadContexts(files);
@@ -135,8 +135,8 @@ public final class NodeTls {
   }
 
   private static Contexts loadContexts(CertificateFiles files) throws IOException {
-    String identityPem = Files.readString(files.identityFile());
-    String authorityPem = Files.readString(files.authorityFile());
+    String identityPem = TextFiles.readText(files.identityFile());
+    String authorityPem = TextFiles.readText(files.authorityFile());
     try {
       return buildContexts(identityPem, authorityPem);
     } catch (GeneralSecurityException | IOException | RuntimeException e) {
