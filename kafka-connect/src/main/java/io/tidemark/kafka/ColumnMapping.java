@@ -6,22 +6,26 @@ import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Row;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
 
 /** How a MySQL column is represented, following Debezium's types. Immutable and thread-safe. */
 record ColumnMapping(Supplier<SchemaBuilder> schemaFactory, ValueConverter converter) {
-  /** Converts the value at {@code index}, which is not NULL, to an instance of {@code schema}. */
+  /**
+   * Converts the value at {@code index}, which is not NULL, to an instance of {@code schema}. If
+   * there is none, throws a {@link DataException} whose message continues "the value ...".
+   */
   @FunctionalInterface
   interface ValueConverter {
     @Nullable Object convertValue(Row row, int index, Schema schema);
@@ -44,18 +48,6 @@ record ColumnMapping(Supplier<SchemaBuilder> schemaFactory, ValueConverter conve
       new ColumnMapping(SchemaBuilder::string, (row, index, schema) -> row.getString(index));
   private static final ColumnMapping BYTES =
       new ColumnMapping(SchemaBuilder::bytes, (row, index, schema) -> row.getBytes(index));
-  private static final ColumnMapping DATE =
-      new ColumnMapping(
-          SchemaBuilder::int32,
-          (row, index, schema) -> (int) requireNonNull(row.getLocalDate(index)).toEpochDay());
-  private static final ColumnMapping TIME =
-      new ColumnMapping(
-          SchemaBuilder::int64,
-          (row, index, schema) ->
-              TimeUnit.MICROSECONDS.convert(requireNonNull(row.getDuration(index))));
-  private static final ColumnMapping TIMESTAMP =
-      new ColumnMapping(
-          SchemaBuilder::string, (row, index, schema) -> String.valueOf(row.getInstant(index)));
   private static final ColumnMapping GEOMETRY =
       new ColumnMapping(
           () ->
@@ -67,32 +59,44 @@ record ColumnMapping(Supplier<SchemaBuilder> schemaFactory, ValueConverter conve
       new ColumnMapping(
           () -> SchemaBuilder.array(Schema.FLOAT32_SCHEMA), ColumnMapping::convertVector);
 
-  static ColumnMapping of(Column column, boolean isTemporalAsString) {
-    if (isTemporalAsString && column.type().isTemporal()) {
-      return STRING;
-    }
+  static ColumnMapping of(Column column, TidemarkSourceConfig config) {
     return switch (column.type()) {
       case TINYINT -> INT16;
       case SMALLINT -> column.unsigned() ? INT32 : INT16;
       case MEDIUMINT -> INT32;
       case INT -> column.unsigned() ? INT64 : INT32;
-      case BIGINT -> column.unsigned() ? mapDecimal(20, 0) : INT64;
+      case BIGINT ->
+          column.unsigned()
+              ? mapUnsignedBigint(config.getString(TidemarkSourceConfig.BIGINT_UNSIGNED_MODE))
+              : INT64;
       case YEAR -> INT32.withName("io.debezium.time.Year");
       case BIT -> column.precision() == 1 ? BOOLEAN : mapBits(column.precision());
       case FLOAT -> FLOAT;
       case DOUBLE -> DOUBLE;
-      case DECIMAL -> mapDecimal(column.precision(), column.scale());
+      case DECIMAL ->
+          switch (config.getString(TidemarkSourceConfig.DECIMAL_MODE)) {
+            case "double" ->
+                new ColumnMapping(
+                    SchemaBuilder::float64,
+                    (row, index, schema) -> requireNonNull(row.getBigDecimal(index)).doubleValue());
+            case "string" ->
+                new ColumnMapping(
+                    SchemaBuilder::string,
+                    (row, index, schema) ->
+                        requireNonNull(row.getBigDecimal(index)).toPlainString());
+            default -> mapDecimal(column.precision(), column.scale());
+          };
       case CHAR, VARCHAR, TEXT, ENUM, SET -> STRING;
       case JSON -> STRING.withName("io.debezium.data.Json");
-      case DATE -> DATE.withName("io.debezium.time.Date");
-      case TIME -> TIME.withName("io.debezium.time.MicroTime");
-      case DATETIME ->
-          column.scale() <= 3
-              ? mapDateTime(TimeUnit.MILLISECONDS).withName("io.debezium.time.Timestamp")
-              : mapDateTime(TimeUnit.MICROSECONDS).withName("io.debezium.time.MicroTimestamp");
-      case TIMESTAMP -> TIMESTAMP.withName("io.debezium.time.ZonedTimestamp");
-      case BINARY, VARBINARY -> BYTES;
-      case BLOB -> column.isVector() ? VECTOR.withName("io.debezium.data.FloatVector") : BYTES;
+      case DATE, TIME, DATETIME, TIMESTAMP ->
+          config.getBoolean(TidemarkSourceConfig.TEMPORAL_AS_STRING)
+              ? STRING
+              : TemporalMappings.mapColumn(
+                  column, config.getString(TidemarkSourceConfig.TIME_PRECISION_MODE));
+      case BINARY, VARBINARY, BLOB ->
+          column.isVector()
+              ? VECTOR.withName("io.debezium.data.FloatVector")
+              : mapBinary(config.getString(TidemarkSourceConfig.BINARY_MODE));
       case GEOMETRY -> GEOMETRY.withName("io.debezium.data.geometry.Geometry");
     };
   }
@@ -102,7 +106,7 @@ record ColumnMapping(Supplier<SchemaBuilder> schemaFactory, ValueConverter conve
     return (isOptional ? builder.optional() : builder).build();
   }
 
-  private ColumnMapping withName(String name) {
+  ColumnMapping withName(String name) {
     return new ColumnMapping(() -> schemaFactory.get().name(name).version(1), converter);
   }
 
@@ -125,11 +129,34 @@ record ColumnMapping(Supplier<SchemaBuilder> schemaFactory, ValueConverter conve
         .withName("io.debezium.data.Bits");
   }
 
-  private static ColumnMapping mapDateTime(TimeUnit unit) {
+  private static ColumnMapping mapUnsignedBigint(String mode) {
+    return mode.equals("long")
+        ? new ColumnMapping(SchemaBuilder::int64, ColumnMapping::convertUnsignedBigint)
+        : mapDecimal(20, 0);
+  }
+
+  private static long convertUnsignedBigint(Row row, int index, Schema schema) {
+    long value = requireNonNull(row.getBigDecimal(index)).longValue();
+    if (value < 0) {
+      throw new DataException(
+          "exceeds INT64; set %s=precise".formatted(TidemarkSourceConfig.BIGINT_UNSIGNED_MODE));
+    }
+    return value;
+  }
+
+  private static ColumnMapping mapBinary(String mode) {
+    return switch (mode) {
+      case "base64" -> mapEncodedBinary(Base64.getEncoder()::encodeToString);
+      case "base64-url-safe" -> mapEncodedBinary(Base64.getUrlEncoder()::encodeToString);
+      case "hex" -> mapEncodedBinary(HexFormat.of()::formatHex);
+      default -> BYTES;
+    };
+  }
+
+  private static ColumnMapping mapEncodedBinary(Function<byte[], String> encoder) {
     return new ColumnMapping(
-        SchemaBuilder::int64,
-        (row, index, schema) ->
-            unit.convert(Duration.between(Instant.EPOCH, requireNonNull(row.getInstant(index)))));
+        SchemaBuilder::string,
+        (row, index, schema) -> encoder.apply(requireNonNull(row.getBytes(index))));
   }
 
   /** MySQL stores a geometry as a little-endian SRID followed by its well-known binary form. */

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.header.ConnectHeaders;
 import org.apache.kafka.connect.header.Headers;
@@ -20,9 +19,8 @@ final class EventConverter {
   static final String TOKEN_HEADER = "tidemark.token";
 
   private static final int MAX_CACHED_FORMATS = 4096;
-  private static final Pattern INVALID_TOPIC_CHARACTER = Pattern.compile("[^\\w-]");
 
-  private record FormatKey(TableSchema schema, boolean isCascade) {}
+  private record FormatKey(TableSchema schema, RecordKind kind) {}
 
   private final TidemarkSourceConfig config;
   private final InstantSource clock;
@@ -42,8 +40,7 @@ final class EventConverter {
       if (config.getBoolean(TidemarkSourceConfig.INCLUDE_SCHEMA_CHANGES)) {
         output.add(convertSchemaChange(event));
       }
-    } else if (event.operation() != Operation.TRUNCATE
-        || config.getBoolean(TidemarkSourceConfig.INCLUDE_TRUNCATES)) {
+    } else if (event.operation() != Operation.TRUNCATE || config.includesTruncates()) {
       TopicMessage message = convertDataChange(event);
       output.add(message);
       if (event.operation() == Operation.DELETE
@@ -57,7 +54,7 @@ final class EventConverter {
 
   TopicMessage createHeartbeat(Token token) {
     return new TopicMessage(
-        "__debezium-heartbeat." + topicPrefix,
+        TopicNames.HEARTBEAT_PREFIX + topicPrefix,
         new Struct(CommonSchemas.HEARTBEAT_KEY).put("serverName", topicPrefix),
         new Struct(CommonSchemas.HEARTBEAT_VALUE).put("ts_ms", clock.millis()),
         createHeaders(token));
@@ -98,10 +95,18 @@ final class EventConverter {
   }
 
   private TableFormat getFormat(ChangeEvent event) {
-    boolean isCascade = event.operation() == Operation.CASCADE;
+    RecordKind kind =
+        switch (event.operation()) {
+          case CASCADE -> RecordKind.CASCADE;
+          case TRUNCATE ->
+              config.hasOutboxRouter() ? RecordKind.UNROUTED_TRUNCATE : RecordKind.CHANGE;
+          default -> RecordKind.CHANGE;
+        };
     // A truncate has no columns, and reusing the table's envelope keeps the topic's schema stable.
     TableFormat lastFormat = lastRowFormats.get(event.table());
-    if (event.operation() == Operation.TRUNCATE && lastFormat != null) {
+    if (event.operation() == Operation.TRUNCATE
+        && kind == RecordKind.CHANGE
+        && lastFormat != null) {
       return lastFormat;
     }
     if (formats.size() >= MAX_CACHED_FORMATS) {
@@ -112,19 +117,12 @@ final class EventConverter {
         Objects.requireNonNullElseGet(
             event.schema(), () -> new TableSchema(event.table(), List.of(), List.of()));
     TableFormat format =
-        formats.computeIfAbsent(new FormatKey(schema, isCascade), this::createFormat);
-    if (!isCascade) {
+        formats.computeIfAbsent(
+            new FormatKey(schema, kind), key -> new TableFormat(kind, schema, config));
+    if (kind == RecordKind.CHANGE) {
       lastRowFormats.put(event.table(), format);
     }
     return format;
-  }
-
-  private TableFormat createFormat(FormatKey key) {
-    TableName table = key.schema().getTable();
-    // Sinks select topics by prefix, and those built for Debezium do not know cascades.
-    String prefix = key.isCascade() ? "__tidemark-cascade." + topicPrefix : topicPrefix;
-    String topic = prefix + "." + escapeName(table.database()) + "." + escapeName(table.table());
-    return new TableFormat(topic, key.schema(), config);
   }
 
   private Struct createSource(ChangeEvent event) {
@@ -144,11 +142,5 @@ final class EventConverter {
 
   private static Headers createHeaders(Token token) {
     return new ConnectHeaders().addString(TOKEN_HEADER, token.toString());
-  }
-
-  private static String escapeName(String name) {
-    return INVALID_TOPIC_CHARACTER
-        .matcher(name)
-        .replaceAll(match -> "_u%04x".formatted(match.group().codePointAt(0)));
   }
 }

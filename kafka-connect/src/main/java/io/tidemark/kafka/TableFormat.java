@@ -27,29 +27,49 @@ final class TableFormat {
   private final Schema rowSchema;
   private final Schema envelopeSchema;
 
-  TableFormat(String topic, TableSchema table, TidemarkSourceConfig config) {
-    this.topic = topic;
+  TableFormat(RecordKind kind, TableSchema table, TidemarkSourceConfig config) {
+    String prefix = config.getString(TidemarkSourceConfig.TOPIC_PREFIX);
+    String namespace =
+        config
+            .getNameAdjustment(TidemarkSourceConfig.SCHEMA_NAME_MODE)
+            .adjustQualifiedName(kind.formatNamespace(prefix, table.getTable()));
+    this.topic = kind.formatTopic(prefix, table.getTable());
     this.table = table;
     this.hasShardInKey =
         Boolean.TRUE.equals(config.getBoolean(TidemarkSourceConfig.KEY_INCLUDE_SHARD));
-    boolean isTemporalAsString = config.getBoolean(TidemarkSourceConfig.TEMPORAL_AS_STRING);
-    SchemaBuilder row = SchemaBuilder.struct().name(topic + ".Value").optional();
+    boolean hasOptionalTemporals =
+        !config.getBoolean(TidemarkSourceConfig.TEMPORAL_AS_STRING)
+            && config.getString(TidemarkSourceConfig.TIME_PRECISION_MODE) == null;
+    NameAdjustment fieldAdjustment = config.getNameAdjustment(TidemarkSourceConfig.FIELD_NAME_MODE);
+    SchemaBuilder row = SchemaBuilder.struct().name(namespace + ".Value").optional();
     for (Column column : table.getColumns()) {
-      ColumnMapping mapping = ColumnMapping.of(column, isTemporalAsString);
+      ColumnMapping mapping = ColumnMapping.of(column, config);
       mappings.add(mapping);
       // A zero date has no representation and becomes null.
-      boolean isOptional = column.nullable() || (column.type().isTemporal() && !isTemporalAsString);
-      row.field(column.name(), mapping.buildSchema(isOptional));
+      boolean isOptional =
+          column.nullable() || (column.type().isTemporal() && hasOptionalTemporals);
+      String fieldName = fieldAdjustment.adjustName(column.name());
+      if (row.field(fieldName) != null) {
+        throw new DataException(
+            "Columns %s and %s of %s have the same field name %s; set %s=avro_unicode"
+                .formatted(
+                    table.getColumn(row.field(fieldName).index()).name(),
+                    column.name(),
+                    table.getTable(),
+                    fieldName,
+                    TidemarkSourceConfig.FIELD_NAME_MODE));
+      }
+      row.field(fieldName, mapping.buildSchema(isOptional));
     }
-    SchemaBuilder key = SchemaBuilder.struct().name(topic + ".Key");
+    SchemaBuilder key = SchemaBuilder.struct().name(namespace + ".Key");
     for (int index : table.getPrimaryKeyIndexes()) {
-      key.field(table.getColumn(index).name(), mappings.get(index).buildSchema(false));
+      key.field(row.fields().get(index).name(), mappings.get(index).buildSchema(false));
     }
     this.keySchema = (hasShardInKey ? key.field(SHARD_FIELD, Schema.INT32_SCHEMA) : key).build();
     this.rowSchema = row.build();
     this.envelopeSchema =
         SchemaBuilder.struct()
-            .name(topic + ".Envelope")
+            .name(namespace + "." + kind.getValueName())
             .field("before", rowSchema)
             .field("after", rowSchema)
             .field("source", CommonSchemas.SOURCE)
@@ -77,6 +97,9 @@ final class TableFormat {
       try {
         struct.put(field, convertValue(row, field.index(), field.schema()));
       } catch (DateTimeException e) {
+        if (!field.schema().isOptional()) {
+          throw createInvalidDateError(row, field.index(), e);
+        }
         headers.addString(
             "tidemark." + imageName + "." + field.name(), row.getString(field.index()));
       }
@@ -91,26 +114,38 @@ final class TableFormat {
     }
     Struct key = new Struct(keySchema);
     for (int index : table.getPrimaryKeyIndexes()) {
-      Field field = keySchema.field(table.getColumn(index).name());
+      Field field = keySchema.field(rowSchema.fields().get(index).name());
       try {
         key.put(field, convertValue(row, index, field.schema()));
       } catch (DateTimeException e) {
-        throw new DataException(
-            "Key column %s of %s has the invalid date '%s'; set %s=true"
-                .formatted(
-                    field.name(),
-                    table.getTable(),
-                    row.getString(index),
-                    TidemarkSourceConfig.TEMPORAL_AS_STRING),
-            e);
+        throw createInvalidDateError(row, index, e);
       }
     }
     return hasShardInKey ? key.put(SHARD_FIELD, event.token().shard()) : key;
   }
 
   private @Nullable Object convertValue(Row row, int index, Schema schema) {
-    return row.isNull(index)
-        ? null
-        : mappings.get(index).converter().convertValue(row, index, schema);
+    try {
+      return row.isNull(index)
+          ? null
+          : mappings.get(index).converter().convertValue(row, index, schema);
+    } catch (DataException e) {
+      throw new DataException(describeValue(row, index) + " " + e.getMessage(), e);
+    }
+  }
+
+  private DataException createInvalidDateError(Row row, int index, DateTimeException cause) {
+    return new DataException(
+        "%s is an invalid date in a required field; set %s=true, without %s"
+            .formatted(
+                describeValue(row, index),
+                TidemarkSourceConfig.TEMPORAL_AS_STRING,
+                TidemarkSourceConfig.TIME_PRECISION_MODE),
+        cause);
+  }
+
+  private String describeValue(Row row, int index) {
+    return "The value '%s' in column %s of %s"
+        .formatted(row.getString(index), table.getColumn(index).name(), table.getTable());
   }
 }

@@ -6,8 +6,8 @@ import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -29,16 +29,32 @@ final class TidemarkSourceConfig extends AbstractConfig {
   static final String INCLUDE_TRUNCATES = "include.truncates";
   static final String TEMPORAL_AS_STRING = "temporal.as.string";
   static final String HEARTBEAT_INTERVAL_MS = "heartbeat.interval.ms";
+  static final String BIGINT_UNSIGNED_MODE = "bigint.unsigned.handling.mode";
+  static final String DECIMAL_MODE = "decimal.handling.mode";
+  static final String BINARY_MODE = "binary.handling.mode";
+  static final String TIME_PRECISION_MODE = "time.precision.mode";
+  static final String SCHEMA_NAME_MODE = "schema.name.adjustment.mode";
+  static final String FIELD_NAME_MODE = "field.name.adjustment.mode";
+  static final String SKIPPED_OPERATIONS = "skipped.operations";
 
   /** The comma-separated shards of one task, which the connector sets. */
   static final String TASK_SHARDS = "tidemark.task.shards";
 
-  /** Ignoring one of these would send excluded data, or records in an unexpected form. */
-  private static final Pattern UNSUPPORTED_DEBEZIUM_SETTING =
-      Pattern.compile(
-          "(database|table)\\.(include|exclude)\\.list|column\\..*|message\\.key\\.columns"
-              + "|(decimal|binary|bigint\\.unsigned)\\.handling\\.mode|time\\.precision\\.mode"
-              + "|skipped\\.operations|snapshot\\.select\\.statement\\.overrides");
+  /** An error that validation reports under the name of its setting. */
+  static final class InvalidSettingException extends ConfigException {
+    private static final long serialVersionUID = 1L;
+
+    private final String settingName;
+
+    InvalidSettingException(String settingName, String message) {
+      super(message);
+      this.settingName = settingName;
+    }
+
+    String getSettingName() {
+      return settingName;
+    }
+  }
 
   static final ConfigDef DEFINITION =
       new ConfigDef()
@@ -111,16 +127,62 @@ final class TidemarkSourceConfig extends AbstractConfig {
               10_000L,
               Range.atLeast(1),
               Importance.LOW,
-              "The interval of the records that advance a shard's offset while its tables are idle.");
+              "The interval of the records that advance a shard's offset while its tables are idle.")
+          .define(
+              BIGINT_UNSIGNED_MODE,
+              ConfigDef.Type.STRING,
+              "precise",
+              ValidString.in("precise", "long"),
+              Importance.MEDIUM,
+              "BIGINT UNSIGNED as Decimal (precise) or INT64 (long), where a value above 2^63-1 is an error.")
+          .define(
+              DECIMAL_MODE,
+              ConfigDef.Type.STRING,
+              "precise",
+              ValidString.in("precise", "double", "string"),
+              Importance.MEDIUM,
+              "DECIMAL as Decimal (precise), the nearest FLOAT64 (double) or STRING.")
+          .define(
+              BINARY_MODE,
+              ConfigDef.Type.STRING,
+              "bytes",
+              ValidString.in("bytes", "base64", "base64-url-safe", "hex"),
+              Importance.MEDIUM,
+              "Binary strings as BYTES, or as STRING in the given encoding.")
+          .define(
+              TIME_PRECISION_MODE,
+              ConfigDef.Type.STRING,
+              null,
+              ValidString.in(null, "adaptive_time_microseconds", "connect"),
+              Importance.MEDIUM,
+              "Dates and times as in Debezium's mode of that name. If unset, their fields are always optional.")
+          .define(
+              SCHEMA_NAME_MODE,
+              ConfigDef.Type.STRING,
+              "none",
+              ValidString.in("none", "avro", "avro_unicode"),
+              Importance.MEDIUM,
+              "How characters that Avro forbids are replaced in schema names.")
+          .define(
+              FIELD_NAME_MODE,
+              ConfigDef.Type.STRING,
+              "none",
+              ValidString.in("none", "avro", "avro_unicode"),
+              Importance.MEDIUM,
+              "How characters that Avro forbids are replaced in field names.")
+          .define(
+              SKIPPED_OPERATIONS,
+              ConfigDef.Type.STRING,
+              null,
+              ValidString.in(null, "t", "none"),
+              Importance.MEDIUM,
+              "Debezium's form of include.truncates: t is false, and none is true.");
 
   TidemarkSourceConfig(Map<String, String> properties) {
     super(DEFINITION, properties, false);
-    for (String name : properties.keySet()) {
-      if (UNSUPPORTED_DEBEZIUM_SETTING.matcher(name).matches()) {
-        throw new ConfigException(
-            "Debezium's setting %s is not supported; select tables with '%s', and change records with a transformation"
-                .formatted(name, TABLES));
-      }
+    Map<String, String> errors = SettingChecks.findErrors(properties);
+    if (!errors.isEmpty()) {
+      throw new ConfigException(String.join(". ", errors.values()));
     }
   }
 
@@ -129,16 +191,36 @@ final class TidemarkSourceConfig extends AbstractConfig {
     ClientConfigFile configFile;
     try {
       configFile = ClientConfigFile.load(Path.of(getString(CLIENT_CONFIG)));
-    } catch (IOException e) {
-      throw new ConfigException(CLIENT_CONFIG, getString(CLIENT_CONFIG), e.toString());
+    } catch (IOException | IllegalArgumentException e) {
+      throw new InvalidSettingException(
+          CLIENT_CONFIG,
+          "Cannot load %s=%s: %s".formatted(CLIENT_CONFIG, getString(CLIENT_CONFIG), e));
     }
     int shardCount = configFile.get().shards().size();
     if (shardCount > 1 && getBoolean(KEY_INCLUDE_SHARD) == null) {
-      throw new ConfigException(
+      throw new InvalidSettingException(
+          KEY_INCLUDE_SHARD,
           "The cluster has %d shards, so set %s: true if two shards can hold the same primary key, otherwise false"
               .formatted(shardCount, KEY_INCLUDE_SHARD));
     }
     return configFile;
+  }
+
+  boolean includesTruncates() {
+    return getBoolean(INCLUDE_TRUNCATES) && !"t".equals(getString(SKIPPED_OPERATIONS));
+  }
+
+  /** Returns whether one of the connector's transformations is Debezium's outbox router. */
+  boolean hasOutboxRouter() {
+    return originalsWithPrefix("transforms.").entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getKey().endsWith(".type")
+                    && String.valueOf(entry.getValue()).trim().endsWith("EventRouter"));
+  }
+
+  NameAdjustment getNameAdjustment(String settingName) {
+    return NameAdjustment.valueOf(getString(settingName).toUpperCase(Locale.ROOT));
   }
 
   List<TableName> getTables() {
@@ -164,6 +246,10 @@ final class TidemarkSourceConfig extends AbstractConfig {
   private static void checkTopicPrefix(String name, @Nullable Object value) {
     if (value == null || !value.toString().matches("[\\w.-]+")) {
       throw new ConfigException(name, value, "expected ASCII letters, digits, '.', '_' and '-'");
+    }
+    int maxLength = TopicNames.MAX_LENGTH - TopicNames.HEARTBEAT_PREFIX.length();
+    if (value.toString().length() > maxLength) {
+      throw new ConfigException(name, value, "expected at most " + maxLength + " characters");
     }
   }
 }

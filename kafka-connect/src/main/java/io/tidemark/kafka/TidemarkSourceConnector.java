@@ -6,7 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.source.SourceConnector;
 
@@ -27,6 +31,22 @@ public final class TidemarkSourceConnector extends SourceConnector {
   @Override
   public ConfigDef config() {
     return TidemarkSourceConfig.DEFINITION;
+  }
+
+  @Override
+  public Config validate(Map<String, String> connectorProperties) {
+    Map<String, ConfigValue> results = new TreeMap<>(config().validateAll(connectorProperties));
+    BiConsumer<String, String> addError =
+        (name, message) -> results.computeIfAbsent(name, ConfigValue::new).addErrorMessage(message);
+    SettingChecks.findErrors(connectorProperties).forEach(addError);
+    if (results.values().stream().allMatch(result -> result.errorMessages().isEmpty())) {
+      try {
+        new TidemarkSourceConfig(connectorProperties).loadClientConfig();
+      } catch (TidemarkSourceConfig.InvalidSettingException e) {
+        addError.accept(e.getSettingName(), String.valueOf(e.getMessage()));
+      }
+    }
+    return new Config(new ArrayList<>(results.values()));
   }
 
   @Override

@@ -5,10 +5,9 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.StartPosition;
-import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Subscribes to some shards, from their stored offsets. The client retries every temporary failure;
- * any other failure stops the task. The worker calls it from one thread.
+ * a permanent one stops its shard, or the task if it concerns all shards. The worker calls it from
+ * one thread.
  */
 public final class TidemarkSourceTask extends SourceTask {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
-
-  private final Map<Integer, ShardConverter> convertersByShard = new HashMap<>();
   private @Nullable TidemarkClient client;
-  private @Nullable Subscription subscription;
+  private @Nullable RecordPoller poller;
 
   @Override
   public String version() {
@@ -40,9 +37,14 @@ public final class TidemarkSourceTask extends SourceTask {
     var events = new EventConverter(config, InstantSource.system());
     SubscriptionRequest.Builder request = SubscriptionRequest.builder();
     config.getTables().forEach(request::table);
-    for (String text :
-        Objects.requireNonNull(properties.get(TidemarkSourceConfig.TASK_SHARDS)).split(",", -1)) {
-      int shard = Integer.parseInt(text);
+    List<Integer> shards =
+        Arrays.stream(
+                Objects.requireNonNull(properties.get(TidemarkSourceConfig.TASK_SHARDS))
+                    .split(",", -1))
+            .map(Integer::valueOf)
+            .toList();
+    Map<Integer, ShardConverter> convertersByShard = new HashMap<>();
+    for (int shard : shards) {
       var offsets = new ShardOffsets(shard, clientConfig.get().shards().size(), config);
       StartPosition start = offsets.restoreStart(context.offsetStorageReader());
       request.shard(shard).from(shard, start);
@@ -53,19 +55,22 @@ public final class TidemarkSourceTask extends SourceTask {
         TidemarkClient.connect(
             clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
     // A table may exist only on the shards of other tasks.
-    subscription = client.subscribe(request.requireTables(false).build());
+    Subscription subscription = client.subscribe(request.requireTables(false).build());
+    var failures =
+        new ShardFailures(properties.getOrDefault("name", ""), shards, InstantSource.system());
+    poller = new RecordPoller(subscription, convertersByShard, failures);
   }
 
   @Override
   public List<SourceRecord> poll() throws InterruptedException {
-    EventBatch batch = Objects.requireNonNull(subscription).pollBatch(POLL_TIMEOUT);
-    return batch == null
-        ? List.of()
-        : Objects.requireNonNull(convertersByShard.get(batch.getShard())).convertBatch(batch);
+    return Objects.requireNonNull(poller).pollRecords();
   }
 
   @Override
   public void stop() {
+    if (poller != null) {
+      poller.failures().close();
+    }
     if (client != null) {
       client.close();
     }

@@ -9,6 +9,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.connect.data.ConnectSchema;
 import org.apache.kafka.connect.data.Schema;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ class ColumnMappingTest {
     TableSchema table = new TableSchema(new TableName("shop", "items"), List.of(column), List.of());
     Row row = Row.of(table, (Object) HexFormat.of().parseHex("0000803f000000c0"));
 
-    ColumnMapping mapping = ColumnMapping.of(column, false);
+    ColumnMapping mapping = ColumnMapping.of(column, ShardConverterTest.createConfig(Map.of()));
     Schema schema = mapping.buildSchema(true);
     Object value = mapping.converter().convertValue(row, 0, schema);
 

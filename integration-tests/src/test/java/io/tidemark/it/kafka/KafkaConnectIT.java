@@ -11,12 +11,9 @@ import io.tidemark.protocol.row.Key;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +37,16 @@ class KafkaConnectIT {
       "paid":"2018-06-20T13:37:03Z","location":{"wkb":"AQEAAAAAAAAAAAAAAAAAAAAAAAAA","srid":null}}\
       """;
 
+  private static final String OUTBOX_SETTINGS =
+      """
+      name=outbox
+      topic.prefix=routed
+      tables=kafka_outbox_truncate.outbox
+      snapshot.mode=never
+      transforms=router
+      transforms.router.type=io.debezium.transforms.outbox.EventRouter
+      """;
+
   @Test
   void copiesASnapshotAndResumesAfterAWorkerCrashAndAFailover(@TempDir Path directory)
       throws Exception {
@@ -59,7 +66,7 @@ class KafkaConnectIT {
               .formatted(cluster.getClientConfigFile());
       Process worker = kafka.startWorker(connector);
 
-      try (KafkaConsumer<String, String> consumer = openConsumer(kafka, "prod.shop.orders")) {
+      try (KafkaConsumer<String, String> consumer = kafka.openConsumer("prod.shop.orders")) {
         assertThat(pollRecord(consumer, 1).value()).contains("\"op\":\"r\"", EXPECTED_ROW);
         cluster.executeSql(0, "UPDATE shop.orders SET status = 'PAID'");
         ConsumerRecord<String, String> update = pollRecord(consumer, 1);
@@ -78,29 +85,50 @@ class KafkaConnectIT {
         worker.destroyForcibly().waitFor();
         cluster.executeSql(0, "UPDATE shop.orders SET id = 2");
         cluster.killNode(cluster.waitForPrimary(0).id());
-        kafka.startWorker(connector);
+        kafka.startWorker(connector, connector + OUTBOX_SETTINGS);
 
         assertThat(pollRecord(consumer, 1).value()).contains("\"op\":\"d\"");
         assertThat(pollRecord(consumer, 1).value()).isNull();
         assertThat(pollRecord(consumer, 2).value()).contains("\"op\":\"c\"");
       }
+      assertOutboxRouterContinuesAfterTruncate(kafka, cluster);
+      assertBrokerAcceptsLongTableName(kafka, cluster);
     }
   }
 
-  private static KafkaConsumer<String, String> openConsumer(KafkaProcesses kafka, String topic) {
-    var consumer =
-        new KafkaConsumer<>(
-            Map.<String, Object>of(
-                "bootstrap.servers",
-                kafka.getBrokerAddress(),
-                "auto.offset.reset",
-                "earliest",
-                "max.poll.records",
-                1),
-            new StringDeserializer(),
-            new StringDeserializer());
-    consumer.assign(List.of(new TopicPartition(topic, 0)));
-    return consumer;
+  private static void assertOutboxRouterContinuesAfterTruncate(
+      KafkaProcesses kafka, TestCluster cluster) throws Exception {
+    executeCase(cluster, "kafka_outbox_truncate");
+    cluster.executeSql(
+        0, "INSERT INTO kafka_outbox_truncate.outbox VALUES ('2', 'order', '8', 'created', '{}')");
+    try (var consumer = kafka.openConsumer("outbox.event.order")) {
+      for (String expectedKey : List.of("\"7\"", "\"8\"")) {
+        assertThat(consumer.poll(TestCluster.TIMEOUT))
+            .extracting(ConsumerRecord::key)
+            .containsExactly(expectedKey);
+      }
+    }
+  }
+
+  private static void assertBrokerAcceptsLongTableName(KafkaProcesses kafka, TestCluster cluster)
+      throws Exception {
+    executeCase(cluster, "kafka_topic_name_length");
+    try (var consumer = kafka.openConsumer("prod")) {
+      cluster.waitUntil(
+          "the table has a topic",
+          () ->
+              consumer.listTopics().keySet().stream()
+                  .anyMatch(topic -> topic.startsWith("prod.kafka_topic_name_length._u0438")));
+    }
+  }
+
+  private static void executeCase(TestCluster cluster, String name) throws Exception {
+    Path file = Path.of(KafkaConnectIT.class.getResource("/sql-cases/" + name + ".sql").toURI());
+    cluster.executeSql(
+        0,
+        Files.readAllLines(file).stream()
+            .filter(line -> !line.startsWith("--"))
+            .toArray(String[]::new));
   }
 
   private static ConsumerRecord<String, String> pollRecord(

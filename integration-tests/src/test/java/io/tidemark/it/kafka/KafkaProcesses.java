@@ -7,26 +7,28 @@ import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.mysql.testing.TestPorts;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** A Kafka broker and Connect workers, as processes started from the test class path. */
 final class KafkaProcesses implements AutoCloseable {
   private final Path directory;
   private final String brokerAddress = "127.0.0.1:" + TestPorts.reservePort();
+  private final int restPort = TestPorts.reservePort();
   private final List<Process> processes = new ArrayList<>();
 
   KafkaProcesses(Path directory) throws IOException {
     this.directory = directory;
-  }
-
-  String getBrokerAddress() {
-    return brokerAddress;
   }
 
   Path getOffsetFile() {
@@ -53,8 +55,8 @@ final class KafkaProcesses implements AutoCloseable {
     startJava("kafka.Kafka", config);
   }
 
-  /** Starts a standalone worker that loads the packaged plugin and runs one connector. */
-  Process startWorker(String connectorProperties) throws IOException, InterruptedException {
+  /** Starts a standalone worker that loads the packaged plugin and runs the connectors. */
+  Process startWorker(String... connectorProperties) throws IOException, InterruptedException {
     Path config =
         Files.writeString(
             directory.resolve("worker.properties"),
@@ -73,12 +75,37 @@ final class KafkaProcesses implements AutoCloseable {
             """
                 .formatted(
                     brokerAddress,
-                    TestPorts.reservePort(),
+                    restPort,
                     Launcher.PROJECT_DIRECTORY.resolve("kafka-connect/target/plugins"),
                     getOffsetFile()));
-    Path connector =
-        Files.writeString(directory.resolve("connector.properties"), connectorProperties);
-    return startJava("org.apache.kafka.connect.cli.ConnectStandalone", config, connector);
+    List<Path> files = new ArrayList<>(List.of(config));
+    for (String properties : connectorProperties) {
+      files.add(
+          Files.writeString(
+              directory.resolve("connector" + files.size() + ".properties"), properties));
+    }
+    return startJava("org.apache.kafka.connect.cli.ConnectStandalone", files.toArray());
+  }
+
+  URI getRestUri(String path) {
+    return URI.create("http://127.0.0.1:" + restPort + path);
+  }
+
+  /** Returns a consumer that polls one record at a time from the start of {@code topic}. */
+  KafkaConsumer<String, String> openConsumer(String topic) {
+    var consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of(
+                "bootstrap.servers",
+                brokerAddress,
+                "auto.offset.reset",
+                "earliest",
+                "max.poll.records",
+                1),
+            new StringDeserializer(),
+            new StringDeserializer());
+    consumer.assign(List.of(new TopicPartition(topic, 0)));
+    return consumer;
   }
 
   @Override
@@ -108,7 +135,7 @@ final class KafkaProcesses implements AutoCloseable {
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     File logFile =
         Files.createDirectories(Path.of("target", "kafka-logs"))
-            .resolve(mainClass + ".log")
+            .resolve(mainClass + "-" + restPort + ".log")
             .toFile();
     Process process =
         ChildProcesses.start(
