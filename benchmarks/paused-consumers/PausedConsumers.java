@@ -166,7 +166,7 @@ public final class PausedConsumers {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> command =
         source.endsWith(".py")
-            ? List.of("python3", source, configFile)
+            ? List.of(System.getenv("PYTHON"), source, configFile)
             : List.of(java, "-cp", System.getProperty("java.class.path"), source, configFile);
     Process process =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the examples with the commands of examples/README.md. */
+/** Runs the Java examples with the commands of examples/README.md. */
 class ExamplesIT {
   private static final Path EXAMPLES = Launcher.PROJECT_DIRECTORY.resolve("examples");
   private static final Path SOURCES = EXAMPLES.resolve("src/main/java/io/tidemark/examples");
@@ -47,9 +47,7 @@ class ExamplesIT {
         startExample(JAVA, "-cp", classpath, SOURCES.resolve("WarehouseDispatch.java"), config);
     Example indexer =
         startExample(JAVA, "-cp", classpath, SOURCES.resolve("SearchIndexer.java"), config, "lamp");
-    Example printer = startExample("python3", EXAMPLES.resolve("python/consumer.py"), config);
     waitForLine(indexer, "lamp: [1]");
-    waitForLine(printer, "order 1: NEW");
 
     cluster.executeSql(
         0,
@@ -62,7 +60,6 @@ class ExamplesIT {
     waitForLine(dispatch, "dispatch order 1");
     waitForLine(dispatch, "hold order 2");
     waitForLine(indexer, "lamp: [1, 2]");
-    waitForLine(printer, "order 1: PAID");
     assertThat(Files.readAllLines(dispatch.outputFile())).doesNotContain("hold order 1");
 
     cluster.executeSql(

@@ -1,0 +1,172 @@
+"""The entry point of the package."""
+
+import os
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from weakref import WeakSet
+
+from ._config import load_config
+from ._errors import TidemarkError
+from ._group import GroupConsumer
+from ._model import (
+    BatchHandler, Event, JsonObject, KeyRead, NamedStart, ReadResult, Row, VisiblePosition,
+    WhereRead,
+)
+from ._stream import check_tables
+from ._subscription import MAX_BATCH_EVENTS, Subscription
+from ._transport import Router, create_node_client
+
+START_TIMEOUT_S = 5.0
+
+
+class Client:
+    """A client of the cluster in `config_file`, a client.json. Thread-safe.
+
+    Reads and waits are retried on the shard's other nodes for `timeout_s`.
+    """
+
+    def __init__(self, config_file: str | os.PathLike[str], *, timeout_s: float = 30.0) -> None:
+        if not timeout_s > 0:
+            raise ValueError(f"timeout_s must be positive, but is {timeout_s}")
+        config = load_config(Path(config_file))
+        nodes_by_shard = {
+            shard: [create_node_client(config, url) for url in urls]
+            for shard, urls in config.urls_by_shard.items()
+        }
+        self._timeout_s = timeout_s
+        self._nodes = [node for nodes in nodes_by_shard.values() for node in nodes]
+        self._routers = {shard: Router(nodes) for shard, nodes in nodes_by_shard.items()}
+        self._cluster_router = Router(self._nodes)
+        self._consumers: WeakSet[Subscription | GroupConsumer] = WeakSet()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the client's subscriptions, group consumers and connections."""
+        for consumer in list(self._consumers):
+            consumer.close()
+        for node in self._nodes:
+            node.close()
+
+    def subscribe(
+        self, tables: Sequence[str] = (), *, start: NamedStart | Mapping[int, str] = "latest"
+    ) -> Subscription:
+        """Stream `tables`, or all tables if it is empty.
+
+        A mapping as `start` selects the shards, and gives each a token or a named start.
+        """
+        tables = _copy_tables(tables)
+        starts: dict[int, str]
+        if isinstance(start, Mapping):
+            # Positions that were stored as JSON have strings as keys.
+            starts = {int(shard): position for shard, position in start.items()}
+        else:
+            is_named = start in ("earliest", "latest", "snapshot")
+            starts = {shard: start for shard in self._routers if is_named}
+        if not starts:
+            raise ValueError(
+                f"start must be earliest, latest, snapshot or {{shard: token}}, but is {start!r}"
+            )
+        routers = {shard: self._get_router(shard) for shard in starts}
+        if tables and set(starts.values()) == {"snapshot"}:
+            check_tables(routers[min(routers)], tables, list(starts))
+        subscription = Subscription(routers, tables, starts)
+        self._consumers.add(subscription)
+        subscription.wait_until_started(START_TIMEOUT_S)
+        return subscription
+
+    def join_group(
+        self,
+        group: str,
+        tables: Sequence[str],
+        handler: BatchHandler,
+        *,
+        start: NamedStart = "latest",
+        parallelism: int = 1,
+        max_attempts: int | None = None,
+        drain_timeout_s: float = 5.0,
+    ) -> GroupConsumer:
+        """Return a member whose `run` passes batches of one shard's events to `handler`."""
+        consumer = GroupConsumer(
+            self._cluster_router, self._routers, group, _copy_tables(tables), handler,
+            start, parallelism, max_attempts, drain_timeout_s,
+        )
+        self._consumers.add(consumer)
+        return consumer
+
+    def read_rows(self, events: Sequence[Event]) -> list[Row | None]:
+        """Return the row of each event at that change or a newer one, or None if it is deleted.
+
+        If later DDL has removed an event's table or key, the result is the event's own row.
+        """
+        indexes_by_request = defaultdict(list)
+        for index, event in enumerate(events):
+            if event.key is None:
+                raise ValueError(f"events[{index}] has no key: op={event.op}, table={event.table}")
+            indexes_by_request[event.shard, event.table, tuple(event.key)].append(index)
+        rows: dict[int, Row | None] = {}
+        for indexes in indexes_by_request.values():
+            for offset in range(0, len(indexes), MAX_BATCH_EVENTS):
+                batch = indexes[offset:offset + MAX_BATCH_EVENTS]
+                rows.update(zip(batch, self._read_batch([events[index] for index in batch])))
+        return [rows[index] for index in range(len(events))]
+
+    def read_related(self, shard: int, token: str, *reads: KeyRead | WhereRead) -> ReadResult:
+        """Return the rows of all `reads` from one committed state, at or after `token`."""
+        elements: list[JsonObject] = [
+            {"table": read.table, "keys": [dict(key) for key in read.keys]}
+            if isinstance(read, KeyRead)
+            else {"table": read.table, "where": dict(read.where)}
+            for read in reads
+        ]
+        body = {"token": token, "reads": elements}
+        response = self._post_json(shard, "/v1/read?int64=number", body)
+        results = [result["rows"] for result in response["results"]]
+        return ReadResult(results, response["token"], response["node"])
+
+    def wait_for_token(self, shard: int, token: str) -> VisiblePosition:
+        """Return a MySQL server that shows the position of `token`."""
+        return self._wait_for_position(shard, {"token": token})
+
+    def wait_for_gtid(self, shard: int, gtid: str) -> VisiblePosition:
+        """Return a token for `gtid`, which may be a GTID set, and a MySQL server that shows it."""
+        return self._wait_for_position(shard, {"shard": shard, "gtid": gtid})
+
+    def _wait_for_position(self, shard: int, body: JsonObject) -> VisiblePosition:
+        response = self._post_json(shard, "/v1/wait", body)
+        return VisiblePosition(response["token"], response["mysql_address"])
+
+    def _read_batch(self, events: Sequence[Event]) -> list[Row | None]:
+        """Read back `events`, which have the same shard, table and key columns."""
+        first_event = events[0]
+        assert first_event.table is not None
+        read = KeyRead(first_event.table, [event.key for event in events if event.key])
+        token = max(event.token for event in events)
+        try:
+            return self.read_related(first_event.shard, token, read).results[0]
+        except TidemarkError as error:
+            if error.code in ("KEY_MISMATCH", "REQUEST_TOO_LARGE") and len(events) > 1:
+                middle = len(events) // 2
+                return self._read_batch(events[:middle]) + self._read_batch(events[middle:])
+            if error.code in ("KEY_MISMATCH", "UNKNOWN_TABLE"):
+                return [event.after for event in events]
+            raise
+
+    def _post_json(self, shard: int, path: str, body: JsonObject) -> JsonObject:
+        # Any node forwards the requests for a shard that client.json does not list yet.
+        router = self._routers.get(shard, self._routers[0])
+        return router.post_with_retries(path, body, self._timeout_s)
+
+    def _get_router(self, shard: int) -> Router:
+        if shard not in self._routers:
+            raise ValueError(f"shard must be 0 to {len(self._routers) - 1}, but is {shard!r}")
+        return self._routers[shard]
+
+
+def _copy_tables(tables: Sequence[str]) -> list[str]:
+    return [tables] if isinstance(tables, str) else list(tables)

@@ -1,0 +1,144 @@
+"""The membership of a consumer group."""
+
+import inspect
+import threading
+import time
+import uuid
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from ._errors import ShardFailedError, TidemarkError
+from ._model import BatchHandler, NamedStart
+from ._shard_worker import ShardWorker, WorkerContext
+from ._transport import Router, logger
+
+HEARTBEAT_INTERVAL_S = 0.75
+HEARTBEAT_RETRY_DELAY_S = 0.25
+HEARTBEAT_TIMEOUT_S = 2.5
+SESSION_TIMEOUT_S = 3.0
+
+
+class GroupConsumer:
+    """A member of a consumer group. One thread calls `run`, and any thread the other methods."""
+
+    def __init__(
+        self,
+        cluster_router: Router,
+        routers: Mapping[int, Router],
+        group: str,
+        tables: Sequence[str],
+        handler: BatchHandler,
+        start: NamedStart,
+        parallelism: int,
+        max_attempts: int | None,
+        drain_timeout_s: float,
+    ) -> None:
+        if inspect.iscoroutinefunction(handler) or inspect.isgeneratorfunction(handler):
+            raise TypeError(f"handler must not be a coroutine or generator function: {handler!r}")
+        for name, value in (("parallelism", parallelism), ("max_attempts", max_attempts)):
+            if value is not None and value < 1:
+                raise ValueError(f"{name} must be at least 1, but is {value}")
+        self._cluster_router = cluster_router
+        self._routers = routers
+        self._membership = {"group": group, "member": str(uuid.uuid4())}
+        self._heartbeat = {**self._membership, "tables": tables, "from": start}
+        self._drain_timeout_s = drain_timeout_s
+        executor = ThreadPoolExecutor(parallelism, "tidemark-handler")
+        self._context = WorkerContext(tables, handler, executor, max_attempts, self._record_failure)
+        self._workers: dict[int, ShardWorker] = {}
+        self._heartbeat_failures: dict[int, TidemarkError] = {}
+        self._stop_requested = threading.Event()
+        self._run_lock = threading.RLock()
+        self._failure: BaseException | None = None
+
+    def run(self) -> None:
+        """Consume until `stop`, KeyboardInterrupt or a permanent error, then commit and leave."""
+        with self._run_lock:
+            try:
+                while not self._stop_requested.is_set():
+                    next_heartbeat_time = self._renew_session()
+                    failures = self.get_shard_failures()
+                    if failures.keys() >= self._routers.keys():
+                        raise failures[min(failures)]
+                    self._stop_requested.wait(next_heartbeat_time - time.monotonic())
+            finally:
+                self.stop()
+                self._leave_group()
+        if self._failure is not None:
+            raise self._failure
+
+    def stop(self) -> None:
+        """Make `run` return, without waiting for it."""
+        self._stop_requested.set()
+
+    def close(self) -> None:
+        """Stop, and wait a bounded time for `run` to commit and leave on another thread."""
+        self.stop()
+        if self._run_lock.acquire(timeout=self._drain_timeout_s + 2 * HEARTBEAT_TIMEOUT_S):
+            self._run_lock.release()
+
+    def get_shard_failures(self) -> dict[int, TidemarkError]:
+        """Return the permanent error of each shard that this member cannot consume."""
+        failures = dict(self._heartbeat_failures)
+        for shard, worker in self._workers.copy().items():
+            if failure := worker.failure:
+                failures[shard] = failure
+        return failures
+
+    def _record_failure(self, error: BaseException) -> None:
+        self._failure = self._failure or error
+        self.stop()
+
+    def _renew_session(self) -> float:
+        """Send one heartbeat, apply its response, and return the time of the next one."""
+        # A worker that ends during the request stays listed, because the response can predate its
+        # release and must not start another worker in the same epoch.
+        self._workers = {shard: each for shard, each in self._workers.items() if each.is_alive()}
+        node = self._cluster_router.select_node()
+        send_time = time.monotonic()
+        try:
+            response = self._cluster_router.post_json(
+                "/v1/groups/heartbeat", self._heartbeat, HEARTBEAT_TIMEOUT_S
+            )
+        except TidemarkError as error:
+            if not error.is_retryable:
+                raise
+            logger.warning("A heartbeat of group %s failed: %s", self._membership["group"], error)
+            return send_time + HEARTBEAT_RETRY_DELAY_S
+        if response["unavailable_shards"]:
+            self._cluster_router.report_failure(node)  # Another node may reach those shards.
+        self._heartbeat_failures = {
+            each["shard"]: ShardFailedError(each["shard"], each["code"], each["message"])
+            for each in response.get("failed_shards", [])
+        }
+        for status in response["groups"]:
+            shard = status["shard"]
+            is_assigned = status["owner"] == self._membership["member"] and status["offset"]
+            if is_assigned and shard not in self._workers and not self._stop_requested.is_set():
+                # Any node forwards the requests for a shard that client.json does not list yet.
+                router = self._routers.get(shard, self._routers[0])
+                self._workers[shard] = ShardWorker(self._context, router, status)
+                self._workers[shard].start()
+            if shard in self._workers:
+                self._workers[shard].update_lease(status, send_time + SESSION_TIMEOUT_S)
+        return send_time + HEARTBEAT_INTERVAL_S
+
+    def _leave_group(self) -> None:
+        deadline = time.monotonic() + self._drain_timeout_s
+        next_heartbeat_time = time.monotonic() + HEARTBEAT_INTERVAL_S
+        workers = list(self._workers.values())
+        for worker in workers:
+            worker.request_release()
+        try:
+            for worker in workers:
+                while worker.is_alive() and time.monotonic() < deadline:
+                    if time.monotonic() >= next_heartbeat_time:
+                        next_heartbeat_time = self._renew_session()
+                    worker.join(min(next_heartbeat_time, deadline) - time.monotonic())
+            self._cluster_router.post_json(
+                "/v1/groups/leave", self._membership, HEARTBEAT_TIMEOUT_S
+            )
+        except TidemarkError as error:
+            logger.warning("Cannot leave group %s: %s", self._membership["group"], error)
+        finally:
+            self._context.handler_executor.shutdown(wait=False)

@@ -1,0 +1,163 @@
+"""Consumes one shard for a member of a consumer group."""
+
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass
+
+from ._errors import SHARD_ERROR_CODES, TidemarkError
+from ._model import BatchHandler, Event, JsonObject
+from ._subscription import Subscription
+from ._transport import Router, generate_retry_delays, logger
+
+COMMIT_INTERVAL_S = 0.75
+COMMIT_TIMEOUT_S = 6.0
+FAILED_SHARD_RETRY_DELAY_S = 5.0
+POLL_INTERVAL_S = 0.1
+
+
+@dataclass(frozen=True)
+class WorkerContext:
+    """The state that the workers of one member share."""
+
+    tables: Sequence[str]
+    handler: BatchHandler
+    handler_executor: Executor
+    max_attempts: int | None
+    fail_consumer: Callable[[BaseException], None]
+
+
+class ShardWorker(threading.Thread):
+    """Handles and commits a shard's events during one epoch. Its public methods are thread-safe."""
+
+    def __init__(self, context: WorkerContext, router: Router, status: JsonObject) -> None:
+        super().__init__(name=f"tidemark-group-{status['shard']}", daemon=True)
+        self.failure: TidemarkError | None = None
+        self._context = context
+        self._router = router
+        self._shard: int = status["shard"]
+        self._ownership = {name: status[name] for name in ("group", "shard", "epoch")}
+        self._ownership["member"] = status["owner"]
+        self._offset: str = status["offset"]
+        self._committed_offset = self._offset
+        self._next_commit_time = self._lease_expiry_time = time.monotonic()
+        self._release_requested = threading.Event()
+
+    def update_lease(self, status: JsonObject, expiry_time: float) -> None:
+        """Extend the lease to `expiry_time` if `status` confirms the epoch, or else end it."""
+        is_owner = (
+            status["owner"] == self._ownership["member"]
+            and status["epoch"] == self._ownership["epoch"]
+        )
+        if is_owner and not status["release_requested"]:
+            self._lease_expiry_time = expiry_time
+        else:
+            self.request_release()
+
+    def request_release(self) -> None:
+        """Make the worker finish its running batch, commit and end."""
+        self._release_requested.set()
+
+    def run(self) -> None:
+        try:
+            self._consume_until_released()
+        except BaseException as error:
+            self._context.fail_consumer(error)
+        try:
+            self._send_offset("release")
+        except Exception as error:
+            logger.warning("Cannot release shard %d: %s", self._shard, error)
+
+    def _consume_until_released(self) -> None:
+        while not self._release_requested.is_set():
+            try:
+                self._consume_stream()
+            except TidemarkError as error:
+                if error.code not in SHARD_ERROR_CODES:
+                    raise
+                self.failure = error
+                logger.error("Cannot consume shard %d: %s", self._shard, error)
+                # After INVALID_TOKEN the sink may hold a lost write, so only a reset resumes.
+                needs_reset = error.code == "INVALID_TOKEN"
+                self._release_requested.wait(None if needs_reset else FAILED_SHARD_RETRY_DELAY_S)
+
+    def _consume_stream(self) -> None:
+        routers, starts = {self._shard: self._router}, {self._shard: self._offset}
+        with Subscription(routers, self._context.tables, starts) as subscription:
+            while not self._release_requested.is_set():
+                try:
+                    events = subscription.poll_events(POLL_INTERVAL_S)
+                except TidemarkError:
+                    self._commit_offset()
+                    raise
+                if events and not self._handle_batch(events):
+                    return
+                self._advance_offset(subscription.get_resume_positions()[self._shard])
+
+    def _handle_batch(self, events: list[Event]) -> bool:
+        """Return True once all `events` are handled, or False if the shard is released first."""
+        retry_delays = generate_retry_delays(10.0)
+        failure_count = 0
+        while not self._release_requested.is_set():
+            result = self._context.handler_executor.submit(self._call_handler, events)
+            try:
+                if result.result():
+                    return True
+                self._release_requested.wait(POLL_INTERVAL_S)
+                continue
+            except Exception as error:
+                logger.exception(
+                    "The handler failed for %d events of shard %d from token %s",
+                    len(events), self._shard, events[0].token,
+                )
+                failure_count += 1
+                if len(events) == 1 and failure_count == self._context.max_attempts:
+                    self._context.fail_consumer(error)
+                    self.request_release()
+            if len(events) > 1:
+                return self._handle_individually(events)
+            self._commit_offset()
+            self._release_requested.wait(next(retry_delays))
+        return False
+
+    def _handle_individually(self, events: list[Event]) -> bool:
+        for event in events:
+            if not self._handle_batch([event]):
+                return False
+            self._advance_offset(event.token)
+        return True
+
+    def _call_handler(self, events: list[Event]) -> bool:
+        # The lease is checked on the handler's thread, because it can expire in the queue.
+        if self._release_requested.is_set() or time.monotonic() >= self._lease_expiry_time:
+            return False
+        self._context.handler(list(events))
+        return True
+
+    def _advance_offset(self, offset: str) -> None:
+        if offset != self._offset:
+            self._offset = offset
+            self.failure = None
+        if time.monotonic() >= self._next_commit_time:
+            self._commit_offset()
+
+    def _commit_offset(self) -> None:
+        if self._offset != self._committed_offset:
+            self._send_offset("commit")
+            self._next_commit_time = time.monotonic() + COMMIT_INTERVAL_S
+
+    def _send_offset(self, action: str) -> None:
+        body = dict(self._ownership)
+        if self._offset != self._committed_offset:
+            body["offset"] = self._offset
+        try:
+            self._router.post_json(f"/v1/groups/{action}", body, COMMIT_TIMEOUT_S)
+            self._committed_offset = self._offset
+        except TidemarkError as error:
+            if error.code == "OWNERSHIP_LOST":
+                self.request_release()
+            elif error.is_retryable:
+                logger.warning("The %s of shard %d failed: %s", action, self._shard, error)
+            else:
+                raise

@@ -1,0 +1,66 @@
+"""Reads the lines of GET /v1/events."""
+
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from contextlib import closing
+from typing import NamedTuple
+
+import httpx
+
+from ._errors import TidemarkError
+from ._model import Event, JsonObject, parse_event
+from ._transport import CONNECT_TIMEOUT_S, Router, parse_response
+
+# A node sends a heartbeat at least once a second.
+STREAM_TIMEOUT = httpx.Timeout(4.0, connect=CONNECT_TIMEOUT_S)
+
+
+class StreamLine(NamedTuple):
+    """An event, or a heartbeat if `event` is None. A stream from `position` resumes after it."""
+
+    event: Event | None
+    position: str
+    is_in_snapshot: bool
+    byte_count: int
+
+
+def split_lines(chunks: Iterable[bytes]) -> Iterator[bytearray]:
+    """Yield the lines of `chunks`, and drop an unterminated last line.
+
+    httpx's `iter_lines` would yield that line, and newer versions also split at U+2028 in a row.
+    """
+    buffer = bytearray()
+    for chunk in chunks:
+        buffer += chunk
+        if b"\n" in chunk:
+            *lines, buffer = buffer.split(b"\n")
+            yield from lines
+
+
+def stream_lines(node: httpx.Client, query: JsonObject) -> Generator[StreamLine, None, None]:
+    """Yield the lines of one response, which always ends with an exception."""
+    parameters = {**query, "int64": "number"}
+    with node.stream("GET", "/v1/events", params=parameters, timeout=STREAM_TIMEOUT) as response:
+        if not response.is_success:
+            parse_response(response.read())
+        else:
+            yield from map(_parse_line, split_lines(response.iter_bytes()))
+    message = f"{node.base_url}: the event stream ended with status {response.status_code}"
+    raise TidemarkError("UNAVAILABLE", message, True)
+
+
+def check_tables(router: Router, tables: Sequence[str], shards: Sequence[int]) -> None:
+    """Raise UNKNOWN_TABLE if all `shards` respond and lack one of `tables`."""
+    query = {"shard": list(shards), "table": list(tables), "require_tables": "true"}
+    try:
+        with router.use_node() as node, closing(stream_lines(node, query)) as lines:
+            next(lines)
+    except TidemarkError as error:
+        if not error.is_retryable:
+            raise
+
+
+def _parse_line(content: bytearray) -> StreamLine:
+    line = parse_response(content)
+    event = None if line["op"] == "heartbeat" else parse_event(line)
+    cursor = line.get("cursor")
+    return StreamLine(event, cursor or line["token"], cursor is not None, len(content))

@@ -1,0 +1,131 @@
+"""HTTP requests, replica selection and retries."""
+
+import json
+import logging
+import random
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+import httpx
+
+from ._config import ClientConfig
+from ._errors import TidemarkError
+from ._model import JsonObject
+
+CONNECT_TIMEOUT_S = 2.0
+HEALTH_CHECK_TIMEOUT_S = 1.0
+ROLE_CHECK_INTERVAL_S = 10.0
+
+logger = logging.getLogger("tidemark")
+
+
+def create_node_client(config: ClientConfig, url: str) -> httpx.Client:
+    return httpx.Client(
+        base_url=url,
+        headers={"Authorization": f"Bearer {config.api_key}"},
+        verify=config.tls_context,
+        # Each connection belongs to a blocked thread, so the thread count is the limit.
+        limits=httpx.Limits(max_connections=None, max_keepalive_connections=20),
+        # A proxy from the environment would receive the API key of a plain HTTP request.
+        trust_env=False,
+    )
+
+
+def generate_retry_delays(max_delay_s: float) -> Iterator[float]:
+    """Yield exponentially growing delays with jitter, without end."""
+    delay_s = 0.05
+    while True:
+        yield random.uniform(delay_s / 2, delay_s)
+        delay_s = min(2 * delay_s, max_delay_s)
+
+
+def parse_response(content: bytes | bytearray) -> JsonObject:
+    """Parse a response body or a stream line, and raise the error that it reports, if any."""
+    try:
+        response: JsonObject = json.loads(content)
+    except ValueError as cause:
+        raise TidemarkError("UNAVAILABLE", f"the response is not JSON: {cause}", True) from None
+    if error := response.get("error"):
+        raise TidemarkError(error["code"], error["message"], error["retryable"])
+    return response
+
+
+class Router:
+    """Sends requests to one of `nodes`, preferably a replica, until it fails. Thread-safe."""
+
+    def __init__(self, nodes: Sequence[httpx.Client]) -> None:
+        self._lock = threading.Lock()
+        self._nodes = random.sample(nodes, len(nodes))  # The most recently failed one is last.
+        self._selected_node = self._nodes[0]
+        self._failed_node: httpx.Client | None = None
+        self._next_check_time = time.monotonic()
+
+    def select_node(self) -> httpx.Client:
+        with self._lock:
+            if self._failed_node or time.monotonic() >= self._next_check_time:
+                candidates = [node for node in self._nodes if node is not self._failed_node]
+                candidates.sort(key=lambda node: node is not self._selected_node)
+                self._selected_node = _find_healthy_node(candidates) or self._nodes[0]
+                self._failed_node = None
+                self._next_check_time = time.monotonic() + ROLE_CHECK_INTERVAL_S
+            return self._selected_node
+
+    def report_failure(self, node: httpx.Client) -> None:
+        with self._lock:
+            self._nodes.remove(node)
+            self._nodes.append(node)
+            if node is self._selected_node:
+                self._failed_node = node
+
+    @contextmanager
+    def use_node(self) -> Iterator[httpx.Client]:
+        """Yield the selected node. A retryable error in the block deselects it."""
+        node = self.select_node()
+        try:
+            try:
+                yield node
+            except httpx.RequestError as cause:
+                raise TidemarkError("UNAVAILABLE", f"{node.base_url}: {cause!r}", True) from cause
+        except TidemarkError as error:
+            if error.is_retryable:
+                self.report_failure(node)
+            raise
+
+    def post_json(self, path: str, body: JsonObject, timeout_s: float) -> JsonObject:
+        """Send one request, without retries."""
+        timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, CONNECT_TIMEOUT_S))
+        with self.use_node() as node:
+            return parse_response(node.post(path, json=body, timeout=timeout).content)
+
+    def post_with_retries(self, path: str, body: JsonObject, timeout_s: float) -> JsonObject:
+        """Send a read or a wait until it succeeds, fails permanently or `timeout_s` has passed."""
+        deadline = time.monotonic() + timeout_s
+        retry_delays = generate_retry_delays(1.0)
+        # Short at first to leave a lagging replica, and then longer to let a slow query finish.
+        attempt_timeout_s = 2.0
+        while True:
+            wait_s = max(0.1, min(attempt_timeout_s, deadline - time.monotonic()))
+            try:
+                return self.post_json(path, {**body, "timeout_ms": int(wait_s * 1000)}, wait_s + 1)
+            except TidemarkError as error:
+                delay_s = next(retry_delays)
+                if not error.is_retryable or time.monotonic() + delay_s >= deadline:
+                    raise
+                logger.info("Retrying %s after %s", path, error)
+            time.sleep(delay_s)
+            attempt_timeout_s = min(2 * attempt_timeout_s, 60)
+
+
+def _find_healthy_node(nodes: Sequence[httpx.Client]) -> httpx.Client | None:
+    """Return the first replica of `nodes`, or else the first primary."""
+    reachable_nodes = list(nodes)
+    for path in ("/health/replica", "/health/primary"):
+        for node in list(reachable_nodes):
+            try:
+                if node.get(path, timeout=HEALTH_CHECK_TIMEOUT_S).is_success:
+                    return node
+            except httpx.RequestError:
+                reachable_nodes.remove(node)
+    return None
