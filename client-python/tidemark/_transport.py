@@ -3,10 +3,11 @@
 import json
 import logging
 import random
+import socket
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import httpx
 
@@ -30,7 +31,15 @@ def create_node_client(config: ClientConfig, url: str) -> httpx.Client:
         limits=httpx.Limits(max_connections=None, max_keepalive_connections=20),
         # A proxy from the environment would receive the API key of a plain HTTP request.
         trust_env=False,
+        event_hooks={"response": [_disable_nagle_algorithm]},
     )
+
+
+def _disable_nagle_algorithm(response: httpx.Response) -> None:
+    """Set TCP_NODELAY. httpcore 0.16 does not, so each body waits 40 ms for a delayed ACK."""
+    connection = response.extensions["network_stream"].get_extra_info("socket")
+    with suppress(OSError):  # Reading the body reports a broken connection.
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
 
 def generate_retry_delays(max_delay_s: float) -> Iterator[float]:

@@ -145,7 +145,9 @@ class PythonClientIT {
     cluster.waitUntil(
         "the example prints " + lines.size() + " orders",
         () -> !example.isAlive() || Set.copyOf(Files.readAllLines(outputFile)).containsAll(lines));
-    assertThat(example.isAlive()).as("%s", Files.readString(directory.resolve("errors.log"))).isTrue();
+    assertThat(example.isAlive())
+        .as("%s", Files.readString(directory.resolve("errors.log")))
+        .isTrue();
   }
 
   private static ProcessBuilder createPythonProcess(String... arguments) {
