@@ -17,6 +17,9 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE*</include>
+        <include>client-python/pyproject.toml</include>
+        <include>client-python/tidemark/*.py</include>
+        <include>client-python/tidemark/py.typed</include>
         <include>conf/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
