@@ -48,3 +48,10 @@ The options against it are in replica-apply-cost.md; none was tried again.
 `old_alter_table=ON` makes MySQL reject a change to a foreign key's column, which the first run of the tests on 8.4.2 showed. A writer can add
 `ALGORITHM=INPLACE`. But one that unsets the variable, or writes to a primary of the previous release, would stop both appliers. Leaving the variable
 off on replicas would lose rows there in every rebuild. `InPlaceRetry` instead applies exactly the rejected GTID without it.
+
+## A vote can precede the voter's status
+
+`MysqlUpgradeIT` once found the only upgraded node as primary, after it had restarted the older replica beside a dead primary. The nodes' logs were not kept.
+A node votes once Raft has started, but reports its series and data only after its first role step, 1.2 s later in one log from a busy machine. A leader elected in between
+saw no older candidate, and promoted itself. A status now says that its node is starting, and a leader that may be the only upgraded node waits while a peer
+is starting or none has a current status. Reporting the series before Raft starts would not suffice, because statuses are polled every 100 ms.

@@ -19,4 +19,12 @@ public record PeerStatus(
     boolean hasBase,
     long visiblePosition,
     long ageMillis,
-    Map<String, String> attributes) {}
+    Map<String, String> attributes) {
+  /** Present until the peer's first call of {@link Consensus#setLocalStatus}. */
+  public static final String STARTING_ATTRIBUTE = "starting";
+
+  /** Returns whether the peer, which already votes, has yet to inspect its MySQL data. */
+  public boolean isStarting() {
+    return attributes.containsKey(STARTING_ATTRIBUTE);
+  }
+}

@@ -38,8 +38,7 @@ final class Replica implements RoleState {
 
   @Override
   public boolean canLead() {
-    return olderPeerDeadline.hasPassed()
-        || !context.getSeriesPolicy().isOnlyUpgradedNode(context.nodeId());
+    return olderPeerDeadline.hasPassed() || !context.getSeriesPolicy().mustDeferPromotion();
   }
 
   @Override

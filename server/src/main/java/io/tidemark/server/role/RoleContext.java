@@ -68,7 +68,11 @@ public record RoleContext(
   }
 
   Stream<PeerStatus> listReachablePeers() {
-    return consensus.getPeers().stream().filter(peer -> peer.ageMillis() < PEER_TIMEOUT_MS);
+    return consensus.getPeers().stream().filter(RoleContext::isReachable);
+  }
+
+  static boolean isReachable(PeerStatus peer) {
+    return peer.ageMillis() < PEER_TIMEOUT_MS;
   }
 
   SeriesPolicy getSeriesPolicy() {

@@ -2,7 +2,6 @@ package io.tidemark.server.role;
 
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.server.consensus.PeerStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -18,8 +17,7 @@ record SeriesPolicy(RoleContext context) {
   private static final MysqlVersion UNREPORTED_VERSION = new MysqlVersion(8, 4, 0);
 
   /** A node whose data belongs to the shard. */
-  private record Member(
-      String nodeId, MysqlVersion version, boolean isCandidate, int quarantineRank) {}
+  record Member(String nodeId, MysqlVersion version, boolean isCandidate, int quarantineRank) {}
 
   /** Reports the local version to the peers. Empty data must not influence their choice. */
   void publishVersion() {
@@ -79,34 +77,62 @@ record SeriesPolicy(RoleContext context) {
         .anyMatch(member -> member.nodeId().equals(nodeId) && mustDefer(member, others));
   }
 
+  /** Returns whether this node, as the leader, is or may be the only upgraded node. */
+  boolean mustDeferPromotion() {
+    return findLocalMember()
+        .filter(leader -> mustDeferPromotion(leader, context.consensus().getPeers()))
+        .isPresent();
+  }
+
+  /**
+   * A peer's vote can arrive before its status, so missing statuses do not show that no older node
+   * can become primary.
+   */
+  static boolean mustDeferPromotion(Member leader, List<PeerStatus> peers) {
+    List<Member> others = toMembers(peers);
+    List<PeerStatus> reachablePeers = peers.stream().filter(RoleContext::isReachable).toList();
+    if (reachablePeers.isEmpty() || reachablePeers.stream().anyMatch(PeerStatus::isStarting)) {
+      return UNREPORTED_VERSION.hasOlderSeriesThan(leader.version())
+          && hasNewestSeries(leader, others);
+    }
+    return mustDefer(leader, others);
+  }
+
+  private static boolean hasNewestSeries(Member member, List<Member> others) {
+    return others.stream().allMatch(other -> other.version().hasOlderSeriesThan(member.version()));
+  }
+
   private static boolean mustDefer(Member member, List<Member> others) {
-    return others.stream().allMatch(other -> other.version().hasOlderSeriesThan(member.version()))
+    return hasNewestSeries(member, others)
         && others.stream()
             .anyMatch(
                 other -> other.isCandidate() && other.quarantineRank() <= member.quarantineRank());
   }
 
   private List<Member> listMembers() {
-    List<String> candidateIds =
-        context.listReachablePeers().filter(PeerStatus::hasBase).map(PeerStatus::nodeId).toList();
-    List<Member> members = new ArrayList<>();
-    context
+    return Stream.concat(
+            findLocalMember().stream(), toMembers(context.consensus().getPeers()).stream())
+        .toList();
+  }
+
+  private Optional<Member> findLocalMember() {
+    return context
         .database()
         .getVersion()
-        .ifPresent(
+        .map(
             version ->
-                members.add(
-                    new Member(
-                        context.nodeId(), version, true, QuarantineRank.getLocalRank(context))));
-    for (PeerStatus peer : context.consensus().getPeers()) {
-      boolean isCandidate = candidateIds.contains(peer.nodeId());
-      findVersion(peer)
-          .ifPresent(
-              version ->
-                  members.add(
-                      new Member(
-                          peer.nodeId(), version, isCandidate, QuarantineRank.getPeerRank(peer))));
-    }
-    return members;
+                new Member(context.nodeId(), version, true, QuarantineRank.getLocalRank(context)));
+  }
+
+  private static List<Member> toMembers(List<PeerStatus> peers) {
+    return peers.stream().flatMap(peer -> findMember(peer).stream()).toList();
+  }
+
+  private static Optional<Member> findMember(PeerStatus peer) {
+    boolean isCandidate = RoleContext.isReachable(peer) && peer.hasBase();
+    return findVersion(peer)
+        .map(
+            version ->
+                new Member(peer.nodeId(), version, isCandidate, QuarantineRank.getPeerRank(peer)));
   }
 }

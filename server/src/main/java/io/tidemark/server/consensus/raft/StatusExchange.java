@@ -40,7 +40,7 @@ final class StatusExchange {
   private static final String RECOVERING_ATTRIBUTE = "recovering";
   private static final String LOSS_TERM_ATTRIBUTE = "loss_term";
 
-  private record LocalStatus(NodeRole role, boolean hasBase) {}
+  private record LocalStatus(NodeRole role, boolean hasBase, boolean isStarting) {}
 
   private record ReceivedStatus(
       long visiblePosition,
@@ -58,7 +58,8 @@ final class StatusExchange {
   private final RaftSupervisor supervisor;
   private final Map<String, ReceivedStatus> statusesByPeer = new ConcurrentSkipListMap<>();
   private final Map<String, String> localAttributes = new ConcurrentHashMap<>();
-  private volatile LocalStatus localStatus = new LocalStatus(NodeRole.RECOVERING, false);
+  private volatile LocalStatus localStatus =
+      new LocalStatus(NodeRole.RECOVERING, /* hasBase= */ false, /* isStarting= */ true);
 
   StatusExchange(RaftContext context, RaftSupervisor supervisor) {
     this.context = context;
@@ -72,7 +73,7 @@ final class StatusExchange {
   }
 
   void setLocalStatus(NodeRole role, boolean hasBase) {
-    localStatus = new LocalStatus(role, hasBase);
+    localStatus = new LocalStatus(role, hasBase, /* isStarting= */ false);
   }
 
   void setLocalAttribute(String name, String value) {
@@ -119,6 +120,9 @@ final class StatusExchange {
     ByteBuf output = Unpooled.buffer();
     if (request.length > 0) {
       Map<String, String> attributes = new HashMap<>(localAttributes);
+      if (status.isStarting()) {
+        attributes.put(PeerStatus.STARTING_ATTRIBUTE, "true");
+      }
       if (report != null) {
         attributes.put(RECOVERING_ATTRIBUTE, Boolean.toString(report.isRecovering()));
         attributes.put(LOSS_TERM_ATTRIBUTE, Long.toString(report.lossTerm()));
