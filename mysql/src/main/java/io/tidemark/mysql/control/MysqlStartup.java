@@ -21,11 +21,23 @@ public final class MysqlStartup {
   private MysqlStartup() {}
 
   /**
-   * Returns a fenced server to which the node can log in.
+   * Returns a fenced server to which the node can log in, and whose foreign keys are loaded.
    *
    * @param processListener receives each process as it starts, and owns it from then on
    */
   public static MysqlProcess startServer(
+      MysqlServerConfig config, Path dataDirectory, Consumer<MysqlProcess> processListener)
+      throws IOException, InterruptedException {
+    MysqlProcess server = startWithNodePassword(config, dataDirectory, processListener);
+    try {
+      ForeignKeyLoader.loadForeignKeys(config.getNodeEndpoint());
+    } catch (SQLException e) {
+      throw new IOException("cannot load the foreign keys: " + e.getMessage(), e);
+    }
+    return server;
+  }
+
+  private static MysqlProcess startWithNodePassword(
       MysqlServerConfig config, Path dataDirectory, Consumer<MysqlProcess> processListener)
       throws IOException, InterruptedException {
     MysqlProcess server = MysqlProcess.start(config, dataDirectory);
