@@ -20,6 +20,7 @@ import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.repair.CheckReport;
 import io.tidemark.server.repair.RepairRoutes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -327,8 +328,11 @@ class RepairIT {
       connection.abort(Runnable::run);
     }
     cluster.waitForPrimary(0);
+    int logOffset = Files.readString(cluster.getLogFile(primaryId)).length();
     cluster.start();
 
+    assertThat(Files.readString(cluster.getLogFile(primaryId)).substring(logOffset))
+        .containsSubsequence("Quarantined", "shop.orders", "applying the log");
     shard.waitUntilUndecided("shop.orders");
     shard.repairTable("shop.orders", primaryId);
 

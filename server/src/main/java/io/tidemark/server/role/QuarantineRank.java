@@ -31,10 +31,14 @@ public final class QuarantineRank {
 
   static int getLocalRank(RoleContext context) {
     QuarantineState state = context.watermarks().quarantine().getState();
-    return state.marks().size() + (state.cloneReason() == null ? 0 : CLONE_WEIGHT);
+    // An inexact table counts twice, because a copy that merely differs may be the right one.
+    return state.marks().size()
+        + state.listInexactTables().size()
+        + (state.cloneReason() == null ? 0 : CLONE_WEIGHT);
   }
 
-  static int getPeerRank(PeerStatus peer) {
+  /** Returns the rank that {@code peer} has reported, or 0. */
+  public static int getPeerRank(PeerStatus peer) {
     return Integer.parseInt(peer.attributes().getOrDefault(ATTRIBUTE, "0"));
   }
 }

@@ -2,8 +2,10 @@ package io.tidemark.server.supervisor;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.log.store.LogFiles;
 import io.tidemark.server.role.QuarantineRank;
 import io.tidemark.server.watermark.QuarantineMark;
@@ -15,16 +17,20 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link QuarantineSet} in the MySQL data directory, and copies it with a clone.
  * Thread-safe.
  */
 final class QuarantineFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QuarantineFile.class);
   private static final String FILE_NAME = "tidemark.quarantine";
   private static final String SERVICE_NAME = "quarantine";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -52,14 +58,41 @@ final class QuarantineFile {
         () -> readState(lastPosition), state -> LogFiles.writeEnvelope(file, state));
   }
 
-  /** Returns the current state of {@code donorId}. Blocks. */
-  QuarantineState fetchState(String donorId) throws ExecutionException, InterruptedException {
+  /** Returns the current state of {@code peerId}. Blocks. */
+  QuarantineState fetchState(String peerId) throws ExecutionException, InterruptedException {
     if (consensus.getPeers().stream()
-        .noneMatch(peer -> peer.nodeId().equals(donorId) && QuarantineRank.isReportedBy(peer))) {
+        .noneMatch(peer -> peer.nodeId().equals(peerId) && QuarantineRank.isReportedBy(peer))) {
       return QuarantineState.EMPTY;
     }
     return QuarantineState.fromByteArray(
-        consensus.sendRequest(donorId, SERVICE_NAME, new byte[0], REQUEST_TIMEOUT).get(), 0);
+        consensus.sendRequest(peerId, SERVICE_NAME, new byte[0], REQUEST_TIMEOUT).get(), 0);
+  }
+
+  /**
+   * Quarantines the tables in which the primary may lack changes, because this copy may have them,
+   * as a former primary does. Their reason keeps a repair from overwriting this copy. Blocks.
+   */
+  void markInexactTablesOfPrimary() throws InterruptedException {
+    for (PeerStatus peer : consensus.getPeers()) {
+      if (peer.role() == NodeRole.PRIMARY && QuarantineRank.getPeerRank(peer) > 0) {
+        markInexactTablesOf(peer.nodeId());
+      }
+    }
+  }
+
+  private void markInexactTablesOf(String primaryId) throws InterruptedException {
+    try {
+      List<TableName> tables =
+          fetchState(primaryId).listInexactTables().stream()
+              .filter(table -> !table.equals(QuarantineState.ALL_TABLES))
+              .filter(table -> quarantine.findMark(table) == null)
+              .toList();
+      // The next loadState replaces this position.
+      quarantine.markTables(tables, QuarantineReason.COMPARISON, Long.MAX_VALUE);
+    } catch (ExecutionException e) {
+      // The shard may need this copy to replace that primary.
+      LOGGER.warn("Cannot read the quarantine marks of primary {}: {}", primaryId, e.getMessage());
+    }
   }
 
   /**
@@ -68,6 +101,8 @@ final class QuarantineFile {
   boolean mayHaveBetterRowsThan(QuarantineState donorState) {
     Map<TableName, QuarantineMark> marks = quarantine.getState().marks();
     return !marks.keySet().containsAll(donorState.marks().keySet())
+        || !Set.copyOf(quarantine.getState().listInexactTables())
+            .containsAll(donorState.listInexactTables())
         || marks.values().stream().anyMatch(mark -> mark.keys() != null);
   }
 

@@ -214,6 +214,7 @@ public final class SupervisedMysql implements Database {
           }
           launcher.startOnData(installation.getConfig());
           directory.removeOrphanSchemaDirectories(admin.readSchemaNames());
+          quarantineFile.markInexactTablesOfPrimary();
         });
   }
 

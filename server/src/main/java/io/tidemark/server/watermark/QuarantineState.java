@@ -118,8 +118,14 @@ public record QuarantineState(Map<TableName, QuarantineMark> marks, @Nullable St
 
   /** Returns whether this copy failed to reproduce a change, as opposed to merely differing. */
   public boolean mayLackChanges() {
-    return cloneReason != null
-        || marks.values().stream()
-            .anyMatch(mark -> !mark.reasons().equals(Set.of(QuarantineReason.COMPARISON)));
+    return cloneReason != null || !listInexactTables().isEmpty();
+  }
+
+  /** Returns the tables in which this copy failed to reproduce a change. */
+  public List<TableName> listInexactTables() {
+    return marks.entrySet().stream()
+        .filter(entry -> !entry.getValue().reasons().equals(Set.of(QuarantineReason.COMPARISON)))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }
