@@ -26,10 +26,29 @@ Searching with the whole image failed with error 1032. Forcing every keyless tab
 tables of up to 1,000 rows; at the 1.2 µs a row of `RewrittenApplyBenchmark`'s scans, that is about a millisecond. Duplicates with differing
 stored values still differ, and end in a clone, so the generator gives tables with duplicates only expressions that depend on no setting.
 
-## Unexplained
+## An orphan after a restart
 
-Once on 8.4.2, the first `DELETE` of a parent after the primary's crash recovery left its child on all copies, although its event had the cascade. Crashes with open
-transactions, and concurrent first opens of the tables, did not reproduce it on plain MySQL.
+Once on 8.4.2, the first `DELETE` of a parent after the primary's crash recovery left its child on all copies, although its event had the cascade.
+InnoDB's `dd_open_table_one` adds a table to the dictionary cache and only queues its children, which `dd_open_fk_tables` then loads breadth first.
+Another session finds the cached table without its referencing keys. In the failed run the parent was itself a child, and a later quarantine of the schema
+probably copied the orphan to the replicas. The results on plain MySQL were the same for 8.4.2 and 9.3.0:
+
+| First `DELETE` after a start | Starts with an orphan, per version |
+| --- | --- |
+| Alone; after a crash with a purge backlog; after a crash with an open transaction (the first guesses) | 0 of 2 each |
+| While another session opens the same table | 0 of 2 |
+| While another session opens the table's own parent, which has 100 more children | 1 of 3 |
+| The same, after the table and its child were opened | 0 of 3 |
+
+`ForeignKeyLoader` therefore opens every parent and child before the applier or a user can write. Opening only the parents would leave the race with a purge
+thread, which loads tables too. Opening 1,000 empty children took the `mysql` client 0.9 s on a busy machine.
+
+## A returning former primary
+
+It has rows that its quarantined successor lacks, and served them until the next comparison. Each start of MySQL now copies the primary's inexact tables as `COMPARISON`
+marks, which is what that comparison would set. Deriving marks from the log would be wrong while the node can still become primary again. Two rules took a copy
+without marks for the better one, and now consider the reason: the rank for failovers, and the preservation of data before a clone.
+A primary that is promoted after that start, or does not answer then, still leaves the marking to the comparison.
 
 ## Reproduced on plain MySQL 9.3.0
 

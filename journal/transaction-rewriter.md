@@ -22,7 +22,8 @@ updated twice kept its first `TEXT` value. `SqlCasesIT` has these inputs. The ru
   its binlog cache each time. The rewriter drops every savepoint.
 - **A statement without rows is visible as such.** It leaves only its table maps, directly before those of the next statement. Triggers also
   repeat single maps, so the test is whether the whole sequence repeats. A self-join that writes through both aliases has the same events, and
-  quarantines its table needlessly.
+  quarantines its table needlessly. Exempting tables without foreign keys and triggers would lose rows: on 9.3.0, an update of such a table that called
+  a stored function lost its rows event to the next failing statement, and left the self-join's sequence of two maps and one rows event.
 - **Every rows event has a table map somewhere in its transaction.** `LOCK TABLES`, a failed insert, `SAVEPOINT`, an insert, `ROLLBACK TO` and an insert
   log rows without any. Their table is unknown, so the cause names all tables.
 - **One update event can force the stored columns of many rows.** The applier recomputed all rows but one (3 of 4 values non-null
