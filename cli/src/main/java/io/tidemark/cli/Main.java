@@ -13,6 +13,7 @@ import io.tidemark.cli.consumer.GroupsCommand;
 import io.tidemark.cli.consumer.ReadCommand;
 import io.tidemark.cli.consumer.SqlCommand;
 import io.tidemark.cli.consumer.TailCommand;
+import io.tidemark.cli.operator.AccountsCommand;
 import io.tidemark.cli.operator.CertificatesCommand;
 import io.tidemark.cli.operator.CheckCommand;
 import io.tidemark.cli.operator.CheckConfigCommand;
@@ -78,6 +79,7 @@ public final class Main {
           BackupCommand.class,
           RestoreCommand.class,
           KeysCommand.class,
+          AccountsCommand.class,
           CertificatesCommand.class,
           PasswordsCommand.class,
           CheckConfigCommand.class,

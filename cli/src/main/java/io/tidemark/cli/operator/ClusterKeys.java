@@ -1,9 +1,7 @@
 package io.tidemark.cli.operator;
 
 import io.tidemark.cli.support.CommandException;
-import io.tidemark.cli.support.Polling;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.ServiceKeyClient;
@@ -11,30 +9,20 @@ import io.tidemark.server.admin.ServiceKeyList;
 import io.tidemark.server.admin.ServiceKeySynchronizer;
 import io.tidemark.server.security.ApiKeyRecord;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Changes the service keys of the shards that have a primary, from which the others copy them. */
 final class ClusterKeys {
-  private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(10);
-
-  private interface ShardAction {
-    void run(NodeStatus primary) throws IOException, InterruptedException;
-  }
-
-  private final AdminClient client;
+  private final AvailableShards shards;
   private final ServiceKeyClient keyClient;
   private final Consumer<String> warningPrinter;
-  private final Set<Integer> failedShards = new TreeSet<>();
 
   ClusterKeys(AdminClient client, Consumer<String> warningPrinter) {
-    this.client = client;
+    this.shards = new AvailableShards(client, warningPrinter);
     this.keyClient = new ServiceKeyClient(client);
     this.warningPrinter = warningPrinter;
   }
@@ -42,7 +30,7 @@ final class ClusterKeys {
   /** Returns each key that is not revoked, and the number of available shards that have it. */
   Map<ApiKeyRecord, Integer> countShardsByKey() throws InterruptedException {
     List<ServiceKeyList> lists = new ArrayList<>();
-    forEachAvailableShard(primary -> lists.add(keyClient.listKeys(primary.id())));
+    shards.forEachPrimary(primary -> lists.add(keyClient.listKeys(primary.id())));
     Map<ApiKeyRecord, Integer> shardCounts = new LinkedHashMap<>();
     lists.stream()
         .reduce(ServiceKeyList.EMPTY, ServiceKeyList::mergeWith)
@@ -60,7 +48,7 @@ final class ClusterKeys {
       throw new CommandException("a key named '" + key.name() + "' exists");
     }
     List<Integer> changedShards = new ArrayList<>();
-    ShardAction creation =
+    AvailableShards.ShardAction creation =
         primary -> {
           try {
             keyClient.createKey(primary.id(), key);
@@ -70,9 +58,10 @@ final class ClusterKeys {
             throw isFinal ? new CommandException(e.getMessage(), e) : e;
           }
           changedShards.add(primary.shard());
-          waitForServingNodes(primary.shard(), key.name(), true);
+          shards.waitForServingNodes(primary.shard(), nodeId -> hasKey(nodeId, key.name()));
         };
-    forEachAvailableShard(creation);
+    shards.forEachPrimary(creation);
+    List<Integer> failedShards = shards.listFailedShards();
     if (!failedShards.isEmpty()) {
       Thread.sleep(ServiceKeySynchronizer.COMPLETENESS_PERIOD.toMillis());
       warningPrinter.accept("Shards " + failedShards + " will copy the key from the others.");
@@ -86,13 +75,14 @@ final class ClusterKeys {
    */
   boolean revokeKey(String name) throws InterruptedException {
     List<ServiceKeyList> changedLists = new ArrayList<>();
-    forEachAvailableShard(
+    shards.forEachPrimary(
         primary -> {
           if (keyClient.revokeKey(primary.id(), name)) {
             changedLists.add(keyClient.listKeys(primary.id()));
           }
-          waitForServingNodes(primary.shard(), name, false);
+          shards.waitForServingNodes(primary.shard(), nodeId -> !hasKey(nodeId, name));
         });
+    List<Integer> failedShards = shards.listFailedShards();
     if (!failedShards.isEmpty()) {
       if (changedLists.stream().allMatch(list -> list.revokedHashes() == null)) {
         throw new CommandException(
@@ -102,39 +92,6 @@ final class ClusterKeys {
           "Shards " + failedShards + " accept the key until they reach another shard.");
     }
     return !changedLists.isEmpty();
-  }
-
-  /** Skips the shards that have failed before, and throws once all have. */
-  private void forEachAvailableShard(ShardAction action) throws InterruptedException {
-    int shardCount = client.getConfig().shards().size();
-    for (int shard = 0; shard < shardCount; shard++) {
-      try {
-        if (!failedShards.contains(shard)) {
-          action.run(client.getPrimary(shard));
-        }
-      } catch (IOException | TidemarkException e) {
-        if (e instanceof TidemarkException error
-            && error.getCode() == ErrorCode.PERMISSION_DENIED) {
-          throw error;
-        }
-        String message = "shard " + shard + " failed: " + e.getMessage();
-        failedShards.add(shard);
-        if (failedShards.size() == shardCount) {
-          throw new CommandException(message, e);
-        }
-        warningPrinter.accept("Warning: " + message);
-      }
-    }
-  }
-
-  private void waitForServingNodes(int shard, String name, boolean isExpected)
-      throws IOException, InterruptedException {
-    for (NodeStatus node : client.fetchStatuses(shard)) {
-      if (node.role().isServing()
-          && !Polling.waitUntil(PROPAGATION_TIMEOUT, () -> hasKey(node.id(), name) == isExpected)) {
-        throw new IOException("node " + node.id() + " has not applied the change");
-      }
-    }
   }
 
   private boolean hasKey(String nodeId, String name) throws IOException {

@@ -1,6 +1,7 @@
 package io.tidemark.mysql.adoption;
 
 import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.MysqlLogins;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.PreparedXids;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -34,6 +35,7 @@ public final class Restore {
                 "MySQL cannot open the backup, which may be damaged: " + e.getMessage(), e);
       }
       rollBackPreparedTransactions(staging, progress);
+      dropServiceLogins(staging.getSql(), progress);
       GtidSet executed = GtidSet.parse(staging.getSql().readVariable("gtid_executed"));
       BackupManifest manifest = backup.manifest();
       if (manifest == null) {
@@ -58,6 +60,20 @@ public final class Restore {
       for (String xid : PreparedXids.readXids(connection)) {
         progress.accept("Rolling back the prepared XA transaction " + xid);
         staging.getSql().execute("XA ROLLBACK " + xid);
+      }
+    }
+  }
+
+  /** Any of them may have been dropped after the backup. The other shards have the current ones. */
+  private static void dropServiceLogins(SqlRunner server, Consumer<String> progress)
+      throws SQLException {
+    server.execute("SET sql_log_bin = OFF");
+    MysqlLogins logins = new MysqlLogins(server.session());
+    for (MysqlLogins.Login login : logins.listLogins()) {
+      if (!login.accountId().isEmpty()) {
+        progress.accept(
+            "Removing the login " + login.name() + "; it returns if another shard has the account");
+        logins.dropLogin(login);
       }
     }
   }

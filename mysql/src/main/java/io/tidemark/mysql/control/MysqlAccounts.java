@@ -33,10 +33,8 @@ public record MysqlAccounts(
     statements.add(formatCreateUser(CLONE_ACCOUNT, nodePassword, " REQUIRE SSL"));
     statements.add("GRANT BACKUP_ADMIN ON *.* TO " + CLONE_ACCOUNT);
     statements.add(formatCreateUser(application, applicationPassword, ""));
-    statements.add("GRANT " + SCHEMA_PRIVILEGES + " ON *.* TO " + application);
-    statements.add("GRANT SELECT, REPLICATION CLIENT, XA_RECOVER_ADMIN ON *.* TO " + application);
-    statements.add("REVOKE SELECT, " + SCHEMA_PRIVILEGES + " ON mysql.* FROM " + application);
-    statements.add("REVOKE " + SCHEMA_PRIVILEGES + " ON sys.* FROM " + application);
+    statements.addAll(
+        formatGrants(application, SCHEMA_PRIVILEGES, AccountRole.WRITER.getGlobalPrivileges()));
     statements.add(
         "REVOKE INSERT, UPDATE, DELETE, CREATE, DROP ON performance_schema.* FROM " + application);
     return statements;
@@ -77,7 +75,24 @@ public record MysqlAccounts(
   }
 
   private String formatApplicationAccount() {
-    return quote(applicationUser) + "@'%'";
+    return formatAccount(applicationUser);
+  }
+
+  static String formatAccount(String user) {
+    return quote(user) + "@'%'";
+  }
+
+  /**
+   * Grants SELECT and the given privileges, but none on {@code mysql} and only SELECT on {@code
+   * sys}.
+   */
+  static List<String> formatGrants(
+      String account, String schemaPrivileges, String globalPrivileges) {
+    return List.of(
+        "GRANT " + schemaPrivileges + " ON *.* TO " + account,
+        "GRANT SELECT, " + globalPrivileges + " ON *.* TO " + account,
+        "REVOKE SELECT, " + schemaPrivileges + " ON mysql.* FROM " + account,
+        "REVOKE " + schemaPrivileges + " ON sys.* FROM " + account);
   }
 
   private static String formatCreateUser(String account, String password, String tlsClause) {

@@ -5,6 +5,7 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.PasswordRotation;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.http.HttpRouter;
@@ -15,8 +16,8 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's service keys, password rotation, console and reloading of its configuration.
- * Thread-safe.
+ * One node's service keys and accounts, password rotation, console and reloading of its
+ * configuration. Thread-safe.
  */
 public final class AdminServices implements AutoCloseable {
   private final ApiKeys apiKeys;
@@ -27,6 +28,7 @@ public final class AdminServices implements AutoCloseable {
   private final MeterRegistry registry;
   private final int shard;
   private volatile @Nullable ServiceKeySynchronizer keySynchronizer;
+  private volatile @Nullable AccountReconciler accountReconciler;
 
   /** Creates the parts that the consensus layer needs. Starts no thread. */
   public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) {
@@ -68,7 +70,16 @@ public final class AdminServices implements AutoCloseable {
     apiKeys.setCompleteCondition(synchronizer::isComplete);
     apiKeys.setCurrentCondition(
         () -> consensus.isCurrentWithin(ApiKeys.MAX_STALENESS) && synchronizer.isCurrent());
-    new ServiceKeyRoutes(keyStore, consensus).addTo(router);
+    var keyRoutes = new ServiceKeyRoutes(keyStore, consensus);
+    keyRoutes.addTo(router);
+    // A restored shard first merges all reachable shards, because one may have missed a drop.
+    var reconciler =
+        new AccountReconciler(
+            keyStore,
+            mysql,
+            () -> control.getStatus().role() == NodeRole.PRIMARY && synchronizer.isCurrent());
+    accountReconciler = reconciler;
+    new AccountRoutes(keyRoutes, passwordRoutes, reconciler).addTo(router);
     passwordRoutes.addTo(router, new PasswordRotation(mysql));
     new ConsoleRoutes(control, registry, collector).addTo(router);
     reloader.start(mysql);
@@ -78,6 +89,9 @@ public final class AdminServices implements AutoCloseable {
   public void close() {
     if (keySynchronizer != null) {
       keySynchronizer.close();
+    }
+    if (accountReconciler != null) {
+      accountReconciler.close();
     }
     reloader.close();
     passwordRoutes.close();

@@ -105,7 +105,7 @@ final class PasswordRoutes implements AutoCloseable {
         () -> rotation.addPasswords(accounts, rotationId), "Added new MySQL passwords");
   }
 
-  private void checkProof(JsonBody body) {
+  void checkProof(JsonBody body) {
     if (!MessageDigest.isEqual(
         body.getString("proof").getBytes(StandardCharsets.UTF_8),
         createProof(credentials).getBytes(StandardCharsets.UTF_8))) {

@@ -1,5 +1,7 @@
 package io.tidemark.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.server.security.ApiKeyRecord;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,19 +16,36 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The service keys that a shard knows: the body of {@code GET /v1/admin/keys}, and a snapshot.
- * Lists merge to the same result in any order, because a revoked hash stays revoked. Immutable.
+ * The service keys and accounts that a shard knows: the body of {@code GET /v1/admin/keys}, and a
+ * snapshot. Lists merge to the same result in any order, because a revoked hash stays revoked.
+ * Immutable.
  *
- * @param revokedHashes null if the shard does not record revocations, because one of its nodes
- *     lacks the capability {@code KEY_MERGES}
+ * @param revokedHashes the hashes of revoked keys and the ids of dropped accounts; null if the
+ *     shard does not record revocations, because one of its nodes lacks the capability {@code
+ *     KEY_MERGES}
  */
-public record ServiceKeyList(List<ApiKeyRecord> keys, @Nullable Set<String> revokedHashes) {
+public record ServiceKeyList(
+    List<ApiKeyRecord> keys,
+    @Nullable Set<String> revokedHashes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ServiceAccount> accounts) {
   public static final ServiceKeyList EMPTY = new ServiceKeyList(List.of(), Set.of());
 
   private static final int MAX_CHANGE_KEY_COUNT = 8;
+  private static final int MAX_CHANGE_ACCOUNT_COUNT = 100;
   private static final int MAX_CHANGE_HASH_COUNT = 1000;
 
-  /** Returns the revocations of both lists, and their keys that neither has revoked. */
+  /** JSON may omit {@code accounts}. */
+  public ServiceKeyList {
+    accounts = accounts == null ? List.of() : accounts;
+  }
+
+  ServiceKeyList(List<ApiKeyRecord> keys, @Nullable Set<String> revokedHashes) {
+    this(keys, revokedHashes, List.of());
+  }
+
+  /**
+   * Returns the revocations of both lists, and their keys and accounts that neither has revoked.
+   */
   public ServiceKeyList mergeWith(ServiceKeyList other) {
     Set<String> hashes = new TreeSet<>(listRevokedHashes());
     hashes.addAll(other.listRevokedHashes());
@@ -36,13 +55,19 @@ public record ServiceKeyList(List<ApiKeyRecord> keys, @Nullable Set<String> revo
         .forEach(key -> keysByHash.putIfAbsent(key.sha256(), key));
     return new ServiceKeyList(
         keysByHash.values().stream().sorted(Comparator.comparing(ApiKeyRecord::name)).toList(),
-        Collections.unmodifiableSet(hashes));
+        Collections.unmodifiableSet(hashes),
+        Stream.concat(accounts.stream(), other.accounts.stream())
+            .filter(account -> !hashes.contains(account.id()))
+            .distinct()
+            .sorted(Comparator.comparing(ServiceAccount::name).thenComparing(ServiceAccount::id))
+            .toList());
   }
 
   /** Returns as much of what {@code other} adds to this list as fits in one log entry. */
   ServiceKeyList selectChanges(ServiceKeyList other) {
     Set<String> knownHashes = new HashSet<>(listRevokedHashes());
     keys.forEach(key -> knownHashes.add(key.sha256()));
+    accounts.forEach(account -> knownHashes.add(account.id()));
     return new ServiceKeyList(
         other.keys.stream()
             .filter(key -> !knownHashes.contains(key.sha256()))
@@ -51,7 +76,11 @@ public record ServiceKeyList(List<ApiKeyRecord> keys, @Nullable Set<String> revo
         other.listRevokedHashes().stream()
             .filter(hash -> !listRevokedHashes().contains(hash))
             .limit(MAX_CHANGE_HASH_COUNT)
-            .collect(Collectors.toUnmodifiableSet()));
+            .collect(Collectors.toUnmodifiableSet()),
+        other.accounts.stream()
+            .filter(account -> !knownHashes.contains(account.id()))
+            .limit(MAX_CHANGE_ACCOUNT_COUNT)
+            .toList());
   }
 
   /** Returns the hashes of the keys named {@code name}. A partition can allow more than one. */
@@ -62,7 +91,22 @@ public record ServiceKeyList(List<ApiKeyRecord> keys, @Nullable Set<String> revo
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  Set<String> listRevokedHashes() {
+  /** Returns one account per name. If a partition allowed several, that is the lowest id's. */
+  public List<ServiceAccount> listEffectiveAccounts() {
+    Map<String, ServiceAccount> accountsByName = new TreeMap<>();
+    accounts.forEach(account -> accountsByName.putIfAbsent(account.name(), account));
+    return List.copyOf(accountsByName.values());
+  }
+
+  Set<String> findAccountIds(String name) {
+    return accounts.stream()
+        .filter(account -> account.name().equals(name))
+        .map(ServiceAccount::id)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns {@code revokedHashes}, or an empty set if it is null. */
+  public Set<String> listRevokedHashes() {
     return revokedHashes == null ? Set.of() : revokedHashes;
   }
 }

@@ -49,7 +49,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
         .toFuture();
   }
 
-  private boolean recordsHashes() {
+  boolean recordsHashes() {
     return consensus.isEnabled(Capability.KEY_MERGES);
   }
 
@@ -71,7 +71,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
         ServiceKeyStore.encodeRevocation(name, recordsHashes()), "Revoked API key " + name);
   }
 
-  private CompletableFuture<ApiResponse> submitCommand(byte[] command, String auditMessage) {
+  CompletableFuture<ApiResponse> submitCommand(byte[] command, String auditMessage) {
     return consensus
         .submitCommand(ServiceKeyStore.STATE_NAME, command)
         .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -97,6 +97,13 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
       case CHANGED -> true;
       case UNCHANGED -> false;
       case CONFLICT -> throw ApiRequest.createInvalidError("another key has this name or hash");
+      case ACCOUNT_CONFLICT ->
+          throw ApiRequest.createInvalidError(
+              "an account with this name exists, or this id was used");
+      case TOO_MANY_ACCOUNTS ->
+          throw ApiRequest.createInvalidError(
+              "the limit of %d accounts, or of %d dropped accounts and revoked keys, is reached"
+                  .formatted(ServiceKeyStore.MAX_ACCOUNT_COUNT, ServiceKeyStore.MAX_REVOKED_COUNT));
       case TOO_MANY_KEYS ->
           throw ApiRequest.createInvalidError(
               "the limit of %d keys or of %d revoked keys is reached"

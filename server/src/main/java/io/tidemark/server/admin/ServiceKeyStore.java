@@ -1,5 +1,7 @@
 package io.tidemark.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.security.ApiKeyRecord;
@@ -8,19 +10,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The services' API keys of one shard. They are replicated through the shard's log, so a node that
- * was down during a revocation learns of it before it serves. Thread-safe.
+ * The services' API keys and MySQL accounts of one shard. They are replicated through the shard's
+ * log, so a node that was down during a revocation learns of it before it serves. Thread-safe.
  */
 public final class ServiceKeyStore implements ReplicatedState {
   /** The name under which this state is registered with the consensus layer. */
   public static final String STATE_NAME = "api-keys";
 
   static final int MAX_KEY_COUNT = 2000;
+  static final int MAX_ACCOUNT_COUNT = 1000;
   static final int MAX_REVOKED_COUNT = 100_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyStore.class);
@@ -31,11 +35,13 @@ public final class ServiceKeyStore implements ReplicatedState {
     UNCHANGED,
     CONFLICT,
     TOO_MANY_KEYS,
+    ACCOUNT_CONFLICT,
+    TOO_MANY_ACCOUNTS,
     UNKNOWN_COMMAND
   }
 
   /**
-   * The JSON format of a command in the log. Exactly one of its first three components is set.
+   * The JSON format of a command in the log. Exactly one of its nullable components is set.
    *
    * @param recordsHash whether {@code revoke} also keeps other shards from restoring the key
    */
@@ -43,7 +49,9 @@ public final class ServiceKeyStore implements ReplicatedState {
       @Nullable ApiKeyRecord create,
       @Nullable String revoke,
       @Nullable ServiceKeyList merge,
-      boolean recordsHash) {}
+      boolean recordsHash,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ServiceAccount createAccount,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dropAccount) {}
 
   private final ApiKeys apiKeys;
   private ServiceKeyList keyList = ServiceKeyList.EMPTY;
@@ -55,15 +63,23 @@ public final class ServiceKeyStore implements ReplicatedState {
   }
 
   static byte[] encodeCreation(ApiKeyRecord key) {
-    return encodeJson(new KeyCommand(key, null, null, false));
+    return encodeJson(new KeyCommand(key, null, null, false, null, null));
   }
 
   static byte[] encodeRevocation(String name, boolean recordsHash) {
-    return encodeJson(new KeyCommand(null, name, null, recordsHash));
+    return encodeJson(new KeyCommand(null, name, null, recordsHash, null, null));
   }
 
   static byte[] encodeMerge(ServiceKeyList changes) {
-    return encodeJson(new KeyCommand(null, null, changes, false));
+    return encodeJson(new KeyCommand(null, null, changes, false, null, null));
+  }
+
+  static byte[] encodeAccountCreation(ServiceAccount account) {
+    return encodeJson(new KeyCommand(null, null, null, false, account, null));
+  }
+
+  static byte[] encodeAccountDrop(String name) {
+    return encodeJson(new KeyCommand(null, null, null, false, null, name));
   }
 
   static Outcome decodeOutcome(byte[] result) {
@@ -90,6 +106,12 @@ public final class ServiceKeyStore implements ReplicatedState {
         outcome = revokeKey(command.revoke(), command.recordsHash());
       } else if (command.merge() != null) {
         outcome = setKeyList(keyList.mergeWith(command.merge()));
+      } else if (command.createAccount() != null) {
+        outcome = createAccount(command.createAccount());
+      } else if (command.dropAccount() != null) {
+        var revocations =
+            new ServiceKeyList(List.of(), keyList.findAccountIds(command.dropAccount()));
+        outcome = setKeyList(keyList.mergeWith(revocations));
       }
     } catch (IOException e) {
       LOGGER.error("Cannot decode an API key command of {} bytes", encodedCommand.length, e);
@@ -113,6 +135,22 @@ public final class ServiceKeyStore implements ReplicatedState {
     return setKeyList(merged);
   }
 
+  private Outcome createAccount(ServiceAccount account) {
+    if (keyList.accounts().contains(account)) {
+      return Outcome.UNCHANGED;
+    }
+    ServiceKeyList changes =
+        keyList.selectChanges(new ServiceKeyList(List.of(), null, List.of(account)));
+    if (changes.accounts().isEmpty() || !keyList.findAccountIds(account.name()).isEmpty()) {
+      return Outcome.ACCOUNT_CONFLICT;
+    }
+    if (keyList.accounts().size() >= MAX_ACCOUNT_COUNT
+        || keyList.listRevokedHashes().size() >= MAX_REVOKED_COUNT) {
+      return Outcome.TOO_MANY_ACCOUNTS;
+    }
+    return setKeyList(keyList.mergeWith(changes));
+  }
+
   private Outcome revokeKey(String name, boolean recordsHash) {
     ServiceKeyList merged =
         keyList.mergeWith(new ServiceKeyList(List.of(), keyList.findHashes(name)));
@@ -132,8 +170,11 @@ public final class ServiceKeyStore implements ReplicatedState {
   }
 
   private static String computeDigest(ServiceKeyList list) {
-    return ApiKeys.hashKey(
-        list.keys().stream().map(ApiKeyRecord::sha256).toList() + " " + list.revokedHashes());
+    Stream<String> ids =
+        Stream.concat(
+            list.keys().stream().map(ApiKeyRecord::sha256),
+            list.accounts().stream().map(ServiceAccount::id));
+    return ApiKeys.hashKey(ids.toList() + " " + list.revokedHashes());
   }
 
   @Override

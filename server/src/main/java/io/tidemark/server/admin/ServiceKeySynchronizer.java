@@ -2,6 +2,7 @@ package io.tidemark.server.admin;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.consensus.Capability;
@@ -30,9 +31,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Merges the other shards' keys and revocations into the log of this node's shard. Each round polls
- * one shard in turn, and all pending ones. A shard is pending from the node's start or a failed
- * poll until it has nothing that this node lacks. See journal/api-key-merging.md. Thread-safe.
+ * Merges the other shards' keys, accounts and revocations into the log of this node's shard. Each
+ * round polls one shard in turn, and all pending ones. A shard is pending from the node's start or
+ * a failed poll until it has nothing that this node lacks. See journal/api-key-merging.md.
+ * Thread-safe.
  */
 public final class ServiceKeySynchronizer implements AutoCloseable {
   /** How long after the start of a round without pending shards a node rejects unknown keys. */
@@ -137,8 +139,9 @@ public final class ServiceKeySynchronizer implements AutoCloseable {
           .submitCommand(ServiceKeyStore.STATE_NAME, ServiceKeyStore.encodeMerge(changes))
           .get(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       LOGGER.info(
-          "Copied API keys {} and {} revocations from shard {}",
+          "Copied API keys {}, accounts {} and {} revocations from shard {}",
           changes.keys().stream().map(ApiKeyRecord::name).toList(),
+          changes.accounts().stream().map(ServiceAccount::name).toList(),
           changes.listRevokedHashes().size(),
           shard);
       committedList = committedList.mergeWith(changes);

@@ -79,7 +79,7 @@ public record Credentials(
    * two characters of each class, so that the usual policies of {@code validate_password} accept
    * it.
    */
-  private static String generatePassword() {
+  public static String generatePassword() {
     String alphabet = String.join("", PASSWORD_CHARACTER_CLASSES);
     while (true) {
       StringBuilder password = new StringBuilder();

@@ -1,0 +1,294 @@
+package io.tidemark.it.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.it.support.CommandResult;
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.NodeSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Services' MySQL logins in a cluster whose second shard is added, killed and restored. */
+@Timeout(600)
+class AccountsIT {
+  private static final int ER_ACCESS_DENIED = 1045;
+  private static final int ER_ACCOUNT_HAS_BEEN_LOCKED = 3118;
+
+  @TempDir private static Path outputDirectory;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void createAccountsAndAddShard() throws Exception {
+    cluster = TestCluster.builder().shardCount(2).create();
+    ClusterDirectory directory = cluster.getLocalCluster().getDirectory();
+    ClusterConfig config = cluster.getConfig();
+    directory.changeFiles(
+        () -> config.withShards(config.shards().subList(0, 1)).save(directory.getConfigFile()));
+    for (NodeSpec node : cluster.getConfig().getNodes()) {
+      cluster.startNode(node.id());
+    }
+    cluster.executeSql(0, "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT KEY)");
+    createAccount("reports", "reader");
+    createAccount("check-out.v2", "writer");
+    cluster.runCommand("cluster", "add-shard").assertSuccess();
+    cluster.waitUntilHealthy();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void addedShardCopiesTheAccounts() throws Exception {
+    waitForAllNodes("reports", true);
+    waitForAllNodes("check-out.v2", true);
+
+    assertThat(listAccounts())
+        .containsPattern("reports +reader +2/2")
+        .containsPattern("check-out.v2 +writer +2/2");
+    assertThat(Files.getPosixFilePermissions(outputDirectory.resolve("reports")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void rolesHaveOnlyTheirPrivileges() throws Exception {
+    try (Connection reader = openConnection(cluster.waitForPrimary(0), "reports");
+        Connection writer = openConnection(cluster.waitForPrimary(0), "check-out.v2")) {
+      executeSql(writer, "INSERT shop.orders SET id = 1");
+      executeSql(reader, "SELECT * FROM shop.orders");
+      assertDenied(reader, "DELETE FROM shop.orders");
+      assertDenied(reader, "LOCK TABLES shop.orders READ");
+      for (String sql :
+          List.of(
+              "DROP TABLE shop.orders",
+              "SELECT * FROM mysql.user",
+              "DELETE FROM mysql.db",
+              "DELETE FROM sys.sys_config",
+              "DELETE FROM performance_schema.setup_actors",
+              "CREATE USER other",
+              "SET sql_log_bin = OFF",
+              "SET GLOBAL read_only = OFF",
+              "SHOW REPLICAS",
+              "FLUSH LOGS")) {
+        assertDenied(reader, sql);
+        assertDenied(writer, sql);
+      }
+    }
+  }
+
+  @Test
+  void dropClosesConnectionsAndEmitsNoEvent() throws Exception {
+    try (var stream = HttpEventStream.open(cluster, "s0-a", "shard=0")) {
+      createAccount("temporary", "reader");
+      try (Connection primary = openConnection(cluster.waitForPrimary(1), "temporary");
+          Connection replica = openConnection(cluster.getReplicas(0).get(0), "temporary")) {
+        cluster.runCommand("accounts", "drop", "temporary").assertSuccess();
+
+        assertThat(primary.isValid(0)).isFalse();
+        assertThat(replica.isValid(0)).isFalse();
+      }
+      for (NodeStatus node : cluster.getStatuses()) {
+        assertThat(canLogIn(node, "temporary")).isFalse();
+      }
+      assertThat(listAccounts()).doesNotContain("temporary");
+      cluster.executeSql(0, "INSERT shop.orders SET id = 2");
+      assertThat(stream.readEvent().toString()).contains("\"key\":{\"id\":2}");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardCopiesTheChangesThatItMissed(boolean isRestored, @TempDir Path directory)
+      throws Exception {
+    String name = "replaced-" + isRestored;
+    String oldFileName = name + ".old";
+    runCreate(name, "writer", oldFileName).assertSuccess();
+    Path backup = directory.resolve("backup");
+    if (isRestored) {
+      backUpShard(1, backup);
+    }
+    killShard(1);
+
+    assertThat(cluster.runCommand("accounts", "drop", name).assertSuccess().stderr())
+        .contains("Shards [1]");
+    createAccount(name, "reader");
+    assertThat(listAccounts()).containsPattern(name + " +reader +1/2");
+    if (isRestored) {
+      assertThat(restoreShard(1, backup)).contains("Removing the login " + name);
+    }
+    cluster.start();
+
+    waitForAllNodes(name, true);
+    waitForAllNodes(oldFileName, false);
+    waitForAllNodes("reports", true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"same-name, first, same-name, second", "same-file-1, file, same-file-2, file"})
+  void oneOfTwoConcurrentCommandsSucceeds(
+      String firstName, String firstFile, String secondName, String secondFile) throws Exception {
+    var first = new FutureTask<>(() -> runCreate(firstName, "reader", firstFile));
+    new Thread(first).start();
+    int secondStatus = runCreate(secondName, "reader", secondFile).exitStatus();
+
+    assertThat(List.of(first.get().exitStatus(), secondStatus)).containsOnlyOnce(0);
+    String expectedFile = secondStatus == 0 ? secondFile : firstFile;
+    assertThat(Stream.of(firstFile, secondFile))
+        .filteredOn(file -> Files.exists(outputDirectory.resolve(file)))
+        .containsOnly(expectedFile);
+    assertThat(listAccounts().lines())
+        .filteredOn(line -> line.startsWith(firstName) || line.startsWith(secondName))
+        .hasSize(1);
+    for (NodeStatus node : cluster.getStatuses()) {
+      assertThat(canLogIn(node, expectedFile)).isTrue();
+    }
+  }
+
+  @Test
+  void reusesThePasswordOfAnEarlierOutput() throws Exception {
+    createAccount("reused", "reader");
+    cluster.runCommand("accounts", "drop", "reused").assertSuccess();
+    Path oldFile = outputDirectory.resolve("reused");
+
+    cluster
+        .runCommand(
+            "accounts",
+            "create",
+            "reused",
+            "--role=writer",
+            "--password-from=" + oldFile,
+            "--output=" + oldFile + ".new")
+        .assertSuccess();
+
+    assertThat(canLogIn(cluster.waitForPrimary(1), "reused")).isTrue();
+  }
+
+  @Test
+  void rejectsInvalidCommands() throws Exception {
+    assertThat(runCreate("o'neil", "reader", "invalid").stderr()).contains("account name");
+    assertThat(runCreate("other", "replication", "invalid").stderr()).contains("[reader, writer]");
+    assertThat(runCreate("reports", "writer", "invalid").stderr()).contains("exists on shard 0");
+    assertThat(runCreate("other", "reader", "reports").stderr()).contains("already exists");
+    assertThat(cluster.runCommand("accounts", "drop", "other").exitStatus()).isEqualTo(1);
+    assertThatThrownBy(
+            () ->
+                new AdminClient(cluster.getClientConfig())
+                    .sendAdminRequest("s0-a", "/v1/admin/accounts", Map.of("proof", "wrong")))
+        .hasMessageContaining("node_password");
+
+    assertThat(outputDirectory.resolve("invalid")).doesNotExist();
+    assertThat(canLogIn(cluster.waitForPrimary(0), "reports")).isTrue();
+  }
+
+  private static void backUpShard(int shard, Path backup) throws Exception {
+    String nodeId = cluster.waitForPrimary(shard).id();
+    Launcher.runCommand("backup", getConfigOption(), "--node-id", nodeId, "--output-dir", backup)
+        .assertSuccess();
+  }
+
+  private static void killShard(int shard) throws Exception {
+    for (NodeSpec node : listNodes(shard)) {
+      cluster.killNode(node.id());
+    }
+  }
+
+  /** Returns the output of {@code restore}. */
+  private static String restoreShard(int shard, Path backup) throws Exception {
+    for (NodeSpec node : listNodes(shard)) {
+      DurableFiles.deleteRecursively(node.dataDirectory());
+    }
+    CommandResult result =
+        Launcher.runCommand("restore", getConfigOption(), "--shard", shard, "--backup-dir", backup);
+    return result.assertSuccess().stdout() + result.stderr();
+  }
+
+  private static List<NodeSpec> listNodes(int shard) {
+    return cluster.getConfig().getNodes().stream().filter(node -> node.shard() == shard).toList();
+  }
+
+  private static String getConfigOption() {
+    return "--config=" + cluster.getLocalCluster().getDirectory().getConfigFile();
+  }
+
+  private static String listAccounts() throws Exception {
+    return cluster.runCommand("accounts", "list").assertSuccess().stdout();
+  }
+
+  private static void createAccount(String name, String role) throws Exception {
+    runCreate(name, role, name).assertSuccess();
+  }
+
+  private static CommandResult runCreate(String name, String role, String fileName)
+      throws Exception {
+    return cluster.runCommand(
+        "accounts", "create", name, "--role", role, "--output", outputDirectory.resolve(fileName));
+  }
+
+  private static void waitForAllNodes(String fileName, boolean isAccepted) throws Exception {
+    for (NodeStatus node : cluster.getStatuses()) {
+      cluster.waitUntil(
+          node.id() + (isAccepted ? " accepts " : " rejects ") + fileName,
+          () -> canLogIn(node, fileName) == isAccepted);
+    }
+  }
+
+  private static boolean canLogIn(NodeStatus node, String fileName) throws IOException {
+    try {
+      openConnection(node, fileName).close();
+      return true;
+    } catch (SQLException e) {
+      assertThat(e.getErrorCode())
+          .as(e.toString())
+          .isIn(ER_ACCESS_DENIED, ER_ACCOUNT_HAS_BEEN_LOCKED);
+      return false;
+    }
+  }
+
+  private static Connection openConnection(NodeStatus node, String fileName)
+      throws IOException, SQLException {
+    JsonNode login = Json.MAPPER.readTree(Files.readString(outputDirectory.resolve(fileName)));
+    return DriverManager.getConnection(
+        "jdbc:mysql://" + node.mysqlAddress(),
+        login.path("user").asText(),
+        login.path("password").asText());
+  }
+
+  private static void assertDenied(Connection connection, String sql) {
+    assertThatThrownBy(() -> executeSql(connection, sql), sql).hasMessageContaining("denied");
+  }
+
+  private static void executeSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.tidemark.mysql.control;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The privileges of a {@link ServiceAccount}. The log stores the names, so they never change. */
+public enum AccountRole {
+  /** Lacks EXECUTE, because a routine can write with the privileges of its definer. */
+  READER("SHOW VIEW", "REPLICATION CLIENT"),
+  WRITER(
+      "SHOW VIEW, INSERT, UPDATE, DELETE, EXECUTE, CREATE TEMPORARY TABLES, LOCK TABLES",
+      "REPLICATION CLIENT, XA_RECOVER_ADMIN");
+
+  private final String schemaPrivileges;
+  private final String globalPrivileges;
+
+  AccountRole(String schemaPrivileges, String globalPrivileges) {
+    this.schemaPrivileges = schemaPrivileges;
+    this.globalPrivileges = globalPrivileges;
+  }
+
+  /** Returns the role named {@code name}, or throws {@link IllegalArgumentException}. */
+  public static AccountRole parse(String name) {
+    for (AccountRole role : values()) {
+      if (role.toString().equals(name)) {
+        return role;
+      }
+    }
+    throw new IllegalArgumentException("role must be one of " + Arrays.toString(values()));
+  }
+
+  /** Returns the privileges on user schemas other than SELECT, which every role has. */
+  String getSchemaPrivileges() {
+    return schemaPrivileges;
+  }
+
+  String getGlobalPrivileges() {
+    return globalPrivileges;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
