@@ -31,6 +31,7 @@ final class ConnectionGroup {
   final DeliveryScheduler scheduler;
   final ReadFrames readFrames = new ReadFrames(ReadFrames.BATCH_BYTES);
   final SharedResults sharedResults = new SharedResults();
+  final SharedMisses<ConnectionReads.Recipient> sharedMisses = new SharedMisses<>();
   final ReusableBuffer receiveBuffer = new ReusableBuffer();
   final ReusableBuffer sendBuffer = new ReusableBuffer();
   private final EventExecutor executor;

@@ -7,6 +7,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
@@ -20,6 +21,7 @@ import io.tidemark.server.read.ReadDispatcher;
 import io.tidemark.server.read.ShardReader;
 import io.tidemark.server.security.Principal;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the READ and MULTI_READ frames of one connection. Confined to its event loop. */
@@ -84,6 +86,67 @@ final class ConnectionReads {
     }
   }
 
+  /** The destination of one request's answer. */
+  record Recipient(ConnectionReads reads, int requestId) {}
+
+  /** A cache miss of the current history, whose answer also goes to the requests that join it. */
+  private final class SharedRead extends GatedRequest.Read {
+    private final SharedMisses.Miss<Recipient> miss;
+    private final ShardReader reader;
+    private final long historyId;
+
+    SharedRead(
+        MultiReadCodec.MultiRead read, SharedMisses.Miss<Recipient> miss, ShardReader reader) {
+      super(
+          ConnectionReads.this.principal,
+          read.token().position(),
+          read.timeoutMs() <= 0 ? 0 : read.timeoutMs() + SharedMisses.JOIN_WINDOW_MS,
+          read.requests());
+      this.miss = miss;
+      this.reader = reader;
+      this.historyId = read.token().historyId();
+    }
+
+    @Override
+    protected void onRows(List<RowSet> results) {
+      List<Recipient> recipients = group.sharedMisses.removeMiss(miss);
+      SharedResults.Result encoded =
+          recipients.size() > 1 ? SharedResults.encodeResults(results) : null;
+      answerRecipients(recipients, recipient -> sendResults(recipient, results, encoded));
+    }
+
+    @Override
+    protected void onFailure(TidemarkException error) {
+      answerRecipients(
+          group.sharedMisses.removeMiss(miss),
+          recipient -> recipient.reads().failRead(recipient.requestId(), reader, error));
+    }
+
+    boolean areConnectionsClosed() {
+      return miss.recipients.stream()
+          .allMatch(recipient -> recipient.reads().connection.isClosed());
+    }
+
+    private static void answerRecipients(List<Recipient> recipients, Consumer<Recipient> action) {
+      TaskGuard.forEachGuarded(
+          recipients, action, recipient -> recipient.reads().connection.abortConnection());
+    }
+
+    private void sendResults(
+        Recipient recipient, List<RowSet> results, SharedResults.@Nullable Result encoded) {
+      try {
+        reader.checkNoForkSince(historyId);
+        if (encoded == null) {
+          recipient.reads().connection.sendResults(recipient.requestId(), historyId, results);
+        } else {
+          recipient.reads().connection.sendResults(recipient.requestId(), historyId, encoded);
+        }
+      } catch (TidemarkException e) {
+        recipient.reads().failRead(recipient.requestId(), reader, e);
+      }
+    }
+  }
+
   private final ClientConnection connection;
   private final ConnectionGroup group;
   private final Principal principal;
@@ -97,7 +160,8 @@ final class ConnectionReads {
 
   /** Returns whether {@code request} came from a connection that has closed. */
   static boolean isAbandoned(GatedRequest request) {
-    return request instanceof WaitingRead read && read.isConnectionClosed();
+    return (request instanceof WaitingRead read && read.isConnectionClosed())
+        || (request instanceof SharedRead shared && shared.areConnectionsClosed());
   }
 
   /**
@@ -144,7 +208,12 @@ final class ConnectionReads {
       reader = dispatcher.getReader();
       long currentHistoryId = reader.checkShard(token.shard());
       reader.admitRead(ReadRequest.countKeys(read.requests()));
-      if (token.historyId() != currentHistoryId || !trySendCached(id, read, reader, isShareable)) {
+      boolean isHandled =
+          token.historyId() == currentHistoryId
+              && (isShareable
+                  ? tryShareRead(id, read, dispatcher)
+                  : sendCachedResults(id, read, reader) != null);
+      if (!isHandled) {
         submitRead(
             new WaitingRead(id, FrameType.MULTI_READ, read, reader, currentHistoryId), dispatcher);
       }
@@ -153,25 +222,50 @@ final class ConnectionReads {
     }
   }
 
-  /** Answers an admitted read of the current history, or returns false on a cache miss. */
-  private boolean trySendCached(
-      int id, MultiReadCodec.MultiRead read, ShardReader reader, boolean isShareable) {
+  /**
+   * Answers an admitted read of the current history, now or later, together with equal reads.
+   * Returns false if it needs a {@link WaitingRead} of its own.
+   */
+  private boolean tryShareRead(int id, MultiReadCodec.MultiRead read, ReadDispatcher dispatcher) {
+    ShardReader reader = dispatcher.getReader();
+    int keyCount = ReadRequest.countKeys(read.requests());
+    if (keyCount == 0) {
+      return sendCachedResults(id, read, reader) != null;
+    }
     long nowNs = System.nanoTime();
-    SharedResults.Result shared = isShareable ? group.sharedResults.findResult(read, nowNs) : null;
+    SharedResults.Result shared = group.sharedResults.findResult(read, nowNs);
     if (shared != null) {
       reader.recordHit();
       connection.sendResults(id, read.token().historyId(), shared);
       return true;
     }
-    List<RowSet> results = reader.tryRead(read.token().position(), read.requests());
-    if (results == null) {
+    Recipient recipient = new Recipient(this, id);
+    if (group.sharedMisses.tryJoinMiss(principal, read, recipient, nowNs)) {
+      reader.recordMiss(keyCount);
+      return true;
+    }
+    List<RowSet> results = sendCachedResults(id, read, reader);
+    if (results != null) {
+      group.sharedResults.offerResults(read, results, nowNs);
+      return true;
+    }
+    if (read.token().position() > reader.getCachePosition()) {
       return false;
     }
-    if (isShareable && ReadRequest.countKeys(read.requests()) > 0) {
-      group.sharedResults.offerResults(read, results, nowNs);
-    }
-    connection.sendResults(id, read.token().historyId(), results);
+    dispatcher.submitRequest(
+        new SharedRead(
+            read, group.sharedMisses.addMiss(principal, read, recipient, nowNs), reader));
     return true;
+  }
+
+  /** Answers an admitted read of the current history. Returns its results, or null on a miss. */
+  private @Nullable List<RowSet> sendCachedResults(
+      int id, MultiReadCodec.MultiRead read, ShardReader reader) {
+    List<RowSet> results = reader.tryRead(read.token().position(), read.requests());
+    if (results != null) {
+      connection.sendResults(id, read.token().historyId(), results);
+    }
+    return results;
   }
 
   /** Consumes at least one frame, and stops early if the output is congested. */

@@ -24,8 +24,8 @@ final class SharedResults {
   /** Bounds how long a client that repeats a request can miss newer commits. */
   static final long LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  static final int SLOT_COUNT = 256;
   private static final int MAX_PAYLOAD_BYTES = 4 << 10;
-  private static final int SLOT_COUNT = 256;
 
   /** The part of a MULTI_READ_RESULT after its header, and the schemas that it refers to. */
   record Result(long position, List<TableSchema> schemas, byte[] payload) {}
@@ -47,9 +47,17 @@ final class SharedResults {
 
   /** Stores a copy of small {@code results}, which then retains no segment of the row cache. */
   void offerResults(MultiReadCodec.MultiRead read, List<RowSet> results, long nowNs) {
+    Result result = encodeResults(results);
+    if (result != null) {
+      entries[selectSlot(read)] = new Entry(read, nowNs + LIFETIME_NS, result);
+    }
+  }
+
+  /** Returns an encoded copy of {@code results}, or null if it exceeds MAX_PAYLOAD_BYTES. */
+  static @Nullable Result encodeResults(List<RowSet> results) {
     long payloadBytes = FrameWriter.measureResults(results);
     if (payloadBytes > MAX_PAYLOAD_BYTES) {
-      return;
+      return null;
     }
     ByteBuf payload = Unpooled.wrappedBuffer(new byte[(int) payloadBytes]).clear();
     List<TableSchema> schemas = new ArrayList<>(results.size());
@@ -60,11 +68,10 @@ final class SharedResults {
         ReadResultCodec.writeRow(payload, row);
       }
     }
-    Result result = new Result(results.get(0).position(), schemas, payload.array());
-    entries[selectSlot(read)] = new Entry(read, nowNs + LIFETIME_NS, result);
+    return new Result(results.get(0).position(), schemas, payload.array());
   }
 
-  private static int selectSlot(MultiReadCodec.MultiRead read) {
+  static int selectSlot(MultiReadCodec.MultiRead read) {
     return Math.floorMod(read.token().position() + read.requests().hashCode(), SLOT_COUNT);
   }
 }

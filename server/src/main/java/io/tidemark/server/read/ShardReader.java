@@ -138,7 +138,7 @@ public final class ShardReader {
   }
 
   /** Counts an admitted read that needs a query. On a primary, later reads pay for its cost. */
-  void recordMiss(int keyCount) {
+  public void recordMiss(int keyCount) {
     if (keyCount > 0) {
       metrics.recordMiss();
     }
@@ -219,6 +219,11 @@ public final class ShardReader {
   /** Makes the thread of {@code executor} the only one that changes the cache. */
   public void setCacheOwner(Executor executor) {
     cache.setOwner(executor);
+  }
+
+  /** Returns the position up to which a read does not wait for the cache. */
+  public long getCachePosition() {
+    return cache.getPosition();
   }
 
   public int getShard() {

@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Key;
@@ -211,6 +213,45 @@ class BinaryServerTest {
     MultiReadCodec.writeRequest(client.getOutput(), 1, read, new int[] {0, 1});
 
     assertThat(client.receiveResponse().getErrorCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void equalMissesShareOneResultEvenIfTheFirstConnectionCloses() throws Exception {
+    for (int valueLength : new int[] {10, 10_000}) {
+      long rowId = valueLength;
+      long position = shard.commitChange("x".repeat(valueLength), rowId);
+      RawClient firstClient = requestMultiReads(position, rowId, 1);
+      // As separate requests, these would exceed max_waiting_bytes.
+      RawClient client = requestMultiReads(position, rowId, 500);
+      firstClient.close();
+
+      shard.completeLoad(shard.loads.take(), position);
+
+      for (int id = 1; id <= 500; id++) {
+        Response response = client.receiveResponse();
+        assertThat(response.id()).isEqualTo(id);
+        assertThat(((MultiReadResult) response.body()).results().get(0).rows())
+            .containsExactly(shard.getRows(position, createKeys(rowId, -rowId)));
+      }
+    }
+  }
+
+  @Test
+  void equalMissesShareAnErrorThatALaterReadDoesNotReceive() throws Exception {
+    long position = shard.commitChange("a", 1);
+    RawClient client = requestMultiReads(position, 1, 2);
+
+    shard
+        .loads
+        .take()
+        .result()
+        .completeExceptionally(TidemarkException.of(ErrorCode.UNAVAILABLE, "test failure"));
+
+    assertThat(client.receiveResponse().getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(client.receiveResponse().getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    RawClient laterClient = requestMultiReads(position, 1, 1);
+    shard.completeLoad(shard.loads.take(), position);
+    assertThat(laterClient.receiveResponse().body()).isInstanceOf(MultiReadResult.class);
   }
 
   @Test
@@ -430,6 +471,22 @@ class BinaryServerTest {
     client.addRead(1, createToken(position), 0, createKeys(id));
     client.addMessage(new Message.Ping());
     assertThat(client.receiveResponse().body()).isInstanceOf(Message.Pong.class);
+  }
+
+  /** Like {@link #requestRow}, for equal MULTI_READs of {@code rowId} and an uncached key. */
+  private RawClient requestMultiReads(long position, long rowId, int readCount) throws IOException {
+    RawClient client = connectClient("key");
+    var read =
+        new MultiReadCodec.MultiRead(
+            createToken(position),
+            LONG_TIMEOUT_MS,
+            TestShard.createRequests(createKeys(rowId, -rowId)));
+    for (int id = 1; id <= readCount; id++) {
+      MultiReadCodec.writeRequest(client.getOutput(), id, read, new int[] {0});
+    }
+    client.addMessage(new Message.Ping());
+    assertThat(client.receiveResponse().body()).isInstanceOf(Message.Pong.class);
+    return client;
   }
 
   private RawClient openClient() throws IOException {

@@ -15,6 +15,7 @@ import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
 import java.io.BufferedInputStream;
@@ -29,7 +30,7 @@ import java.util.Map;
 
 /** A blocking client of the binary protocol that neither retries nor validates. Not thread-safe. */
 public final class RawClient implements AutoCloseable {
-  /** A decoded frame; {@code body} is a Message, a ReadResult or an EventBatch. */
+  /** A decoded frame; {@code body} is a Message, a read's result or an EventBatch. */
   public record Response(int id, Object body) {
     public ErrorCode getErrorCode() {
       return ((Message.Failure) body).code();
@@ -94,6 +95,7 @@ public final class RawClient implements AutoCloseable {
           case FrameType.EVENTS -> EventCodec.readBatch(frame, schemas::get);
           case FrameType.READ_RESULT ->
               ReadResultCodec.readResult(frame, schemas::get, Token.endOf(0, 0, 0), "");
+          case FrameType.MULTI_READ_RESULT -> MultiReadCodec.readResult(frame, schemas::get, 0, "");
           default -> MessageCodec.readMessage(frame);
         };
     if (body instanceof Message.Schema definition) {
