@@ -7,6 +7,7 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.config.NodeSpec;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -45,6 +46,11 @@ class ConsoleFleetIT {
         page.waitForText("summary", "Largest gap: s41-c");
         assertThat(page.findElements("[aria-label='Shard 23, healthy']")).hasSize(1);
         page.clickElement("[aria-label='Shard 41, degraded']");
+        mocksById.get("s41-a").setQuarantinedTables(List.of("shop.orders"));
+        page.waitForText("comparison", "Quarantined on s41-a: shop.orders");
+        page.waitForText("comparison", "2027-01-02 03:04:05 UTC");
+        page.waitForText("shards", "s41-c lagging");
+        page.waitForText("nodes", "s41-c lagging 1,234,567 tx, ≥ ");
         page.saveScreenshot("console-48-shards.png");
 
         mocksById.get("s30-a").setResponseDelay(Duration.ofMillis(700));

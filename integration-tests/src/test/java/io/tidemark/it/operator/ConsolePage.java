@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -30,7 +31,7 @@ final class ConsolePage implements AutoCloseable {
             .setBinary(Launcher.findProgram("chromium").toFile())
             .addArguments(
                 "--headless",
-                "--window-size=1400,1100",
+                "--window-size=1400,1300",
                 "--disable-gpu",
                 "--disable-quic",
                 "--no-first-run",
@@ -42,6 +43,7 @@ final class ConsolePage implements AutoCloseable {
     if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox");
     }
+    options.setAcceptInsecureCerts(true); // The browser does not know the test cluster's authority.
     this.cluster = cluster;
     browser =
         new ChromeDriver(
@@ -53,7 +55,27 @@ final class ConsolePage implements AutoCloseable {
   }
 
   void signIn(String apiKey) {
-    browser.findElement(By.id("api-key")).sendKeys(apiKey, Keys.ENTER);
+    submitText("api-key", apiKey);
+  }
+
+  void submitText(String elementId, String text) {
+    WebElement input = browser.findElement(By.id(elementId));
+    input.clear();
+    input.sendKeys(text, Keys.ENTER);
+  }
+
+  void openUrl(String url) {
+    browser.get(url);
+  }
+
+  String executeScript(String script) {
+    return String.valueOf(browser.executeScript(script));
+  }
+
+  void emulatePhone() {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 375, "height", 1900, "deviceScaleFactor", 1, "mobile", true));
   }
 
   List<WebElement> findElements(String selector) {

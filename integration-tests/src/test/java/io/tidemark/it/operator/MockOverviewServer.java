@@ -2,6 +2,7 @@ package io.tidemark.it.operator;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.tidemark.protocol.ComparisonStatus;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.json.Json;
@@ -23,6 +24,7 @@ final class MockOverviewServer implements AutoCloseable {
   private volatile NodeRole role;
   private volatile Duration responseDelay = Duration.ZERO;
   private volatile long gap = 2;
+  private volatile List<String> quarantinedTables = List.of();
 
   MockOverviewServer(NodeSpec node, NodeRole role) throws IOException {
     this.node = node;
@@ -42,6 +44,10 @@ final class MockOverviewServer implements AutoCloseable {
 
   void setResponseDelay(Duration delay) {
     responseDelay = delay;
+  }
+
+  void setQuarantinedTables(List<String> tables) {
+    quarantinedTables = tables;
   }
 
   void setGap(long transactionCount) {
@@ -67,8 +73,10 @@ final class MockOverviewServer implements AutoCloseable {
             durable - gap,
             3L,
             "mock",
-            List.of(),
-            null);
+            quarantinedTables,
+            role == NodeRole.PRIMARY
+                ? new ComparisonStatus("2027-01-02T03:04:05Z", List.of())
+                : null);
     var metrics =
         Map.of(
             "uptime_ms",

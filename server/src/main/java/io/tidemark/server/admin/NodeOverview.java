@@ -22,6 +22,7 @@ record NodeOverview(NodeStatus status, @Nullable Metrics metrics) {
   /** Counts are cumulative, so that each browser can derive rates for its own poll interval. */
   record Metrics(
       long uptimeMs,
+      double lagMs,
       double readCount,
       double subscriptionCount,
       long latencySampleCount,
@@ -37,6 +38,7 @@ record NodeOverview(NodeStatus status, @Nullable Metrics metrics) {
         status,
         new Metrics(
             ManagementFactory.getRuntimeMXBean().getUptime(),
+            registry.get(ShardMonitor.LAG_METRIC_NAME).timeGauge().value(TimeUnit.MILLISECONDS),
             registry.get("tidemark.reads").counters().stream().mapToDouble(Counter::count).sum(),
             registry.get("tidemark.stream.subscriptions").gauges().stream()
                 .mapToDouble(Gauge::value)

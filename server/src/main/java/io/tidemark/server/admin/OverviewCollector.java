@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OverviewCollector implements AutoCloseable {
   static final String NODE_PATH = "/v1/console/node";
+  static final String FAILOVERS_PATH = "/v1/console/failovers";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long REQUEST_SPACING_MS = 3;
@@ -64,6 +67,26 @@ final class OverviewCollector implements AutoCloseable {
         .thenComposeAsync(this::queryNodes, executor);
   }
 
+  /**
+   * Returns the changes that the reachable nodes of {@code shard} have recorded. Does not block.
+   */
+  CompletableFuture<List<PrimaryChange>> collectFailovers(int shard) {
+    ClientConfig config = configs.get();
+    CompletableFuture<Stream<PrimaryChange>> records =
+        CompletableFuture.completedFuture(Stream.empty());
+    for (ClientConfig.Node node : config.getNodes(shard)) {
+      CompletableFuture<Stream<PrimaryChange>> nodeRecords =
+          CompletableFuture.completedFuture(node)
+              .thenComposeAsync(
+                  target -> fetchJson(config, target, FAILOVERS_PATH, PrimaryChange[].class),
+                  executor)
+              .thenApply(Arrays::stream)
+              .exceptionally(failure -> Stream.empty());
+      records = records.thenCombine(nodeRecords, Stream::concat);
+    }
+    return records.thenApply(changes -> PrimaryChange.mergeRecords(changes.toList()));
+  }
+
   private CompletableFuture<List<NodeOverview>> queryNodes(ClientConfig config) {
     List<CompletableFuture<NodeOverview>> results = new ArrayList<>();
     for (ClientConfig.Shard shard : config.shards()) {
@@ -84,7 +107,7 @@ final class OverviewCollector implements AutoCloseable {
       ClientConfig config, int shard, ClientConfig.Node node) {
     NodeOverview previousFailure = failuresByNodeId.get(node.id());
     CompletableFuture<NodeOverview> result =
-        fetchOverview(config, node)
+        fetchJson(config, node, NODE_PATH, NodeOverview.class)
             .handle(
                 (overview, failure) -> {
                   if (failure == null) {
@@ -116,16 +139,16 @@ final class OverviewCollector implements AutoCloseable {
         : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
   }
 
-  private CompletableFuture<NodeOverview> fetchOverview(
-      ClientConfig config, ClientConfig.Node node) {
+  private <T> CompletableFuture<T> fetchJson(
+      ClientConfig config, ClientConfig.Node node, String path, Class<T> type) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(node.httpUrl()).resolve(NODE_PATH))
+        HttpRequest.newBuilder(URI.create(node.httpUrl()).resolve(path))
             .header("Authorization", "Bearer " + config.apiKey())
             .timeout(TIMEOUT)
             .build();
     return getClient(config)
         .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-        .thenApply(OverviewCollector::parseResponse)
+        .thenApply(response -> parseResponse(response, type))
         // The request's own timeout ends when the response's headers arrive.
         .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -144,12 +167,12 @@ final class OverviewCollector implements AutoCloseable {
     return client;
   }
 
-  private static NodeOverview parseResponse(HttpResponse<byte[]> response) {
+  private static <T> T parseResponse(HttpResponse<byte[]> response, Class<T> type) {
     try {
       if (response.statusCode() != HttpURLConnection.HTTP_OK) {
         throw new IOException("unexpected HTTP status " + response.statusCode());
       }
-      return Json.MAPPER.readValue(response.body(), NodeOverview.class);
+      return Json.MAPPER.readValue(response.body(), type);
     } catch (IOException e) {
       throw new CompletionException(e);
     }

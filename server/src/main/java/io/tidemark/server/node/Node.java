@@ -9,6 +9,7 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.admin.AdminServices;
 import io.tidemark.server.admin.ServiceKeyStore;
+import io.tidemark.server.admin.ShardMonitor;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ServedShard;
@@ -66,6 +67,7 @@ public final class Node implements AutoCloseable {
   private final NodeSettings settings;
   private final NodeTls tls;
   private final AdminServices admin;
+  private final ShardMonitor monitor;
   private final Watermarks watermarks = new Watermarks();
   private final GroupStore groupStore = new GroupStore();
   private final ServingState servingState = new ServingState();
@@ -79,6 +81,7 @@ public final class Node implements AutoCloseable {
     settings = config.bindSettings(NodeSettings.class);
     tls = NodeTls.load(CertificateFiles.of(config));
     admin = addComponent(new AdminServices(config, tls, registry));
+    monitor = addComponent(new ShardMonitor(config.self(), admin::getClientConfig, registry));
   }
 
   /** Returns once the listeners are bound. The node then finds its role in the background. */
@@ -148,6 +151,7 @@ public final class Node implements AutoCloseable {
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
     startListeners(consensus, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();
+    monitor.start(consensus, roles, servingState, watermarks);
   }
 
   private void startListeners(
@@ -208,6 +212,7 @@ public final class Node implements AutoCloseable {
     GroupEndpoints.addRoutes(httpServer);
     admin.start(consensus, control, mysql, httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
+    monitor.addTo(httpServer.getRouter());
     httpServer.start();
   }
 

@@ -30,6 +30,10 @@ final class Primary implements RoleState {
     return this;
   }
 
+  long getTerm() {
+    return term;
+  }
+
   /** Detects a server that answers health checks but does not complete acknowledged commits. */
   private void checkCommitProgress() throws DatabaseException {
     if (context.watermarks().visible().get() >= awaitedPosition) {

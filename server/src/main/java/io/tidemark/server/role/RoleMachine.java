@@ -38,6 +38,7 @@ public final class RoleMachine {
   private final CloneScheduler cloneScheduler;
   private volatile RoleState state;
   private volatile @Nullable Switchover switchover;
+  private volatile String demotion = "";
   private Deadline leaderDeadline;
   private String loggedDescription = "";
   private int failureCount;
@@ -68,6 +69,11 @@ public final class RoleMachine {
     } catch (RuntimeException e) {
       LOGGER.error("Unexpected failure while {}", state.describe(), e);
       state = handleFailure(new DatabaseException(e.toString()));
+    }
+    if (state instanceof Draining draining) {
+      reportDemotion(previous, "MySQL failed: " + draining.failure().getMessage());
+    } else if (state instanceof SteppingDown steppingDown) {
+      reportDemotion(previous, steppingDown.reason());
     }
     publishState();
     transferUnusableLeadership();
@@ -105,12 +111,25 @@ public final class RoleMachine {
     return state.describe() + (failure == null ? "" : "; Raft storage failed: " + failure);
   }
 
+  String getDemotion() {
+    return demotion;
+  }
+
   /** Returns whether the next step depends on the {@code visible} watermark and is urgent. */
   boolean isPromoting() {
     return state instanceof Promoting;
   }
 
+  private void reportDemotion(RoleState previous, String reason) {
+    if (previous instanceof Primary primary) {
+      demotion = Demotion.formatAttribute(primary.getTerm(), reason);
+      context.consensus().setLocalAttribute(Demotion.ATTRIBUTE_NAME, demotion);
+    }
+  }
+
   private RoleState handleFailure(DatabaseException observed) {
+    // Before the kill, which can take longer than the successor's promotion.
+    reportDemotion(state, "MySQL failed: " + observed.getMessage());
     boolean isReplica = state instanceof Replica || state instanceof CatchingUp;
     if (isReplica && observed.getKind() == DatabaseException.Kind.UNRESPONSIVE) {
       return new Unresponsive(context);

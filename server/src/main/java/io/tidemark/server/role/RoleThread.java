@@ -68,6 +68,11 @@ public final class RoleThread implements AutoCloseable {
     return machine.describe();
   }
 
+  /** Returns the last {@link Demotion} attribute of this node, or an empty string. */
+  public String getDemotion() {
+    return machine.getDemotion();
+  }
+
   private void runMachine() {
     try {
       while (!isClosed) {

@@ -3,6 +3,9 @@
 const STORAGE_KEY = "tidemark-api-key";
 const REQUEST_TIMEOUT_MS = 10_000;
 
+/** Aborted when the key changes, so that no response of the previous key is shown. */
+let sessionController = new AbortController();
+
 /** @typedef {{code: string, message: string, retryable: boolean}} ErrorBody */
 
 /** An error object returned by the HTTP API. */
@@ -25,6 +28,8 @@ export function hasApiKey() {
  * @returns {void}
  */
 export function setApiKey(apiKey) {
+  sessionController.abort();
+  sessionController = new AbortController();
   sessionStorage.setItem(STORAGE_KEY, apiKey);
 }
 
@@ -35,7 +40,7 @@ export function setApiKey(apiKey) {
 export function describeError(error) {
   return error instanceof ApiError
     ? `${error.code}: ${error.message}`
-    : `The request to this node failed (${error})`;
+    : "The node that serves this page did not respond";
 }
 
 /**
@@ -47,12 +52,23 @@ export function waitMilliseconds(delayMs) {
 }
 
 /**
+ * Calls one of the handlers, unless the key changes before the request completes.
+ *
  * @template T
  * @param {string} path
- * @returns {Promise<T>}
+ * @param {(body: T) => void} onResponse
+ * @param {(error: unknown) => void} onError
+ * @param {number} timeoutMs
+ * @returns {Promise<void>}
  */
-export async function fetchJson(path) {
-  return (await sendRequest(path, AbortSignal.timeout(REQUEST_TIMEOUT_MS))).json();
+export async function fetchJson(path, onResponse, onError, timeoutMs = REQUEST_TIMEOUT_MS) {
+  const session = sessionController.signal;
+  await sendRequest(path, AbortSignal.timeout(timeoutMs))
+    .then((response) => response.json())
+    .then(
+      (body) => session.aborted || onResponse(body),
+      (error) => session.aborted || onError(error),
+    );
 }
 
 /**

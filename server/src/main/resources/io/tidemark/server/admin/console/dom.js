@@ -38,6 +38,39 @@ export function createElement(tagName, className, ...children) {
 }
 
 /**
+ * Like `replaceChildren`, but retains unchanged nodes, and with them the selection and the focus.
+ *
+ * @param {Element} parent
+ * @param {Content[]} children
+ * @returns {void}
+ */
+export function updateChildren(parent, ...children) {
+  const oldNodes = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const node = typeof child === "string" ? new Text(child) : child;
+    const oldNode = oldNodes[index];
+    if (oldNode === undefined) {
+      parent.append(node);
+    } else if (!oldNode.cloneNode().isEqualNode(node.cloneNode())) {
+      oldNode.replaceWith(node);
+    } else if (oldNode instanceof Element) {
+      updateChildren(oldNode, ...node.childNodes);
+    }
+  });
+  for (const oldNode of oldNodes.slice(children.length)) {
+    oldNode.remove();
+  }
+}
+
+/**
+ * @param {number | string} time Unix milliseconds, or ISO 8601
+ * @returns {string}
+ */
+export function formatTime(time) {
+  return `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+}
+
+/**
  * @param {string[]} headers
  * @param {Content[][]} rows
  * @returns {HTMLElement}

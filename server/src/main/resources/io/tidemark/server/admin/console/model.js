@@ -14,6 +14,9 @@
  * @property {number | null} primary_visible_position
  * @property {number | null} visible_position
  * @property {string} detail
+ * @property {string} http_url
+ * @property {string[]} quarantined_tables
+ * @property {{compared_at: string | null, undecided_tables: string[]} | null} comparison
  */
 
 /**
@@ -21,6 +24,7 @@
  *
  * @typedef {object} NodeMetrics
  * @property {number} uptime_ms
+ * @property {number} lag_ms
  * @property {number} read_count
  * @property {number} subscription_count
  * @property {number} latency_sample_count
@@ -34,6 +38,7 @@
  * @property {NodeStatus} status
  * @property {boolean} isLagging whether it lacks transactions that were durable one poll ago
  * @property {number | null} gap
+ * @property {number | null} lagSeconds a lower bound of the age of the oldest transaction that it lacks
  * @property {number | null} transactionRate
  * @property {number | null} readRate
  * @property {number | null} readP99Ms
@@ -43,6 +48,7 @@
 /**
  * @typedef {object} ShardSample
  * @property {number} timeMs
+ * @property {number | null} durablePosition
  * @property {"healthy" | "degraded" | "unavailable"} health
  * @property {number | null} transactionRate
  * @property {number | null} gap
@@ -70,9 +76,10 @@ export function computeSum(values) {
  * @param {NodeOverview[]} current
  * @param {NodeOverview[]} previous
  * @param {number} timeMs
+ * @param {ShardSample[][]} history the earlier results, oldest first
  * @returns {ShardSample[]} indexed by shard
  */
-export function createShardSamples(current, previous, timeMs) {
+export function createShardSamples(current, previous, timeMs, history) {
   const previousById = new Map(previous.map((node) => [node.status.id, node]));
   /** @type {NodeSample[][]} */
   const nodesByShard = [];
@@ -81,16 +88,29 @@ export function createShardSamples(current, previous, timeMs) {
     const shardNodes = previous.filter((other) => other.status.shard === shard);
     const knownDurable = findMaximum(shardNodes.map((other) => other.status.durable_position));
     nodesByShard[shard] ??= [];
-    nodesByShard[shard].push(createNodeSample(node, previousById.get(id), knownDurable));
+    const sample = createNodeSample(node, previousById.get(id), knownDurable);
+    if (sample.isLagging) {
+      // A partitioned node does not know its own lag.
+      const firstAhead = history.find((shards) =>
+        computeIncrease(node.status.visible_position, shards[shard]?.durablePosition ?? null),
+      );
+      const observedLagMs = timeMs - (firstAhead?.[shard].timeMs ?? timeMs);
+      sample.lagSeconds = Math.round(Math.max(observedLagMs, node.metrics?.lag_ms ?? 0) / 1000);
+    }
+    nodesByShard[shard].push(sample);
   }
   return nodesByShard.map((nodes) => {
     const primary = nodes.find((node) => node.status.role === "primary");
     const replicaCount = nodes.filter(
-      (node) => node.status.role === "replica" && !node.isLagging,
+      (node) => node.status.role === "replica" && findProblem(node) === null,
     ).length;
-    const healthWithPrimary = replicaCount === nodes.length - 1 ? "healthy" : "degraded";
+    const healthWithPrimary =
+      primary && findProblem(primary) === null && replicaCount === nodes.length - 1
+        ? "healthy"
+        : "degraded";
     return {
       timeMs,
+      durablePosition: findMaximum(nodes.map((node) => node.status.durable_position)),
       health: primary ? healthWithPrimary : "unavailable",
       transactionRate: primary ? primary.transactionRate : 0,
       gap: findMaximum(nodes.map((node) => node.gap)),
@@ -113,6 +133,7 @@ function createNodeSample({ status, metrics }, previous, knownDurable) {
     status,
     isLagging: Boolean(computeIncrease(status.visible_position, knownDurable)),
     gap: computeIncrease(status.visible_position, durable),
+    lagSeconds: status.visible_position === null ? null : 0,
     transactionRate: null,
     readRate: null,
     readP99Ms: null,
@@ -155,4 +176,41 @@ function computeP99Ms(current, previous) {
       count - (previous.latency_buckets[index]?.count ?? 0) >= 0.99 * sampleCount,
   );
   return bucket?.upper_bound_ms ?? Number.POSITIVE_INFINITY;
+}
+
+/**
+ * @param {NodeSample} node
+ * @returns {string | null} null if the node is healthy
+ */
+export function findProblem({ status, isLagging }) {
+  if (status.role === "down" || status.role === "recovering") {
+    return status.role;
+  }
+  if (isLagging) {
+    return "lagging";
+  }
+  if (status.quarantined_tables.length > 0) {
+    return "quarantine";
+  }
+  return status.comparison?.undecided_tables.length ? "copies differ" : null;
+}
+
+/**
+ * @param {NodeStatus} status the node's last known status
+ * @returns {NodeOverview}
+ */
+export function createDownOverview(status) {
+  return {
+    status: {
+      ...status,
+      role: "down",
+      term: null,
+      durable_position: null,
+      primary_visible_position: null,
+      visible_position: null,
+      comparison: null,
+      detail: "no response to this browser",
+    },
+    metrics: null,
+  };
 }

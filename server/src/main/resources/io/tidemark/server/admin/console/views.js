@@ -1,23 +1,24 @@
 // Renders the summary, the shard grid and the selected shard.
 
 import { createChart } from "./chart.js";
-import { createElement, createTable, formatNumber, getElement } from "./dom.js";
-import { computeSum, findMaximum } from "./model.js";
+import {
+  createElement,
+  createTable,
+  formatNumber,
+  formatTime,
+  getElement,
+  updateChildren,
+} from "./dom.js";
+import { computeSum, findMaximum, findProblem } from "./model.js";
 
 /** @typedef {import("./model.js").ShardSample} ShardSample */
 
-/**
- * @typedef {object} GroupStatus
- * @property {string} group
- * @property {string | null} owner
- * @property {number} member_count
- * @property {number | null} lag_transactions
- * @property {number | null} lag_ms
- */
+/** @typedef {import("./model.js").NodeSample} NodeSample */
+/** @typedef {import("./model.js").NodeStatus} NodeStatus */
+/** @typedef {{time_ms: number, term: number, from: string | null, to: string, reason: string}} PrimaryChange */
 
-/** @typedef {{groups: GroupStatus[], unavailable_shards: number[]}} GroupList */
-
-const ROLE_SYMBOLS = { primary: "P", replica: "R", recovering: "…", down: "×" };
+const STATE_SYMBOLS = { primary: "P", replica: "R", lagging: "L", recovering: "…", down: "×" };
+const MAX_LINK_COUNT = 4;
 
 /**
  * @param {ShardSample[]} shards
@@ -43,7 +44,8 @@ export function renderSummary(shards) {
     const nodeId = nodes.find((node) => node[field] === maximum)?.status.id;
     return createItem(maximum ? `${label}: ${nodeId}` : label, formatNumber(maximum, unit));
   };
-  getElement("summary").replaceChildren(
+  updateChildren(
+    getElement("summary"),
     createItem(
       "Shards with a primary",
       `${writableCount} of ${shards.length}`,
@@ -81,15 +83,14 @@ export function renderShardGrid(shards, selectedShard, onSelect) {
     button.setAttribute("aria-label", `Shard ${shard}, ${sample.health}`);
     button.replaceChildren(
       createElement("strong", "", String(shard)),
-      ...sample.nodes.map(({ status, isLagging }) =>
-        createElement(
-          "span",
-          `badge ${isLagging ? "lagging" : status.role}`,
-          ROLE_SYMBOLS[status.role],
-        ),
-      ),
+      ...sample.nodes
+        .map(getNodeState)
+        .map((state) => createElement("span", `badge ${state}`, STATE_SYMBOLS[state])),
       createElement("span", "muted", formatNumber(sample.transactionRate, " tx/s")),
       createElement("span", "muted", `gap ${formatNumber(sample.gap)}`),
+      ...sample.nodes
+        .filter(findProblem)
+        .map((node) => createElement("span", "problem", `${node.status.id} ${findProblem(node)}`)),
     );
   });
 }
@@ -102,11 +103,13 @@ export function renderShardGrid(shards, selectedShard, onSelect) {
 export function renderShard(shard, samples) {
   const { nodes } = samples[samples.length - 1];
   getElement("shard-title").textContent = `Shard ${shard}`;
-  getElement("nodes").replaceChildren(
+  updateChildren(
+    getElement("nodes"),
     createTable(
       [
         "Node",
         "Role",
+        "Lag",
         "Term",
         "Durable",
         "Primary visible",
@@ -117,21 +120,10 @@ export function renderShard(shard, samples) {
         "MySQL",
         "Detail",
       ],
-      nodes.map(({ status, readRate, readP99Ms, subscriptionCount }) => [
-        status.id,
-        createElement("span", `badge ${status.role}`, status.role),
-        formatNumber(status.term),
-        formatNumber(status.durable_position),
-        formatNumber(status.primary_visible_position),
-        formatNumber(status.visible_position),
-        formatNumber(readRate),
-        formatNumber(readP99Ms, " ms"),
-        formatNumber(subscriptionCount),
-        status.mysql_address,
-        status.detail,
-      ]),
+      nodes.map(createNodeRow),
     ),
   );
+  renderComparison(nodes.map((node) => node.status));
 
   const timesMs = samples.map((sample) => sample.timeMs);
   /** @type {(field: "gap" | "readP99Ms") => Element[]} */
@@ -152,29 +144,106 @@ export function renderShard(shard, samples) {
 }
 
 /**
- * @param {GroupList | string} list or the error message of a failed request
+ * @param {NodeSample} node
+ * @returns {import("./dom.js").Content[]}
+ */
+function createNodeRow(node) {
+  const { status } = node;
+  return [
+    status.id,
+    createElement("span", `badge ${getNodeState(node)}`, getNodeState(node)),
+    formatLag(node),
+    formatNumber(status.term),
+    formatNumber(status.durable_position),
+    formatNumber(status.primary_visible_position),
+    formatNumber(status.visible_position),
+    formatNumber(node.readRate),
+    formatNumber(node.readP99Ms, " ms"),
+    formatNumber(node.subscriptionCount),
+    status.mysql_address,
+    status.detail,
+  ];
+}
+
+/**
+ * @param {NodeSample} node
+ * @returns {keyof typeof STATE_SYMBOLS}
+ */
+function getNodeState(node) {
+  return node.isLagging && node.status.role === "replica" ? "lagging" : node.status.role;
+}
+
+/**
+ * @param {NodeSample} node
+ * @returns {string}
+ */
+function formatLag({ gap, isLagging, lagSeconds }) {
+  return formatNumber(gap, " tx") + (isLagging ? `, ≥ ${formatNumber(lagSeconds, " s")}` : "");
+}
+
+/**
+ * @param {NodeStatus[]} statuses the nodes of one shard
  * @returns {void}
  */
-export function renderGroups(list) {
-  const container = getElement("groups");
-  if (typeof list === "string") {
-    container.replaceChildren(createElement("p", "error", list));
-  } else if (list.unavailable_shards.length > 0) {
-    container.replaceChildren(createElement("p", "error", "The shard did not answer."));
-  } else if (list.groups.length === 0) {
-    container.replaceChildren(createElement("p", "muted", "None."));
-  } else {
-    const rows = [...list.groups]
-      .sort((first, second) => (second.lag_transactions ?? 0) - (first.lag_transactions ?? 0))
-      .map((group) => [
-        group.group,
-        formatNumber(group.lag_transactions),
-        formatNumber(group.lag_ms === null ? null : group.lag_ms / 1000, " s"),
-        formatNumber(group.member_count),
-        group.owner || "none",
-      ]);
-    container.replaceChildren(
-      createTable(["Group", "Lag in transactions", "Lag in time", "Members", "Owner"], rows),
-    );
+function renderComparison(statuses) {
+  const comparison = statuses.find((status) => status.comparison)?.comparison;
+  let time = comparison ? "not completed by this primary yet" : "unknown";
+  if (comparison?.compared_at) {
+    time = formatTime(comparison.compared_at);
   }
+  /** @type {(label: string, tables: string[]) => HTMLElement[]} */
+  const createTableList = (label, tables) =>
+    tables.length === 0 ? [] : [createElement("p", "error", `${label}: ${tables.join(", ")}`)];
+  updateChildren(
+    getElement("comparison"),
+    createElement("p", "", `Last comparison of all copies: ${time}`),
+    ...createTableList(
+      "Tables that differ and need tidemark repair",
+      comparison?.undecided_tables ?? [],
+    ),
+    ...statuses.flatMap((status) =>
+      createTableList(`Quarantined on ${status.id}`, status.quarantined_tables),
+    ),
+  );
+}
+
+/**
+ * @param {string} lostNodeId the node that serves the page
+ * @param {NodeSample[]} nodes the last known state of all nodes
+ * @returns {void}
+ */
+export function renderLostNode(lostNodeId, nodes) {
+  const links = nodes
+    .filter(({ status }) => status.role !== "down" && /^https?:/.test(status.http_url))
+    .slice(0, MAX_LINK_COUNT)
+    .flatMap(({ status }) => {
+      const link = createElement("a", "", status.id);
+      link.setAttribute("href", `${status.http_url}/${location.hash}`);
+      return [" ", link];
+    });
+  updateChildren(
+    getElement("lost-node"),
+    `Node ${lostNodeId}, which serves this page, does not respond.`,
+    ...(links.length > 0 ? [" The data below is outdated. Continue on:", ...links] : []),
+  );
+}
+
+/**
+ * @param {PrimaryChange[]} changes newest first
+ * @returns {void}
+ */
+export function renderFailovers(changes) {
+  const rows = changes.map((change) => [
+    formatTime(change.time_ms),
+    formatNumber(change.term),
+    change.from ?? "–",
+    change.to,
+    change.reason,
+  ]);
+  updateChildren(
+    getElement("failovers"),
+    rows.length === 0
+      ? createElement("p", "muted", "No reachable node has recorded one.")
+      : createTable(["Time", "Term", "From", "To", "Reason"], rows),
+  );
 }
