@@ -69,6 +69,8 @@ public final class GroupConsumer implements AutoCloseable {
     timer = createExecutor("tidemark-group", 1);
     coordinator = new SerialExecutor(timer, client::isIoThread, this::requestStop);
     workers = createExecutor("tidemark-handler", options.parallelism());
+    // Starting many threads on demand would block the coordinator, and so heartbeats, for seconds.
+    workers.prestartAllCoreThreads();
     handlerPool = new HandlerPool(workers, starts.size());
     var watchdog = new HandlerWatchdog(options.group(), LOGGER::warn);
     var context =
