@@ -30,7 +30,7 @@ log entries a second, not 400.
   `latest`. The Java member commits the resolved start before it handles any event.
 - Routing by key bytes reorders `DELETE 'a'` and `INSERT 'A'` under a case-insensitive collation. Folding
   the text would only approximate MySQL's collations. Key bytes change only through a delete, so such
-  deletes run alone, which is exact. It costs parallelism on text-keyed tables with many deletes.
+  deletes first ran alone, which is exact but cost most of the parallelism. [Handler scheduling](handler-scheduling.md) replaced that.
 - A snapshot row's token is not a resume position. During a snapshot only a batch's cursor is committed.
 - A reset to a time before the retained log would silently start later than requested. It is refused.
 
