@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.Launcher;
@@ -13,7 +12,6 @@ import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.admin.AdminClient;
-import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,19 +40,16 @@ class AccountsIT {
   private static final int ER_ACCESS_DENIED = 1045;
   private static final int ER_ACCOUNT_HAS_BEEN_LOCKED = 3118;
 
+  /** MySQL 8.4 assigns an unknown user a random authentication plugin, which can be disabled. */
+  private static final int ER_PLUGIN_IS_NOT_LOADED = 1524;
+
   @TempDir private static Path outputDirectory;
   private static TestCluster cluster;
 
   @BeforeAll
   static void createAccountsAndAddShard() throws Exception {
-    cluster = TestCluster.builder().shardCount(2).create();
-    ClusterDirectory directory = cluster.getLocalCluster().getDirectory();
-    ClusterConfig config = cluster.getConfig();
-    directory.changeFiles(
-        () -> config.withShards(config.shards().subList(0, 1)).save(directory.getConfigFile()));
-    for (NodeSpec node : cluster.getConfig().getNodes()) {
-      cluster.startNode(node.id());
-    }
+    cluster = AddedShardIT.createClusterWithSparePorts();
+    AddedShardIT.startNodes(cluster);
     cluster.executeSql(0, "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT KEY)");
     createAccount("reports", "reader");
     createAccount("check-out.v2", "writer");
@@ -268,7 +263,7 @@ class AccountsIT {
     } catch (SQLException e) {
       assertThat(e.getErrorCode())
           .as(e.toString())
-          .isIn(ER_ACCESS_DENIED, ER_ACCOUNT_HAS_BEEN_LOCKED);
+          .isIn(ER_ACCESS_DENIED, ER_PLUGIN_IS_NOT_LOADED, ER_ACCOUNT_HAS_BEEN_LOCKED);
       return false;
     }
   }

@@ -58,21 +58,30 @@ class AddedShardIT {
 
   @BeforeAll
   static void startClusterAndAddShard() throws Exception {
-    // The fixture reserves the ports of both shards, and stops the nodes of both.
-    cluster = TestCluster.builder().shardCount(2).create();
-    ClusterDirectory directory = cluster.getLocalCluster().getDirectory();
-    ClusterConfig config = cluster.getConfig();
-    directory.changeFiles(
-        () -> config.withShards(config.shards().subList(0, 1)).save(directory.getConfigFile()));
-    for (NodeSpec node : cluster.getConfig().getNodes()) {
-      cluster.startNode(node.id());
-    }
+    cluster = createClusterWithSparePorts();
+    startNodes(cluster);
     createTable(0);
     earlyKey = createKey("early");
 
     cluster.runCommand("cluster", "add-shard").assertSuccess();
     cluster.waitUntilHealthy();
     createTable(1);
+  }
+
+  /** Returns a cluster of one shard whose fixture also reserves the ports of a second one. */
+  static TestCluster createClusterWithSparePorts() throws IOException {
+    TestCluster newCluster = TestCluster.builder().shardCount(2).create();
+    ClusterDirectory directory = newCluster.getLocalCluster().getDirectory();
+    ClusterConfig config = newCluster.getConfig();
+    directory.changeFiles(
+        () -> config.withShards(config.shards().subList(0, 1)).save(directory.getConfigFile()));
+    return newCluster;
+  }
+
+  static void startNodes(TestCluster newCluster) throws IOException, InterruptedException {
+    for (NodeSpec node : newCluster.getConfig().getNodes()) {
+      newCluster.startNode(node.id());
+    }
   }
 
   @AfterAll
