@@ -67,7 +67,8 @@ final class FaultRun {
 
   /** The databases of {@link RandomSqlFaults} and {@link RepairFaults}. */
   private static final Pattern INEXACT_DATABASE =
-      Pattern.compile("(seed\\d+_|" + UnloggedTable.DATABASE_PREFIX + ")\\d+");
+      Pattern.compile(
+          RandomSqlFaults.DATABASE_PATTERN + "|" + UnloggedTable.DATABASE_PREFIX + "\\d+");
 
   /** A fault's effect, and the shard's primary before and after it. */
   record Outcome(FaultImpact impact, String oldPrimaryId, String newPrimaryId) {

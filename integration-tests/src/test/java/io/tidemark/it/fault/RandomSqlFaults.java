@@ -8,6 +8,8 @@ import java.util.Map;
 
 /** Runs the differential test's random SQL and checks on the shard of each fault. Stateless. */
 final class RandomSqlFaults implements FaultWrapper {
+  static final String DATABASE_PATTERN = "seed\\d+_\\d+";
+
   @Override
   public Map<String, Long> runFault(Scenario scenario, Scenario.Roles roles, Injector injector)
       throws Exception {

@@ -221,7 +221,7 @@ final class Scenarios {
   }
 
   private void addOperations() {
-    addScenario("switchover", roles -> roles.primary().runSwitchover().assertSuccess());
+    addScenario("switchover", roles -> checkSwitchover(roles, roles.primary().runSwitchover()));
     addScenario(
         "kill-in-switchover",
         roles -> interruptSwitchover(roles, (unused, node) -> node.killProcesses()));
@@ -295,10 +295,25 @@ final class Scenarios {
   /** Injects {@code fault} into the old primary just after it has stepped down. */
   private static void interruptSwitchover(Roles roles, NodeFault fault) throws Exception {
     Future<CommandResult> command = Tasks.startTask("switchover", roles.primary()::runSwitchover);
-    FaultNode.awaitStep(List.of(roles.primary()), "(?!leader of)");
+    while (roles.primary().getStatus().detail().startsWith("leader of")) {
+      if (command.isDone()) {
+        checkSwitchover(roles, command.get());
+        break;
+      }
+      Thread.sleep(1);
+    }
     Thread.sleep(roles.random().nextInt(100));
     fault.inject(roles, roles.primary());
     command.get();
+  }
+
+  /** Only random SQL can keep tables quarantined for so long that a switchover is refused. */
+  private static void checkSwitchover(Roles roles, CommandResult result) throws Exception {
+    NodeLogs logs = new NodeLogs(roles.primary().cluster());
+    if (!result.stderr().contains("has quarantined tables")
+        || logs.findLines("Quarantined .*" + RandomSqlFaults.DATABASE_PATTERN).isEmpty()) {
+      result.assertSuccess();
+    }
   }
 
   private static void changeSetting(FaultNode node, String assignment) throws Exception {
