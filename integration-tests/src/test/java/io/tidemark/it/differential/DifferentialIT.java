@@ -3,7 +3,6 @@ package io.tidemark.it.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.it.support.TestCluster;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,7 +11,6 @@ import org.slf4j.LoggerFactory;
  * Checks that copies, token reads, snapshots and events equal the primary under random SQL. The
  * properties {@code differential.seed} and {@code differential.statements} select a longer run.
  */
-@Tag("long")
 class DifferentialIT {
   private static final Logger LOGGER = LoggerFactory.getLogger(DifferentialIT.class);
 
