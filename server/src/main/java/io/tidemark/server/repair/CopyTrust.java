@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * What the marks of one table say about which copy is right. Immutable.
  *
  * @param overwritableIds the replicas against which the primary is known to be right
- * @param protectedIds the replicas that are more likely right than the primary, which was a
- *     quarantined replica itself
+ * @param protectedIds the replicas that may have changes which are missing on the primary, which
+ *     was a quarantined replica itself
  */
 record CopyTrust(List<String> replicaIds, Set<String> overwritableIds, Set<String> protectedIds) {
   /** Derives the trust. {@code isForced} means that the operator has chosen the primary. */
@@ -30,7 +30,7 @@ record CopyTrust(List<String> replicaIds, Set<String> overwritableIds, Set<Strin
           mark != null && !mark.reasons().contains(QuarantineReason.COMPARISON);
       if (isForced || (hasOnlyKnownCauses && primaryMark == null)) {
         overwritableIds.add(replicaId);
-      } else if (!getKnownCauses(mark).containsAll(getKnownCauses(primaryMark))) {
+      } else if (hasKnownCause(primaryMark)) {
         protectedIds.add(replicaId);
       }
     }
@@ -51,9 +51,9 @@ record CopyTrust(List<String> replicaIds, Set<String> overwritableIds, Set<Strin
         || differingIds.stream().allMatch(losesNothing.or(overwritableIds::contains));
   }
 
-  private static List<QuarantineReason> getKnownCauses(MarkRequest.@Nullable Mark mark) {
-    return mark == null
-        ? List.of()
-        : mark.reasons().stream().filter(reason -> reason != QuarantineReason.COMPARISON).toList();
+  /** Returns whether the copy with {@code mark} may have failed to reproduce a change. */
+  static boolean hasKnownCause(MarkRequest.@Nullable Mark mark) {
+    return mark != null
+        && mark.reasons().stream().anyMatch(reason -> reason != QuarantineReason.COMPARISON);
   }
 }

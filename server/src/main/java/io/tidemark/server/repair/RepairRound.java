@@ -199,8 +199,13 @@ record RepairRound(
         isStrict &= mark.isStrict();
       }
     }
-    // A primary with a mark may lack what only the missing node has.
-    if (equalTables.isEmpty() || (isPrimary && !copies.listMissingNodeIds().isEmpty())) {
+    // A primary with a mark may lack what only the missing node has, and so may its equal replica.
+    boolean needsAllNodes =
+        isPrimary
+            || equalTables.stream()
+                .map(table -> marks.getMarksByNode(table).get(copies.getPrimaryId()))
+                .anyMatch(CopyTrust::hasKnownCause);
+    if (equalTables.isEmpty() || (needsAllNodes && !copies.listMissingNodeIds().isEmpty())) {
       return false;
     }
     long position =

@@ -54,8 +54,11 @@ final class QuarantineHandover {
       return false;
     }
     QuarantineSet quarantine = context.watermarks().quarantine();
-    LOGGER.error(
-        "Promoting a copy that may lack acknowledged changes{}", quarantine.getState().describe());
+    if (quarantine.getState().mayLackChanges()) {
+      LOGGER.error(
+          "Promoting a copy that may lack acknowledged changes{}",
+          quarantine.getState().describe());
+    }
     return true;
   }
 
