@@ -2,11 +2,13 @@ package io.tidemark.it.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.Key;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -120,6 +122,30 @@ class ConsoleIT {
       cluster.startNode(nodeId);
     }
     page.waitForText("failovers", failover);
+  }
+
+  @Test
+  void sumsGroupLagOverShards() throws Exception {
+    cluster.postJson("s0-a", "/v1/groups/reset", "{\"group\": \"audit\", \"to\": \"latest\"}");
+    cluster.executeSql(0, "CREATE DATABASE audit");
+    cluster.executeSql(1, "CREATE DATABASE audit", "DROP DATABASE audit");
+    page.signIn(cluster.getClientConfig().apiKey());
+
+    cluster.waitUntil(
+        "the page shows the sum of both shards' lag",
+        () -> {
+          String body =
+              cluster.sendHttpRequest(cluster.newHttpRequest("s0-a", "/v1/groups")).body();
+          long lag = 0;
+          for (JsonNode status : Json.MAPPER.readTree(body).path("groups")) {
+            if (status.path("group").asText().equals("audit")) {
+              lag += status.path("lag_transactions").asLong();
+            }
+          }
+          return lag >= 3 && page.getText("groups").contains("audit " + lag + " tx");
+        });
+    assertThat(cluster.postJson("s0-a", "/v1/groups/delete", "{\"group\": \"audit\"}").statusCode())
+        .isEqualTo(200);
   }
 
   @Test
