@@ -54,3 +54,18 @@ A primary that is promoted after that start, or does not answer then, still leav
 
 With a `BEFORE` trigger, `INSERT IGNORE` of NULL computes a virtual column before NULL becomes 0. Its index then has NULL where `SELECT` computes 1. Deleting and
 inserting the row again fails an assertion in `row0ins.cc`. The test counts such events, and its indexed expression now uses `IFNULL`.
+
+## Two long runs
+
+Each had 16 clusters, with 25,000 statements from each of the seeds 1000, 1050 and so on to 1750; the lower eight ran on 8.4.2. The first found
+one violation per series, at seeds 1204 and 1451. The second, at 5a72282e after their fixes, found none. Both replicas log most causes, so a quarantine usually counts twice.
+
+| Second run | 8.4.2 | 9.3.0 |
+| --- | --- | --- |
+| Statements; schemas; primaries killed | 209,052; 342; 57 | 212,224; 348; 58 |
+| Table copies compared | 22,822 | 23,610 |
+| Quarantines for a transaction; DDL; an applier error; a comparison | 2,133; 508; 2; 12 | 2,184; 610; 1; 7 |
+| Repairs; clone requests | 227; 5 | 228; 2 |
+| Quarantined copies promoted; tables that then needed `repair --from` | 34; 5 | 38; 8 |
+| Exception: a virtual value of an adjusted NULL | 9 | 14 |
+| Exception: stored generated values of a keyless table | 3 | 0 |
