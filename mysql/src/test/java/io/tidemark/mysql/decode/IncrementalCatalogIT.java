@@ -26,8 +26,8 @@ class IncrementalCatalogIT extends RecordingTest {
     for (String sql :
         List.of(
             CHILD_SQL.formatted("incremental.`größe`", "incremental.parent (id)"),
-            "ALTER TABLE incremental.parent CHANGE id number INT",
-            "ALTER TABLE incremental.parent RENAME COLUMN number TO id",
+            "ALTER TABLE incremental.parent CHANGE id number INT, ALGORITHM = INPLACE",
+            "ALTER TABLE incremental.parent RENAME COLUMN number TO id, ALGORITHM = INPLACE",
             "RENAME TABLE incremental.parent TO `親`",
             "ALTER TABLE `親` RENAME TO parent",
             IntStream.range(0, CHILD_COUNT)
