@@ -200,6 +200,7 @@ public final class ChangeReader implements AutoCloseable {
           rows = openRows(event);
       case EventType.XID, EventType.XA_PREPARE -> reportMissingRows();
       case EventType.QUERY -> {
+        statements.addQuery();
         if (!QueryEvent.isBegin(event)) {
           QueryEvent query = QueryEvent.parse(event);
           StatementDecoder.decodeChanges(query, catalog, pendingChanges);

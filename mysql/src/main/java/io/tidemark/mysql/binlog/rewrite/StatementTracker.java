@@ -48,6 +48,15 @@ public final class StatementTracker {
     return table;
   }
 
+  /**
+   * Adds a query event. MySQL logs pending rows before it, so table maps alone have lost theirs.
+   */
+  public void addQuery() {
+    if (previousRows == null) {
+      malformedTables.addAll(mappedTables);
+    }
+  }
+
   /** Returns a cursor over a rows event, or null if the transaction has no table map for it. */
   public @Nullable RowCursor openRows(BinlogEvent event, @Nullable EventStream remainder) {
     if (previousRows != null && previousRows.isStatementEnd()) {

@@ -52,6 +52,9 @@ final class TransactionAnalyzer {
         addRowsEvent(event, events.getUnfinishedEvent());
       } else if (statements.isInsideStatement()) {
         needsRewrite = true; // A savepoint inside a statement makes the applier forget its maps.
+        if (event.getType() == EventType.QUERY) {
+          statements.addQuery();
+        }
       }
     }
     statements
