@@ -69,3 +69,7 @@ one violation per series, at seeds 1204 and 1451. The second, at 5a72282e after 
 | Quarantined copies promoted; tables that then needed `repair --from` | 34; 5 | 38; 8 |
 | Exception: a virtual value of an adjusted NULL | 9 | 14 |
 | Exception: stored generated values of a keyless table | 3 | 0 |
+
+That was no proof. The next short run, of seed 2, lost an update without a quarantine. Under `LOCK TABLES` a failed statement discarded the rows, and
+`ROLLBACK TO` then discarded the repeated table maps by which we recognize that. What remained was maps, `SAVEPOINT`, and another statement's rows.
+MySQL logs pending rows before a query event, so maps directly before one are now malformed too (`lock_tables_failure_before_savepoint.sql`).

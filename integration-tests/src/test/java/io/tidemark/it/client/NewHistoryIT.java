@@ -146,7 +146,8 @@ class NewHistoryIT {
                         .getHttpClient()
                         .sendAsync(request, HttpResponse.BodyHandlers.ofString()))
             .toList();
-    eraseNodes("s0-a", "s0-b");
+    // The primary ends last, so that s0-c is not elected just before it loses its quorum.
+    eraseNodes("s0-b", "s0-a");
     cluster.startNode("s0-a");
     cluster.startNode("s0-b");
     insertOrder(0);
