@@ -49,6 +49,7 @@ public final class VisibilityTracker extends ReplicationTask {
   /** The first committed transactions that are not known to be visible, at most one batch. */
   private final Deque<LoggedTransaction> pending = new ArrayDeque<>();
 
+  private GtidSet reconciledGtids = GtidSet.EMPTY;
   private long nextPrimaryQueryNs = System.nanoTime();
 
   private VisibilityTracker(
@@ -106,7 +107,11 @@ public final class VisibilityTracker extends ReplicationTask {
 
   private long findVisiblePosition(LogCursor cursor, GtidSet executed) {
     while (fillPending(cursor) && executed.contains(pending.getFirst().getGtid())) {
-      pending.removeFirst();
+      LoggedTransaction transaction = pending.removeFirst();
+      // MySQL had this GTID before the log did, so the feed may not have reached it.
+      if (reconciledGtids.contains(transaction.getGtid())) {
+        watermarks.fed().advance(transaction.getPosition());
+      }
     }
     return cursor.getPosition() - pending.size();
   }
@@ -170,7 +175,11 @@ public final class VisibilityTracker extends ReplicationTask {
     while (true) {
       LogPrefix end = log.getEnd();
       GtidSet errant = executed.subtract(end.gtidSet());
-      if (errant.isEmpty() || errantGtidHandler.test(errant)) {
+      if (errant.isEmpty()) {
+        return end;
+      }
+      if (errantGtidHandler.test(errant)) {
+        reconciledGtids = reconciledGtids.union(errant);
         return end;
       }
       if (!isRunning() || System.nanoTime() - deadlineNs >= 0) {
