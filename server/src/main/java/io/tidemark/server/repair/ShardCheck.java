@@ -4,6 +4,7 @@ import io.tidemark.mysql.compare.RowKey;
 import io.tidemark.mysql.compare.UnsafePrograms;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.apply.ReplicationTask;
+import io.tidemark.server.config.ShardSpec;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardCheck {
   private static final Duration CHUNK_TIME = Duration.ofMillis(100);
+  private static final int STATUS_ATTEMPT_COUNT = 10;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_ATTEMPTS = 10;
 
@@ -83,6 +85,13 @@ final class ShardCheck {
   }
 
   private CopyGroup openGroups() throws SQLException, IOException, InterruptedException {
+    // A peer's role arrives with a poll, so a node can serve before the primary knows it.
+    for (int attempt = 0;
+        attempt < STATUS_ATTEMPT_COUNT
+            && shard.context().listReplicaIds().size() < ShardSpec.NODES_PER_SHARD - 1;
+        attempt++) {
+      Thread.sleep(RETRY_DELAY.toMillis());
+    }
     CopyGroup first = shard.openGroup("check-0", shard.context().listReplicaIds());
     long deadlineNs = System.nanoTime() + shard.context().settings().queryTimeout().toNanos();
     while (!first.getReplicaIds().containsAll(shard.context().listReplicaIds())
