@@ -464,7 +464,11 @@ class RoleRecoveryIT {
   private static void waitUntilRestarted(NodeStatus node) throws Exception {
     cluster.waitUntil(
         "MySQL has restarted",
-        () -> !node.mysqlPid().equals(cluster.getStatus(node.id()).mysqlPid()));
+        () -> {
+          // A node without a process can still report its former role and position.
+          Long pid = cluster.getStatus(node.id()).mysqlPid();
+          return pid != null && !pid.equals(node.mysqlPid());
+        });
   }
 
   private static void compareCopies() throws Exception {
