@@ -300,6 +300,24 @@ class RoleRecoveryIT {
         .hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clonesReplicaWithEmptyOrZeroedTablespace(boolean isEmpty) throws Exception {
+    cluster.executeSql(
+        0, "CREATE TABLE shop.prices (id INT PRIMARY KEY)", "INSERT INTO shop.prices VALUES (1)");
+    compareCopies();
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    // After a clean shutdown, the redo log does not refer to the file.
+    cluster.stopNode(replica.id());
+    Path tablespace = Path.of(replica.dataDirectory(), "mysql", "shop", "prices.ibd");
+    Files.write(tablespace, new byte[isEmpty ? 0 : (int) Files.size(tablespace)]);
+
+    cluster.startNode(replica.id());
+    compareCopies();
+    assertThat(executeAsAdministrator(replica, "SELECT id FROM shop.prices")).hasSize(1);
+    cluster.executeSql(0, "DROP TABLE shop.prices");
+  }
+
   @Test
   void failsOverWhenWatchdogEnds() throws Exception {
     NodeStatus primary = cluster.waitForPrimary(0);

@@ -2,7 +2,6 @@ package io.tidemark.it.issues;
 
 import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.HttpEventStream;
@@ -10,9 +9,6 @@ import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
-import io.tidemark.server.config.NodeConfig;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,39 +48,6 @@ class KnownRecoveryIssuesIT {
             });
 
     assertThat(statuses).containsExactly("paid");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A node with an empty tablespace file serves as a replica, and is never cloned",
-      withExceptions = AssertionError.class)
-  void replacesACopyWithAnEmptyTablespaceFile() throws Exception {
-    NodeStatus replica =
-        runSetup(
-            () -> {
-              cluster.executeSql(
-                  0,
-                  "CREATE DATABASE shop",
-                  "CREATE TABLE shop.prices (id INT PRIMARY KEY)",
-                  "INSERT INTO shop.prices VALUES (1)");
-              cluster.assertAllCopiesReturn("SELECT id FROM shop.prices", "1");
-              String nodeId = cluster.getReplicas(0).get(0).id();
-              // After a clean shutdown, the redo log does not refer to the file.
-              cluster.stopNode(nodeId);
-              Path configFile = cluster.getLocalCluster().getDirectory().getConfigFile();
-              Path file =
-                  NodeConfig.load(configFile, nodeId)
-                      .self()
-                      .dataDirectory()
-                      .resolve("mysql/shop/prices.ibd");
-              assertThat(file).isNotEmptyFile();
-              Files.write(file, new byte[0]);
-              cluster.start();
-              return cluster.getStatus(nodeId);
-            });
-
-    assertThatCode(() -> cluster.queryRows(replica, "SELECT id FROM shop.prices"))
-        .doesNotThrowAnyException();
   }
 
   @Test

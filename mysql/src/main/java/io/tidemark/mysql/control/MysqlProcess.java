@@ -33,6 +33,7 @@ public final class MysqlProcess {
 
   private static final String PAGE_CORRUPTION_ERROR_CODE = "[MY-011906]";
   private static final String MISSING_TABLESPACE_WARNING_CODE = "[MY-012351]";
+  private static final String INVALID_TABLESPACE_ERROR_CODE = "[MY-012131]";
 
   private static final int EXIT_LINE_COUNT = 100;
   private static final Pattern RESOURCE_ERROR =
@@ -201,9 +202,13 @@ public final class MysqlProcess {
     return !readLogLines(PAGE_CORRUPTION_ERROR_CODE).isEmpty();
   }
 
-  /** Returns whether the file of a table was missing at the start, as after a rewound DISCARD. */
+  /**
+   * Returns whether a table had no valid file at the start: none, as after a rewound DISCARD, or
+   * one with a damaged header.
+   */
   public boolean hasLoggedMissingTablespace() throws IOException {
-    return !readLogLines(MISSING_TABLESPACE_WARNING_CODE).isEmpty();
+    return !readLogLines(MISSING_TABLESPACE_WARNING_CODE).isEmpty()
+        || !readLogLines(INVALID_TABLESPACE_ERROR_CODE).isEmpty();
   }
 
   /** Returns the exit status and the first logged errors of a process that has ended. */

@@ -23,10 +23,13 @@ public final class CreateTableReader {
   private static final String SESSION_SQL =
       "SET sql_mode = '', sql_quote_show_create = 1, character_set_results = NULL";
   private static final String COLUMNS_START = " (\n  ";
-  private static final String COLUMNS_END = "\n)";
   private static final String ROWS_FOLLOW = " START TRANSACTION";
   private static final String LITERAL = "(?:'[^']*+')++";
   private static final Pattern LABEL = Pattern.compile(LITERAL);
+
+  /** The text up to the end of the column list, which a name or a comment can also contain. */
+  private static final Pattern THROUGH_COLUMNS =
+      Pattern.compile("(?s)^(?:[^`'\\n]++|`[^`]*+`|'(?:[^'\\\\]++|\\\\.)*+'|\\n(?!\\)))*+\\n\\)");
 
   /** Only the labels can have a question mark that stands for a character above U+FFFF. */
   private static final Pattern LABELED_COLUMN =
@@ -62,11 +65,9 @@ public final class CreateTableReader {
       }
       column.appendTail(sql);
     }
-    if (startsTransaction(ddl.getQuery().createTokenizer())) {
-      // It is a table option, so it must precede a partition clause.
-      sql.insert(sql.lastIndexOf(COLUMNS_END) + COLUMNS_END.length(), ROWS_FOLLOW);
-    }
-    return sql.toString().getBytes(ISO_8859_1);
+    // It is a table option, so it must precede a partition clause.
+    String option = startsTransaction(ddl.getQuery().createTokenizer()) ? ROWS_FOLLOW : "";
+    return THROUGH_COLUMNS.matcher(sql).replaceFirst("$0" + option).getBytes(ISO_8859_1);
   }
 
   private static boolean startsTransaction(SqlTokenizer tokens) {

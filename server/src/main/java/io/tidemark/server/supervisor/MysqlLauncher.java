@@ -37,7 +37,7 @@ final class MysqlLauncher {
     if (server.hasLoggedMissingTablespace()) {
       throw new DatabaseException(
           DatabaseException.Kind.DIVERGED,
-          "a tablespace file is missing from " + directory.getPath(),
+          "a tablespace file is missing or damaged in " + directory.getPath(),
           null);
     }
   }

@@ -45,6 +45,7 @@ class GeneratedStatementsIT extends ReplicationFixture {
         "SET sql_mode = ANSI, sql_generate_invisible_primary_key = 1; CREATE TABLE t (s TEXT) CHARSET latin1; INSERT INTO t VALUES ('é')",
         "CREATE TABLE u (e ENUM('大阪', 'a'), s CHAR(9) DEFAULT 'Wrocław'); INSERT INTO u SET e = 1; SET NAMES latin1; USE mysql; CREATE TABLE shop.t SELECT * FROM shop.u",
         "CREATE TABLE t (e ENUM('😀', '😎', '?', 'a''b') NOT NULL DEFAULT '😎', s SET('🍵', 'x')) SELECT '😀' e, '🍵,x' s",
+        "CREATE TABLE t (n INT COMMENT '`\\\\', `'\n)` INT AS (LENGTH('\\'`'))) PARTITION BY KEY (n) (PARTITION p COMMENT 'a\n) b') SELECT 1 n",
         "SET sql_mode = NO_BACKSLASH_ESCAPES; CREATE TABLE IF NOT EXISTS t (s CHAR(9) DEFAULT 'a\\b', e ENUM('a\\b'), g TEXT AS (CONCAT(s, 'é'))) PARTITION BY KEY (s) SELECT 'x' s"
       })
   void correctsAGeneratedCreateTable(String script) throws Exception {
