@@ -1,7 +1,4 @@
 -- The binlog has orders 1 and 2, which the primary rolls back.
--- Difference: required
--- Undecided: orders
--- Source: primary
 -- Query: SELECT id FROM orders
 -- Row: 9
 -- Saved: (2)

@@ -54,8 +54,23 @@ class KnownIssuesIT {
   @ExpectedToFail(
       value = "MySQL logs rows that it rolled back after a trigger created a temporary table",
       withExceptions = AssertionError.class)
-  void readsNoRowThatAFailedInsertRolledBack() throws Exception {
-    assertReadAfterDefect("trigger_temporary_table_failed_insert", "orders", "id", 1, "id");
+  void sendsNoEventOfARowThatAFailedInsertRolledBack() throws Exception {
+    String script = "trigger_temporary_table_failed_insert";
+    String table = script + ".orders";
+    JsonNode secondEvent =
+        runSetup(
+            () -> {
+              String start = waitForCommitToken();
+              DefectScripts.runScript(cluster, script);
+              cluster.executeSql(0, "INSERT INTO " + table + " VALUES (11)");
+              JsonNode event = readFirstEvent(table, start);
+              while (event.at("/key/id").asInt() != 9) {
+                event = readFirstEvent(table, event.get("token").asText());
+              }
+              return readFirstEvent(table, event.get("token").asText());
+            });
+
+    assertThat(secondEvent.at("/key/id").asInt()).isEqualTo(11);
   }
 
   @Test

@@ -9,11 +9,16 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the triggers and functions that create or drop a temporary table or run {@code ROLLBACK
@@ -21,17 +26,22 @@ import java.util.Map;
  * keeps. Thread-safe.
  */
 public final class UnsafePrograms {
+  /** The result for a server without such programs. */
+  public static final UnsafePrograms NONE = new UnsafePrograms();
+
   private static final String PROGRAMS_SQL =
       """
-      SELECT 'TRIGGER', TRIGGER_SCHEMA, TRIGGER_NAME, SQL_MODE + 0 FROM information_schema.TRIGGERS
+      SELECT 'TRIGGER', TRIGGER_SCHEMA, TRIGGER_NAME, SQL_MODE + 0, EVENT_OBJECT_TABLE
+      FROM information_schema.TRIGGERS
       WHERE TRIGGER_SCHEMA NOT IN %1$s AND REGEXP_LIKE(ACTION_STATEMENT, '%2$s', 'i')
       UNION ALL
-      SELECT ROUTINE_TYPE, ROUTINE_SCHEMA, ROUTINE_NAME, SQL_MODE + 0 FROM information_schema.ROUTINES
+      SELECT ROUTINE_TYPE, ROUTINE_SCHEMA, ROUTINE_NAME, SQL_MODE + 0, NULL
+      FROM information_schema.ROUTINES
       WHERE ROUTINE_SCHEMA NOT IN %1$s AND REGEXP_LIKE(ROUTINE_DEFINITION, '%2$s', 'i')
       """
-          .formatted(SystemDatabases.SQL_LIST, "TEMPORARY|ROLLBACK|CALL");
+          .formatted(SystemDatabases.SQL_LIST, "%1$s");
 
-  private record Program(String type, TableName name) {
+  private record Program(String type, TableName name, @Nullable String triggerTable) {
     boolean isProcedure() {
       return type.equals("procedure");
     }
@@ -39,23 +49,52 @@ public final class UnsafePrograms {
 
   private final Map<Program, String> causesByProgram = new HashMap<>();
   private final Map<TableName, List<Program>> callersByProcedure = new HashMap<>();
+  private final Set<Program> scannedPrograms = new HashSet<>();
+  private final Set<TableName> triggerTables = new HashSet<>();
+  private final Set<TableName> functions = new HashSet<>();
 
   private UnsafePrograms() {}
 
-  /** Returns one warning for each such trigger and function. */
-  public static List<String> listWarnings(Connection connection) throws SQLException {
+  /** Reads the server's current programs. DDL that holds its locks can block the call. */
+  public static UnsafePrograms readPrograms(Connection connection) throws SQLException {
     UnsafePrograms programs = new UnsafePrograms();
-    try (Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery(PROGRAMS_SQL)) {
-      while (result.next()) {
-        TableName name = new TableName(result.getString(2), result.getString(3));
-        Program program = new Program(result.getString(1).toLowerCase(Locale.ROOT), name);
-        programs.scanBody(
-            program, new SqlTokenizer(readSource(connection, program), result.getLong(4)));
+    programs.scanPrograms(connection, "TEMPORARY|ROLLBACK");
+    if (!programs.causesByProgram.isEmpty()) {
+      programs.scanPrograms(connection, "CALL");
+      programs.addCallers();
+    }
+    for (Program program : programs.causesByProgram.keySet()) {
+      if (program.triggerTable() != null) {
+        programs.triggerTables.add(
+            new TableName(program.name().database(), program.triggerTable()));
+      } else if (!program.isProcedure()) {
+        programs.functions.add(normalizeName(program.name()));
       }
     }
-    programs.addCallers();
-    return programs.causesByProgram.entrySet().stream()
+    return programs;
+  }
+
+  public boolean isEmpty() {
+    return triggerTables.isEmpty() && functions.isEmpty();
+  }
+
+  /** Returns whether one of {@code tables} has such a trigger. */
+  public boolean hasTrigger(Collection<TableName> tables) {
+    return !Collections.disjoint(triggerTables, tables);
+  }
+
+  /** Returns whether one of {@code names} denotes such a function. */
+  public boolean hasFunction(Collection<TableName> names) {
+    return names.stream().map(UnsafePrograms::normalizeName).anyMatch(functions::contains);
+  }
+
+  public boolean hasAnyFunction() {
+    return !functions.isEmpty();
+  }
+
+  /** Returns one warning for each such trigger and function. */
+  public static List<String> listWarnings(Connection connection) throws SQLException {
+    return readPrograms(connection).causesByProgram.entrySet().stream()
         .filter(entry -> !entry.getKey().isProcedure())
         .map(
             entry ->
@@ -63,6 +102,21 @@ public final class UnsafePrograms {
                     .formatted(entry.getKey().type(), entry.getKey().name(), entry.getValue()))
         .sorted()
         .toList();
+  }
+
+  /** Scans the programs whose bodies match the regular expression {@code pattern}. */
+  private void scanPrograms(Connection connection, String pattern) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(PROGRAMS_SQL.formatted(pattern))) {
+      while (result.next()) {
+        TableName name = new TableName(result.getString(2), result.getString(3));
+        Program program =
+            new Program(result.getString(1).toLowerCase(Locale.ROOT), name, result.getString(5));
+        if (scannedPrograms.add(program)) {
+          scanBody(program, new SqlTokenizer(readSource(connection, program), result.getLong(4)));
+        }
+      }
+    }
   }
 
   /** {@code information_schema} has bodies without the escapes of their quotes. */
@@ -115,7 +169,7 @@ public final class UnsafePrograms {
     }
   }
 
-  /** The names of procedures are not case-sensitive. */
+  /** The names of routines are not case-sensitive. */
   private static TableName normalizeName(TableName name) {
     return new TableName(name.database(), name.table().toLowerCase(Locale.ROOT));
   }

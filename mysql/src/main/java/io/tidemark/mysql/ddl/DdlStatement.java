@@ -26,7 +26,10 @@ public final class DdlStatement {
   /** MODIFY can change the letter case of a column's name. */
   private static final Set<String> RENAME_KEYWORDS = Set.of("RENAME", "CHANGE", "MODIFY");
 
+  private static final Set<String> PROGRAM_KEYWORDS = Set.of("TRIGGER", "FUNCTION", "PROCEDURE");
+
   private final QueryEvent query;
+  private final boolean mayChangePrograms;
   private final boolean canChangeForeignKeys;
   private final boolean isAccountStatement;
   private final boolean mayRebuildAndRename;
@@ -48,11 +51,13 @@ public final class DdlStatement {
     tables = new ArrayList<>(StatementDecoder.findTables(query, catalog));
 
     boolean hasComma = false;
+    boolean hasProgramKeyword = PROGRAM_KEYWORDS.contains(objectType);
     boolean hasRenameKeyword = verb.equals("RENAME");
     boolean hasForeignKeyKeyword = verb.equals("RENAME");
     while (!tables.isEmpty() && !tokens.isAtEnd()) {
       String keyword = tokens.readKeyword();
       hasForeignKeyKeyword |= FOREIGN_KEY_KEYWORDS.contains(keyword);
+      hasProgramKeyword |= PROGRAM_KEYWORDS.contains(keyword);
       hasComma |= keyword.equals(",");
       hasRenameKeyword |= RENAME_KEYWORDS.contains(keyword);
       if (keyword.equals("REFERENCES")) {
@@ -64,6 +69,7 @@ public final class DdlStatement {
     mayRebuildAndRename = verb.equals("ALTER") && tables.size() > 1 && hasComma;
     mayRename = hasRenameKeyword;
     dropsDatabase = verb.equals("DROP") && Set.of("DATABASE", "SCHEMA").contains(objectType);
+    mayChangePrograms = hasProgramKeyword || dropsDatabase;
     // MySQL can store a converted or generated name differently from its text in the statement.
     hasExactNames =
         StatementDecoder.isRecognized(query, catalog)
@@ -110,6 +116,11 @@ public final class DdlStatement {
   /** Returns whether it is an ALTER TABLE that renames its table and has further clauses. */
   public boolean mayRebuildAndRename() {
     return mayRebuildAndRename;
+  }
+
+  /** Returns whether it may create or drop a trigger or routine. */
+  public boolean mayChangePrograms() {
+    return mayChangePrograms;
   }
 
   public boolean canChangeForeignKeys() {

@@ -101,7 +101,8 @@ public final class BinlogCapture extends ReplicationTask {
               addResource(sessions.get()), MysqlVersion.readServerVersion(connection));
       StatementCorrector corrector = addResource(new StatementCorrector(sessions));
       catalogTracker = new CatalogTracker(connection, addResource(sessions.get()), loggedCatalog);
-      annotator = new TransactionAnnotator(catalogTracker, inspector, corrector);
+      var failedStatements = new FailedStatementDetector(addResource(sessions.get()), inspector);
+      annotator = new TransactionAnnotator(catalogTracker, inspector, corrector, failedStatements);
       dump =
           DumpClient.open(
               openConnection(endpoint), SourceSession.SERVER_ID, log.getEnd().gtidSet(), true);

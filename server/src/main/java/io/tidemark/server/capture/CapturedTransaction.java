@@ -115,6 +115,11 @@ final class CapturedTransaction implements RowEventListener {
     return false;
   }
 
+  /** Returns whether it has rows other than a repair's, and its events name their connection. */
+  boolean hasWriter() {
+    return begin != null && statement == null && !hasUnknownTables;
+  }
+
   /** Returns the connection that wrote its rows. */
   long getConnectionId() {
     return Objects.requireNonNull(begin, "the transaction has no rows").getConnectionId();

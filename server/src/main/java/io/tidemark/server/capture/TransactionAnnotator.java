@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,15 @@ final class TransactionAnnotator {
   private final CatalogTracker catalogTracker;
   private final WriterInspector inspector;
   private final StatementCorrector corrector;
+  private final FailedStatementDetector failedStatements;
   private final Map<Gtid, CompletableFuture<byte[]>> corrections = new LinkedHashMap<>();
 
   TransactionAnnotator(
-      CatalogTracker catalogTracker, WriterInspector inspector, StatementCorrector corrector) {
+      CatalogTracker catalogTracker,
+      WriterInspector inspector,
+      StatementCorrector corrector,
+      FailedStatementDetector failedStatements) {
+    this.failedStatements = failedStatements;
     this.catalogTracker = catalogTracker;
     this.inspector = inspector;
     this.corrector = corrector;
@@ -46,13 +52,15 @@ final class TransactionAnnotator {
   List<BinlogTransaction> annotateBatch(List<CapturedTransaction> batch, Catalog catalog)
       throws SQLException {
     Map<Long, String> timeZones = readTimeZones(batch, catalog);
+    Map<CapturedTransaction, Set<TableName>> misloggedTables =
+        failedStatements.findAffectedTables(batch, catalogTracker.hasPendingDdl());
     List<BinlogTransaction> annotated = new ArrayList<>(batch.size());
     for (CapturedTransaction captured : batch) {
       BinlogTransaction transaction = captured.getTransaction();
       DdlStatement statement = captured.getStatement();
       TransactionAttributes attributes =
           statement == null
-              ? describeRows(captured, catalog, timeZones)
+              ? describeRows(captured, catalog, timeZones, misloggedTables.get(captured))
               : describeDdl(transaction.info().gtid(), statement, catalog);
       annotated.add(
           catalog.hasTableDefinitions()
@@ -87,7 +95,10 @@ final class TransactionAnnotator {
   }
 
   private TransactionAttributes describeRows(
-      CapturedTransaction captured, Catalog catalog, @Nullable Map<Long, String> timeZones)
+      CapturedTransaction captured,
+      Catalog catalog,
+      @Nullable Map<Long, String> timeZones,
+      @Nullable Set<TableName> misloggedTables)
       throws SQLException {
     if (catalogTracker.hasStaleCascades(captured.getTables())) {
       // A repair restores rows, but cannot correct the cascade events of an outdated catalog.
@@ -106,6 +117,9 @@ final class TransactionAnnotator {
     Collection<TableName> tables = captured.hasUnknownTables() ? null : captured.getTables();
     if (captured.hasUnnamedTables()) {
       tables = inspector.listLockedTables(captured.getConnectionId());
+    } else if (misloggedTables != null) {
+      tables = misloggedTables;
+      isUncertain = true;
     }
     return new TransactionAttributes(
         tables == null ? null : limitTables(catalog.findCascadeTargets(tables)),
@@ -140,6 +154,7 @@ final class TransactionAnnotator {
       }
     }
     catalogTracker.addStatement(gtid, statement);
+    failedStatements.addStatement(statement);
     return new TransactionAttributes(
         limitTables(tables), null, risk, corrections.containsKey(gtid));
   }

@@ -12,14 +12,16 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +45,26 @@ final class WriterInspector {
       "'old_alter_table', 'div_precision_increment', 'default_week_format', 'block_encryption_mode'";
 
   private static final String LOCKS_SQL =
-      "SELECT DISTINCT OBJECT_SCHEMA, OBJECT_NAME FROM performance_schema.metadata_locks"
-          + " WHERE OBJECT_TYPE = 'TABLE' AND OWNER_THREAD_ID = PS_THREAD_ID(%d)";
+      """
+      SELECT PROCESSLIST_ID, OBJECT_TYPE, OBJECT_SCHEMA, OBJECT_NAME
+      FROM performance_schema.metadata_locks
+      STRAIGHT_JOIN performance_schema.threads ON THREAD_ID = OWNER_THREAD_ID
+      WHERE PROCESSLIST_ID IN (%s) AND OBJECT_SCHEMA NOT IN %s AND (OBJECT_TYPE = 'FUNCTION'
+        OR OBJECT_TYPE = 'TABLE' AND LOCK_TYPE NOT IN ('SHARED_READ', 'SHARED_READ_ONLY'))
+      """;
+
+  private static final String COUNTERS_SQL =
+      "SELECT VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema.status_by_thread"
+          + " WHERE THREAD_ID = PS_THREAD_ID(%d) AND VARIABLE_NAME IN ('Handler_rollback', 'Questions')";
+
+  /**
+   * The user objects that a writer has locked. They include all that it has written or called,
+   * because MySQL releases metadata locks only after the commit.
+   */
+  record MetadataLocks(Set<TableName> writtenTables, Set<TableName> functions) {}
+
+  /** A session's counters. {@code rollbackCount} covers both statements and transactions. */
+  record SessionCounters(long rollbackCount, long statementCount) {}
 
   private final BackgroundSession session;
   private final boolean hasInPlaceRebuildBug;
@@ -71,25 +91,29 @@ final class WriterInspector {
         });
   }
 
-  /**
-   * Returns the user tables on which a writer holds metadata locks, or null. They include all that
-   * it has written, because MySQL releases those locks only after the commit.
-   */
-  @Nullable List<TableName> listLockedTables(long connectionId) throws SQLException {
-    List<TableName> lockedTables =
-        tryQuery(
-            connection -> {
-              List<TableName> tables = new ArrayList<>();
-              try (Statement statement = connection.createStatement();
-                  ResultSet result = statement.executeQuery(LOCKS_SQL.formatted(connectionId))) {
-                while (result.next()) {
-                  tables.add(new TableName(result.getString(1), result.getString(2)));
-                }
-              }
-              tables.removeIf(table -> SystemDatabases.contains(table.database()));
-              return tables;
-            });
-    return lockedTables == null || lockedTables.isEmpty() ? null : lockedTables;
+  /** Returns the user tables that a writer has locked for writing, or null. */
+  @Nullable Set<TableName> listLockedTables(long connectionId) throws SQLException {
+    MetadataLocks locks = readLocks(List.of(connectionId)).get(connectionId);
+    return locks == null || locks.writtenTables().isEmpty() ? null : locks.writtenTables();
+  }
+
+  /** Returns the locks by connection id, or no entry if the lookup is blocked or fails. */
+  Map<Long, MetadataLocks> readLocks(List<Long> connectionIds) throws SQLException {
+    String idsSql = connectionIds.stream().map(String::valueOf).collect(Collectors.joining(","));
+    String sql = LOCKS_SQL.formatted(idsSql, SystemDatabases.SQL_LIST);
+    return Objects.requireNonNullElse(
+        tryQuery(connection -> queryLocks(connection, sql)), Map.of());
+  }
+
+  /** Returns null if MySQL does not list the connection, or the lookup is blocked or fails. */
+  @Nullable SessionCounters readCounters(long connectionId) throws SQLException {
+    Map<String, String> values =
+        tryQuery(connection -> queryVariables(connection, COUNTERS_SQL.formatted(connectionId)));
+    return values == null || values.size() < 2
+        ? null
+        : new SessionCounters(
+            Long.parseLong(values.get("Handler_rollback")),
+            Long.parseLong(values.get("Questions")));
   }
 
   /**
@@ -166,9 +190,30 @@ final class WriterInspector {
 
   private static Map<String, String> readVariables(
       Connection connection, String idSql, String namesSql) throws SQLException {
+    return queryVariables(connection, VARIABLES_SQL.formatted(idSql, namesSql));
+  }
+
+  private static Map<Long, MetadataLocks> queryLocks(Connection connection, String sql)
+      throws SQLException {
+    Map<Long, MetadataLocks> locksByConnection = new HashMap<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      while (result.next()) {
+        MetadataLocks locks =
+            locksByConnection.computeIfAbsent(
+                result.getLong(1), id -> new MetadataLocks(new TreeSet<>(), new TreeSet<>()));
+        (result.getString(2).equals("TABLE") ? locks.writtenTables() : locks.functions())
+            .add(new TableName(result.getString(3), result.getString(4)));
+      }
+    }
+    return locksByConnection;
+  }
+
+  private static Map<String, String> queryVariables(Connection connection, String sql)
+      throws SQLException {
     Map<String, String> variables = new HashMap<>();
     try (Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery(VARIABLES_SQL.formatted(idSql, namesSql))) {
+        ResultSet result = statement.executeQuery(sql)) {
       while (result.next()) {
         variables.put(result.getString(1), result.getString(2));
       }

@@ -40,16 +40,33 @@ public final class CacheEffects {
         : createInvalidation(change.table(), InvalidateTable.Cause.UNLOGGED_CHANGE);
   }
 
+  /** Returns the effects of {@code transaction}, which has {@code changes}. */
+  public static List<CacheEffect> fromChanges(LoggedTransaction transaction, List<Change> changes) {
+    return hasInexactRows(transaction)
+        ? fromTables(transaction)
+        : changes.stream().map(CacheEffects::fromChange).toList();
+  }
+
   /** Returns the effects of {@code transaction} without decoding it. */
   public static List<CacheEffect> fromTables(LoggedTransaction transaction) {
     List<TableName> tables = transaction.getTables();
-    InvalidateTable.Cause cause =
-        transaction.getKind() == TransactionKind.DDL
-            ? InvalidateTable.Cause.DDL
+    InvalidateTable.Cause rowCause =
+        hasInexactRows(transaction)
+            ? InvalidateTable.Cause.UNLOGGED_CHANGE
             : InvalidateTable.Cause.LARGE_TRANSACTION;
+    InvalidateTable.Cause cause =
+        transaction.getKind() == TransactionKind.DDL ? InvalidateTable.Cause.DDL : rowCause;
     return tables == null
         ? List.of(new InvalidateAll())
         : tables.stream().map(table -> createInvalidation(table, cause)).toList();
+  }
+
+  /** Returns whether the primary can have committed other rows than the logged ones. */
+  private static boolean hasInexactRows(LoggedTransaction transaction) {
+    LoggedTransaction source =
+        Objects.requireNonNullElse(transaction.getPreparedTransaction(), transaction);
+    return source.getKind() != TransactionKind.DDL
+        && source.getInfo().attributes().divergenceRisk() != null;
   }
 
   /**

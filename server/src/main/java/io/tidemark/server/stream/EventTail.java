@@ -160,7 +160,7 @@ final class EventTail {
     EncodedBatch batch = BatchEncoder.encode(events, endToken, EventFormat.BINARY);
     batches.addBatch(afterToken, EventFormat.BINARY, batch);
     return new Entry(
-        new DecodedTransaction(position, changes.stream().map(CacheEffects::fromChange).toList()),
+        new DecodedTransaction(position, CacheEffects.fromChanges(transaction, changes)),
         commitTimeUs,
         batch.getRetainedBytes()
             + (long) TransactionEventReader.CHANGE_OVERHEAD_BYTES * changes.size());

@@ -1,0 +1,182 @@
+package io.tidemark.it.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.json.Json;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Checks that a MySQL defect without a trace in the binlog quarantines its tables, and that similar
+ * SQL without the defect does not. The background comparison is off.
+ */
+@Timeout(300)
+class DefectQuarantineIT {
+  private static final String CREATE_STAGING =
+      "CREATE TEMPORARY TABLE IF NOT EXISTS staging (n INT)";
+  private static final String ORDER_TRIGGER =
+      "CREATE TRIGGER on_order AFTER INSERT ON orders FOR EACH ROW ";
+
+  private static TestCluster cluster;
+  private static RepairCluster shard;
+
+  private Connection writer;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.builder().setting("repair.background_percent", 0).start();
+    shard = new RepairCluster(cluster);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables() throws Exception {
+    writer = cluster.openPrimaryConnection(0);
+    executeScript(
+        writer,
+        """
+        CREATE DATABASE shop; USE shop; CREATE TABLE orders (id INT PRIMARY KEY, total INT);
+        CREATE TABLE notes (id INT PRIMARY KEY)
+        """);
+  }
+
+  @AfterEach
+  void dropTables() throws Exception {
+    writer.close();
+    cluster.executeSql(0, "DROP DATABASE shop");
+    shard.waitUntilEqual();
+  }
+
+  @Test
+  void readsNoRowThatAFailedInsertRolledBack() throws Exception {
+    executeScript(writer, ORDER_TRIGGER + "CALL stage_order()");
+    executeScript(writer, "INSERT INTO notes VALUES (1)");
+    executeScript(writer, "CREATE PROCEDURE stage_order() " + CREATE_STAGING);
+    createFailingProcedure("(1, 0), (1, 0)");
+
+    executeScript(writer, "BEGIN; INSERT INTO orders SET id = 9; CALL add_orders(); COMMIT");
+
+    assertReads("orders", 1, "null");
+    assertReads("orders", 9, "{\"id\":9,\"total\":null}");
+    assertRepairedRows("SELECT id FROM shop.orders", "9");
+  }
+
+  @Test
+  void readsNoRowOfAFailedInsertThatCalledAnUnsafeFunction() throws Exception {
+    executeStatement(
+        writer,
+        "CREATE FUNCTION Get_Total() RETURNS INT BEGIN " + CREATE_STAGING + "; RETURN 5; END");
+    createFailingProcedure("(1, GET_TOTAL()), (1, 0)");
+
+    executeScript(writer, "BEGIN; INSERT INTO notes VALUES (1); CALL add_orders(); COMMIT");
+
+    assertReads("orders", 1, "null");
+    assertRepairedRows("SELECT COUNT(*) FROM shop.orders", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; %s; COMMIT",
+        "XA START 'x'; %s; XA END 'x'; XA PREPARE 'x'; XA COMMIT 'x'"
+      })
+  void readsRowsThatAFailedInsertKeptInALoggedTransaction(String transaction) throws Exception {
+    executeStatement(writer, ORDER_TRIGGER + "BEGIN SAVEPOINT s; ROLLBACK TO s; END");
+    createFailingProcedure("(1, 0), (1, 0)");
+    assertReads("orders", 1, "null");
+
+    executeScript(writer, transaction.formatted("INSERT INTO notes VALUES (1); CALL add_orders()"));
+
+    assertReads("orders", 1, "{\"id\":1,\"total\":0}");
+    assertRepairedRows("SELECT id FROM shop.orders", "1");
+  }
+
+  @Test
+  void quarantinesOnlyAfterANewRollbackOfAWriterThatUsesAnUnsafeProgram() throws Exception {
+    executeScript(writer, ORDER_TRIGGER + CREATE_STAGING);
+    double quarantineCount = countQuarantines();
+
+    executeScript(
+        writer,
+        """
+        INSERT INTO orders SET id = 1; BEGIN; INSERT INTO notes VALUES (1); ROLLBACK;
+        INSERT INTO notes SELECT id FROM orders
+        """);
+    assertThat(countQuarantines()).isEqualTo(quarantineCount);
+
+    executeScript(writer, "DO 1;".repeat(100) + "INSERT INTO orders SET id = 2");
+    executeScript(writer, "INSERT INTO orders SET id = 3; INSERT INTO orders SET id = 4");
+    assertThat(countQuarantines()).isEqualTo(quarantineCount + 1);
+  }
+
+  /** Creates {@code add_orders}, which ignores the duplicate key error of its insert. */
+  private void createFailingProcedure(String rows) throws SQLException {
+    executeStatement(
+        writer,
+        """
+        CREATE PROCEDURE add_orders() BEGIN
+          DECLARE CONTINUE HANDLER FOR 1062 BEGIN END; INSERT INTO orders VALUES %s;
+        END
+        """
+            .formatted(rows));
+  }
+
+  /** Asserts that a token read on each node returns {@code expectedJson} for the key {@code id}. */
+  private static void assertReads(String table, int id, String expectedJson) throws Exception {
+    String body =
+        "{\"token\": \"%s\", \"table\": \"shop.%s\", \"keys\": [{\"id\": %d}]}"
+            .formatted(shard.getToken(), table, id);
+    for (NodeStatus node : cluster.getStatuses()) {
+      JsonNode reply;
+      do {
+        reply = Json.MAPPER.readTree(cluster.postJson(node.id(), "/v1/read", body).body());
+      } while (reply.at("/error/retryable").asBoolean());
+      assertThat(reply.at("/rows/0")).as("%s on %s", reply, node.id()).hasToString(expectedJson);
+    }
+  }
+
+  /** Does not run {@code check}, which would itself start the repair. */
+  private static void assertRepairedRows(String query, String... expectedRows) throws Exception {
+    for (NodeStatus node : cluster.getStatuses()) {
+      cluster.waitUntil(
+          node.id() + " has the primary's rows",
+          () -> cluster.queryRows(node, query).equals(List.of(expectedRows)));
+    }
+  }
+
+  private static double countQuarantines() throws Exception {
+    cluster.assertAllCopiesReturn("SELECT 1", "1");
+    return shard.readMetric(
+        cluster.getReplicas(0).get(0).id(),
+        "tidemark_quarantine_transactions_total{form=\"inexact\"");
+  }
+
+  private static void executeScript(Connection connection, String script) throws SQLException {
+    for (String sql : script.split(";", -1)) {
+      executeStatement(connection, sql);
+    }
+  }
+
+  private static void executeStatement(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}
