@@ -4,7 +4,6 @@ Each repeated on the real programs, and has a script in `integration-tests/scrip
 
 | Finder | Bug and script | Cause |
 | --- | --- | --- |
-| The independent tester of failovers | An emptied node becomes primary beside two replicas with undecided keys, and answers without the change: `empty_node_replays_log_and_becomes_primary.py` | A comparison's marks are not in the log, and `QuarantineHandover` takes a copy without marks for exact |
 | The independent tester of consumers | A new group skips a large transaction that was committing: `new_group_skips_commit_in_progress.py` | The first offset is found by MySQL's commit timestamp, which precedes visibility |
 | The same | A blocked call stops its shard after a member joins and leaves: `hung_handler_stops_shard_after_short_join.py` | A drain cannot be undone, and the release timeout ends with the request |
 | The same | The first connection to a paused replica waits 6 s: `first_replica_connection_waits_for_paused_mysql.py` | `ReplicaMonitor` suspends its timeout until a replica's first connection |

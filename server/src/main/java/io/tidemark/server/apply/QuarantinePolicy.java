@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class QuarantinePolicy implements FeedPolicy {
   private final CommittedLog log;
   private final QuarantineSet quarantine;
   private final Predicate<LoggedTransaction> isUnconfirmed;
+  private final Function<LoggedTransaction, Set<TableName>> differenceFinder;
   private final MeterRegistry registry;
   private final ApplyFailures failures = new ApplyFailures();
 
@@ -60,14 +62,20 @@ public final class QuarantinePolicy implements FeedPolicy {
   private volatile long lastVisiblePosition;
   private Catalog lastCatalog = Catalog.EMPTY;
 
-  /** Creates a policy; {@code isUnconfirmed} selects the DDL whose result this copy may choose. */
+  /**
+   * Creates a policy; {@code isUnconfirmed} selects the DDL whose result this copy may choose.
+   *
+   * @param differenceFinder see {@link DifferenceRecords#findTables}
+   */
   public QuarantinePolicy(
       CommittedLog log,
       Watermarks watermarks,
       Predicate<LoggedTransaction> isUnconfirmed,
+      Function<LoggedTransaction, Set<TableName>> differenceFinder,
       MeterRegistry registry) {
     this.isUnconfirmed = isUnconfirmed;
     this.log = log;
+    this.differenceFinder = differenceFinder;
     this.registry = registry;
     quarantine = watermarks.quarantine();
     watermarks
@@ -143,6 +151,7 @@ public final class QuarantinePolicy implements FeedPolicy {
     }
     markLoggedCauses(transaction, causes.keySet());
     markTables(AcceptedLoss.findTables(transaction), QuarantineReason.ACCEPTED_LOSS, position);
+    markTables(differenceFinder.apply(transaction), QuarantineReason.COMPARISON, position);
     int failureCount = failures.getFailureCount(position);
     if (failureCount > 0) {
       markTables(findAffectedTables(transaction), getFailureReason(transaction), position);

@@ -11,11 +11,13 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -223,9 +225,15 @@ final class BackgroundComparison {
       remainingAspects.addAll(DefinitionComparator.listAspects(group));
       startPass(group, state);
     }
+    Map<TableName, Set<String>> nodeIdsByTable = new TreeMap<>();
     for (DefinitionComparator.Difference difference :
         DefinitionComparator.compareAspect(group, remainingAspects.getFirst(), null)) {
-      shard.reportDifference(difference.name(), difference.nodeId(), group.getPosition());
+      nodeIdsByTable
+          .computeIfAbsent(difference.name(), name -> new HashSet<>())
+          .add(difference.nodeId());
+    }
+    for (Map.Entry<TableName, Set<String>> entry : nodeIdsByTable.entrySet()) {
+      shard.reportDifference(group, entry.getKey(), entry.getValue(), group.getPosition());
     }
     remainingAspects.removeFirst();
     if (remainingAspects.isEmpty()) {
@@ -252,8 +260,8 @@ final class BackgroundComparison {
       startPass(group, state);
     }
     TableComparator.Chunk chunk = comparator.compareNextChunk(group);
-    for (String nodeId : chunk == null ? Set.<String>of() : chunk.differingNodeIds()) {
-      shard.reportDifference(table, nodeId, group.getPosition());
+    if (chunk != null) {
+      shard.reportDifference(group, table, chunk.differingNodeIds(), group.getPosition());
     }
     long rowCount = chunk == null ? 0 : chunk.rowCount();
     state.passRowCount = rowCount + (startsPass ? 0 : state.passRowCount);

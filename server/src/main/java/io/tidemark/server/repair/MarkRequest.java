@@ -2,10 +2,12 @@ package io.tidemark.server.repair;
 
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.apply.DifferenceRecords;
 import io.tidemark.server.watermark.QuarantineMark;
 import io.tidemark.server.watermark.QuarantineReason;
 import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.QuarantineState;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -34,7 +36,9 @@ record MarkRequest(
     NARROW,
     RESUME_STRICT,
     LIFT,
-    CLONE
+    CLONE,
+    /** See {@link DifferenceRecords#storeExemption}. An earlier release rejects it. */
+    EXEMPT
   }
 
   /** A {@link QuarantineMark} without its keys. */
@@ -57,7 +61,8 @@ record MarkRequest(
     return new MarkRequest(type, List.copyOf(tables), position, List.of(), "");
   }
 
-  Marks applyTo(QuarantineSet quarantine, boolean supportsAllReasons) {
+  Marks applyTo(QuarantineSet quarantine, DifferenceRecords differences, boolean supportsAllReasons)
+      throws IOException {
     switch (type) {
       case READ -> {}
       case MARK -> markTables(quarantine);
@@ -68,6 +73,7 @@ record MarkRequest(
       case RESUME_STRICT -> quarantine.resumeStrictApply(tables, position);
       case LIFT -> quarantine.liftMarks(tables, position);
       case CLONE -> quarantine.requestClone(reason);
+      case EXEMPT -> differences.storeExemption(position);
     }
     QuarantineState state = quarantine.getState().toPeerState(supportsAllReasons);
     List<Mark> marks = new ArrayList<>();

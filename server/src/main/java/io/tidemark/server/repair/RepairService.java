@@ -5,9 +5,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.protocol.ComparisonStatus;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.task.TaskGuard;
+import io.tidemark.server.apply.DifferenceRecords;
 import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.role.NodeControl;
+import io.tidemark.server.supervisor.MysqlDataDirectory;
 import io.tidemark.server.watermark.QuarantineSet;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -44,6 +46,10 @@ public final class RepairService implements AutoCloseable {
   public RepairService(RepairContext context, MeterRegistry registry) {
     copyService = new CopyService(context);
     QuarantineSet quarantine = context.watermarks().quarantine();
+    var differences =
+        new DifferenceRecords(
+            new MysqlDataDirectory(context.node().self().dataDirectory()).getPath(),
+            context.getNodeId());
     shard =
         new ShardCopies(
             context,
@@ -57,9 +63,11 @@ public final class RepairService implements AutoCloseable {
                     Json.toBytes(
                         request.applyTo(
                             quarantine,
+                            differences,
                             context.consensus().isEnabled(Capability.QUARANTINE_REASONS))),
                 executor),
             new ChangeHistory(context.consensus().getLog()),
+            new DifferenceRecorder(),
             new RepairMetrics(registry));
   }
 

@@ -65,9 +65,7 @@ final class ShardCheck {
       }
       compareRows(copies, tables);
       for (Map.Entry<TableName, Set<String>> entry : differingNodeIdsByTable.entrySet()) {
-        for (String nodeId : entry.getValue()) {
-          shard.reportDifference(entry.getKey(), nodeId, position);
-        }
+        shard.reportDifference(copies, entry.getKey(), entry.getValue(), position);
       }
       if (failures.isEmpty()) {
         shard.metrics().recordComparison(startTime);

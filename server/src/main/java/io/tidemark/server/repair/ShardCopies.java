@@ -2,10 +2,13 @@ package io.tidemark.server.repair;
 
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.watermark.QuarantineReason;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +18,7 @@ record ShardCopies(
     NodeRequests<CopyRequest> copyRequests,
     NodeRequests<MarkRequest> markRequests,
     ChangeHistory history,
+    DifferenceRecorder recorder,
     RepairMetrics metrics) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardCopies.class);
   private static final Duration MARK_TIMEOUT = Duration.ofSeconds(3);
@@ -39,6 +43,7 @@ record ShardCopies(
       throws CopyException, InterruptedException {
     if (request.type() == MarkRequest.Type.LIFT) {
       request.tables().forEach(table -> history.recordRepair(table, request.position()));
+      request.tables().forEach(recorder::forgetTable);
     }
     return Json.fromBytes(
         markRequests.callNode(nodeId, request, MARK_TIMEOUT), MarkRequest.Marks.class);
@@ -49,16 +54,44 @@ record ShardCopies(
   }
 
   /**
-   * Like {@link #quarantineTable}, unless the replica's table has a mark and so is under repair.
+   * Quarantines {@code table} on {@code differingIds}, whose copies differed at {@code position},
+   * and on every copy outside {@code copies}. It does nothing for a difference whose cause the log
+   * has. Returns the replicas whose repair it has started.
    */
-  void reportDifference(TableName table, String replicaId, long position)
+  Set<String> reportDifference(
+      CopyGroup copies, TableName table, Set<String> differingIds, long position)
       throws CopyException, InterruptedException {
-    MarkRequest.Marks marks = readMarks(replicaId);
-    if (!marks.awaitsClone()
-        && !history.hasRepairAfter(table, position)
-        && marks.marks().stream().noneMatch(mark -> mark.table().equals(table))) {
-      quarantineTable(table, replicaId, position);
+    Set<String> unmarkedIds = new TreeSet<>();
+    boolean isUnexplained = false;
+    for (String replicaId : differingIds) {
+      MarkRequest.Marks marks = readMarks(replicaId);
+      if (marks.awaitsClone() || history.hasRepairAfter(table, position)) {
+        continue;
+      }
+      MarkRequest.Mark mark =
+          marks.marks().stream()
+              .filter(other -> other.table().equals(table))
+              .findAny()
+              .orElse(null);
+      if (mark == null || MarkRequest.Mark.isPrecautionary(mark)) {
+        unmarkedIds.add(replicaId);
+      } else {
+        isUnexplained |= mark.reasons().contains(QuarantineReason.COMPARISON);
+      }
     }
+    try {
+      if (isUnexplained || !unmarkedIds.isEmpty()) {
+        Set<String> exemptIds = new TreeSet<>(copies.getNodeIds());
+        exemptIds.removeAll(unmarkedIds);
+        recorder.recordDifference(this, table, exemptIds);
+      }
+    } finally {
+      // A replica can lag behind the record, or run a release that ignores it.
+      for (String replicaId : unmarkedIds) {
+        quarantineTable(table, replicaId, position);
+      }
+    }
+    return unmarkedIds;
   }
 
   /** Quarantines a replica's table that differed at {@code position}, which starts its repair. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,9 +139,13 @@ final class TableRepair implements AutoCloseable {
   private boolean compareDefinitions() throws IOException, InterruptedException {
     List<DefinitionComparator.Difference> differences =
         DefinitionComparator.compareDefinitions(copies, table);
+    reportDifference(
+        differences.stream()
+            .map(DefinitionComparator.Difference::nodeId)
+            .collect(Collectors.toSet()));
     for (DefinitionComparator.Difference difference : differences) {
       String nodeId = difference.nodeId();
-      quarantineReplica(nodeId);
+      widenMark(nodeId);
       undecidedKeys = null;
       unsettledNodeIds.addAll(copies.getReplicaIds());
       cloneReasonsByNode.putIfAbsent(
@@ -162,13 +167,8 @@ final class TableRepair implements AutoCloseable {
         chunk != null;
         chunk = comparator.compareNextChunk(copies)) {
       Set<String> nodeIds = chunk.differingNodeIds();
-      for (String nodeId : nodeIds) {
-        MarkRequest.Mark mark = marksByNode.get(nodeId);
-        if (mark == null || MarkRequest.Mark.isPrecautionary(mark)) {
-          quarantineReplica(nodeId);
-        }
-      }
       if (!nodeIds.isEmpty()) {
+        reportDifference(nodeIds);
         comparator.listKeys(copies, chunk, keys -> repairKeys(layout, List.copyOf(keys), nodeIds));
       }
     }
@@ -194,7 +194,7 @@ final class TableRepair implements AutoCloseable {
       if (result.hasDecidedKeys()
           || !progress.getNarrowedKeys().containsAll(result.undecidedEventKeys())) {
         for (String nodeId : nodeIds) {
-          quarantineReplica(nodeId);
+          widenMark(nodeId);
         }
       }
     }
@@ -226,16 +226,16 @@ final class TableRepair implements AutoCloseable {
     }
   }
 
-  /** Makes the replica's mark cover the whole table. */
-  private void quarantineReplica(String nodeId) throws IOException, InterruptedException {
-    MarkRequest.Mark mark = marksByNode.get(nodeId);
-    if (!markedNodeIds.add(nodeId)) {
-      return;
+  private void reportDifference(Set<String> nodeIds) throws IOException, InterruptedException {
+    if (!shard.reportDifference(copies, table, nodeIds, position).isEmpty()) {
+      progress.addCause(copies.getLatestPosition());
     }
-    if (mark == null) {
-      progress.addCause(position);
-      shard.reportDifference(table, nodeId, position);
-    } else if (mark.isNarrowed() || MarkRequest.Mark.isPrecautionary(mark)) {
+  }
+
+  /** Makes the replica's mark cover the whole table. */
+  private void widenMark(String nodeId) throws IOException, InterruptedException {
+    MarkRequest.Mark mark = marksByNode.get(nodeId);
+    if (mark != null && mark.isNarrowed() && markedNodeIds.add(nodeId)) {
       shard.quarantineTable(table, nodeId, position);
     }
   }

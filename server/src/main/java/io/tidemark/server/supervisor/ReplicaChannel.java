@@ -7,6 +7,7 @@ import io.tidemark.mysql.control.InPlaceRetry;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.server.apply.DifferenceRecords;
 import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.apply.ReplicaFeed;
 import io.tidemark.server.capture.UnconfirmedDdl;
@@ -53,7 +54,12 @@ final class ReplicaChannel {
             node.self().ports().feed(),
             "tidemark_feed",
             node.credentials().feedPassword());
-    policy = new QuarantinePolicy(log, watermarks, unconfirmedDdl::contains, registry);
+    var differences =
+        new DifferenceRecords(
+            new MysqlDataDirectory(node.self().dataDirectory()).getPath(), node.self().id());
+    policy =
+        new QuarantinePolicy(
+            log, watermarks, unconfirmedDdl::contains, differences::findTables, registry);
   }
 
   /** Returns the feed, or null while the channel is stopped. */

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ final class SimulatedDatabase implements Database {
             node.consensus.getLog(),
             node.watermarks,
             transaction -> false,
+            transaction -> Set.of(),
             new CompositeMeterRegistry());
     if (machine.mysqlData != null) {
       loadQuarantine();
