@@ -106,7 +106,7 @@ class GroupConsumer:
             logger.warning("A heartbeat of group %s failed: %s", self._membership["group"], error)
             return send_time + HEARTBEAT_RETRY_DELAY_S
         if response["unavailable_shards"]:
-            self._cluster_router.report_failure(node)  # Another node may reach those shards.
+            self._cluster_router.rotate_node(node)  # Another node may reach those shards.
         self._heartbeat_failures = {
             each["shard"]: ShardFailedError(each["shard"], each["code"], each["message"])
             for each in response.get("failed_shards", [])

@@ -3,6 +3,7 @@
 import json
 import logging
 import math
+import queue
 import random
 import socket
 import threading
@@ -18,6 +19,7 @@ from ._model import JsonObject
 
 CONNECT_TIMEOUT_S = 2.0
 HEALTH_CHECK_TIMEOUT_S = 1.0
+HEALTH_CHECK_STAGGER_S = 0.15
 ROLE_CHECK_INTERVAL_S = 10.0
 # A node that lags behind its shard can reject a new API key for this long.
 KEY_PROPAGATION_TIMEOUT_S = 2.0
@@ -92,6 +94,14 @@ class Router:
             if node is self._selected_node:
                 self._failed_node = node
 
+    def rotate_node(self, node: httpx.Client) -> None:
+        """Prefer the other healthy nodes to `node`, which remains a candidate."""
+        with self._lock:
+            self._nodes.remove(node)
+            self._nodes.append(node)
+            self._selected_node = self._nodes[0]
+            self._next_check_time = time.monotonic()
+
     @contextmanager
     def use_node(self) -> Iterator[httpx.Client]:
         """Yield the selected node. A retryable error in the block deselects it."""
@@ -143,13 +153,44 @@ class Router:
 
 
 def _find_healthy_node(nodes: Sequence[httpx.Client]) -> httpx.Client | None:
-    """Return the first replica of `nodes`, or else the first primary."""
-    reachable_nodes = list(nodes)
-    for path in ("/health/replica", "/health/primary"):
-        for node in list(reachable_nodes):
-            try:
-                if node.get(path, timeout=HEALTH_CHECK_TIMEOUT_S).is_success:
-                    return node
-            except httpx.RequestError:
-                reachable_nodes.remove(node)
+    """Return the first replica of `nodes` that answers, or else the first such primary.
+
+    Checks start in the order of `nodes`. Their concurrency quadruples after each
+    HEALTH_CHECK_STAGGER_S without an answer, so that the timeouts of silent nodes do not add up.
+    """
+    results: queue.SimpleQueue[tuple[httpx.Client, str | None]] = queue.SimpleQueue()
+
+    def check_node(node: httpx.Client) -> None:
+        role = None
+        try:
+            role = _find_role(node)
+        finally:
+            results.put((node, role))
+
+    primary = None
+    started_count = finished_count = 0
+    concurrency = 1
+    while finished_count < len(nodes):
+        for node in nodes[started_count:finished_count + concurrency]:
+            threading.Thread(target=check_node, args=(node,), daemon=True).start()
+            started_count += 1
+        try:
+            node, role = results.get(timeout=HEALTH_CHECK_STAGGER_S)
+        except queue.Empty:
+            concurrency = min(4 * concurrency, len(nodes))
+            continue
+        finished_count += 1
+        if role == "replica":
+            return node
+        if role == "primary":
+            primary = primary or node
+    return primary
+
+
+def _find_role(node: httpx.Client) -> str | None:
+    """Return the role in which `node` is healthy, if any."""
+    with suppress(httpx.RequestError, RuntimeError):  # A closed client raises RuntimeError.
+        for role in ("replica", "primary"):
+            if node.get(f"/health/{role}", timeout=HEALTH_CHECK_TIMEOUT_S).is_success:
+                return role
     return None
