@@ -96,8 +96,22 @@ public final class GroupAdmin {
    */
   public CompletableFuture<Report> sendHeartbeats(
       IntFunction<GroupRequest> heartbeats, StartPosition.@Nullable Named start) {
-    return collectResults(startRequests(null, heartbeats), true)
-        .thenCompose(report -> setFirstOffsets(report, heartbeats, start));
+    var origin = new GroupOrigin(client.getShardCount());
+    long sendTimeNs = System.nanoTime();
+    var results = startRequests(null, heartbeats);
+    results.replaceAll(
+        (shard, result) ->
+            result.whenComplete(
+                (statuses, error) -> {
+                  if (error == null) {
+                    statuses.forEach(
+                        status -> origin.recordStatus(status, sendTimeNs, System.nanoTime()));
+                  } else {
+                    origin.recordFailure(shard);
+                  }
+                }));
+    return collectResults(results, true)
+        .thenCompose(report -> setFirstOffsets(report, origin, heartbeats, start));
   }
 
   /** Deletes a group that has no members. */
@@ -122,11 +136,10 @@ public final class GroupAdmin {
   }
 
   private CompletableFuture<Report> setFirstOffsets(
-      Report report, IntFunction<GroupRequest> heartbeats, StartPosition.@Nullable Named start) {
-    var origin = new GroupOrigin(client.getShardCount());
-    report.groups().forEach(origin::recordStatus);
-    report.unavailableShards().forEach(origin::recordFailure);
-    report.failedShards().forEach(failed -> origin.recordFailure(failed.shard()));
+      Report report,
+      GroupOrigin origin,
+      IntFunction<GroupRequest> heartbeats,
+      StartPosition.@Nullable Named start) {
     boolean canStart = origin.isKnown() || (start != null && start != StartPosition.Named.LATEST);
     CompletableFuture<List<GroupStatus>> unavailable =
         CompletableFuture.failedFuture(
@@ -145,7 +158,7 @@ public final class GroupAdmin {
         result =
             canStart
                 ? client.sendGroupRequest(
-                    request.withStart(start, origin.getCreationTimeMs()), timeout)
+                    request.withStart(start, origin.getCreationTimeMs(status.shard())), timeout)
                 : unavailable;
       }
       results.put(status.shard(), result);

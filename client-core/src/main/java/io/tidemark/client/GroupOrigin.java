@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tidemark.protocol.GroupStatus;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,13 +12,28 @@ import java.util.Set;
 
 /**
  * Finds when a group was created, from its statuses on the shards. A shard that was restored, added
- * or down since then has no offset, and must not start at its latest event. Not thread-safe.
+ * or down since then has no offset, and must not start at its latest event. Thread-safe.
  */
 final class GroupOrigin {
   /** A creation time that precedes every history. */
   private static final long BEFORE_ALL_HISTORIES = 0;
 
+  /** Bounds on a leader's clock minus this process's monotonic clock. */
+  private record ClockOffset(long minMs, long maxMs) {
+    boolean overlaps(ClockOffset other) {
+      return minMs <= other.maxMs && other.minMs <= maxMs;
+    }
+
+    /** Returns the intersection, or {@code next} if the leader or its clock has changed. */
+    ClockOffset mergeBounds(ClockOffset next) {
+      return overlaps(next)
+          ? new ClockOffset(Math.max(minMs, next.minMs), Math.min(maxMs, next.maxMs))
+          : next;
+    }
+  }
+
   private final int shardCount;
+  private final Map<Integer, ClockOffset> clockOffsetsByShard = new HashMap<>();
   private final Map<Integer, GroupStatus> statusesByShard = new HashMap<>();
   private final Set<Integer> queriedShards = new HashSet<>();
 
@@ -24,29 +41,48 @@ final class GroupOrigin {
     this.shardCount = shardCount;
   }
 
-  void recordStatus(GroupStatus status) {
+  /** Records the answer to a request; both times are values of {@link System#nanoTime}. */
+  synchronized void recordStatus(GroupStatus status, long sendTimeNs, long receiveTimeNs) {
+    Long leaderTimeMs = status.leaderTimeMs();
+    if (leaderTimeMs != null) {
+      // Both clocks are truncated to milliseconds.
+      var offset =
+          new ClockOffset(
+              leaderTimeMs - NANOSECONDS.toMillis(receiveTimeNs) - 1,
+              leaderTimeMs - NANOSECONDS.toMillis(sendTimeNs) + 1);
+      clockOffsetsByShard.merge(status.shard(), offset, ClockOffset::mergeBounds);
+    }
     statusesByShard.put(status.shard(), status);
     queriedShards.add(status.shard());
   }
 
   /** Records that a request to {@code shard} has failed or timed out. */
-  void recordFailure(int shard) {
+  synchronized void recordFailure(int shard) {
     queriedShards.add(shard);
   }
 
   /** Returns whether the shards that have answered would know of an existing group. */
-  boolean isKnown() {
-    // Shards are added at the end, so shard 0 is the oldest unless it was restored.
+  synchronized boolean isKnown() {
+    // Shards are added at the end, so the first one that was not restored has the oldest log.
     // It may have been down at the group's creation, so every reachable shard must answer too.
-    GroupStatus first = statusesByShard.get(0);
-    return statusesByShard.size() == shardCount
-        || (queriedShards.size() == shardCount
-            && first != null
-            && (first.history() == null || !first.history().restored()));
+    for (int shard = 0; shard < shardCount; shard++) {
+      GroupStatus status = statusesByShard.get(shard);
+      if (status == null) {
+        return false;
+      }
+      GroupStatus.History history = status.history();
+      if (history == null || !(history.restored() || history.fromBackup())) {
+        break;
+      }
+    }
+    return queriedShards.size() == shardCount;
   }
 
-  /** Returns the earliest possible creation time, or {@link Long#MAX_VALUE} if none is recorded. */
-  long getCreationTimeMs() {
+  /**
+   * Returns the earliest possible creation time by the clock of {@code shard}, or {@link
+   * Long#MAX_VALUE} if none is recorded.
+   */
+  synchronized long getCreationTimeMs(int shard) {
     boolean isOldestLogRestored =
         statusesByShard.values().stream()
             .map(GroupStatus::history)
@@ -57,9 +93,21 @@ final class GroupOrigin {
     long timeMs = isOldestLogRestored ? BEFORE_ALL_HISTORIES : Long.MAX_VALUE;
     for (GroupStatus status : statusesByShard.values()) {
       if (status.creationTimeMs() != null) {
-        timeMs = Math.min(timeMs, status.creationTimeMs());
+        timeMs = Math.min(timeMs, convertTime(status.creationTimeMs(), status.shard(), shard));
       }
     }
     return timeMs;
+  }
+
+  /** Corrects {@code timeMs} if the two clocks provably differ, to its earliest possible value. */
+  private long convertTime(long timeMs, int sourceShard, int targetShard) {
+    ClockOffset source = clockOffsetsByShard.get(sourceShard);
+    ClockOffset target = clockOffsetsByShard.get(targetShard);
+    return timeMs == BEFORE_ALL_HISTORIES
+            || source == null
+            || target == null
+            || source.overlaps(target)
+        ? timeMs
+        : timeMs + target.minMs() - source.maxMs();
   }
 }

@@ -110,6 +110,8 @@ final class InMemoryGroups {
         null,
         group.tables,
         null,
+        null,
+        null,
         null);
   }
 }

@@ -42,6 +42,10 @@ final class ShardMembership {
   private volatile @Nullable ShardFailedException shardFailure;
   private long lastAttemptTimeNs;
   private @Nullable String offsetAtFailure;
+
+  /** The group's last reset when this member last started to consume the shard. */
+  private @Nullable Long resetTimeAtStartMs;
+
   private boolean needsFirstOffset;
 
   /** A release that the leader has not answered. Its epoch must not be consumed again. */
@@ -106,7 +110,7 @@ final class ShardMembership {
     } else if (needsFirstOffset && canRequestFirstOffset()) {
       sendRequest(
           GroupRequest.heartbeat(shard, group, member)
-              .withStart(initialStart, context.origin().getCreationTimeMs()));
+              .withStart(initialStart, context.origin().getCreationTimeMs(shard)));
     } else if (System.nanoTime() - nextHeartbeatNs >= 0) {
       StartPosition offset = current == null ? null : findStorableOffset(current);
       sendRequest(
@@ -159,7 +163,7 @@ final class ShardMembership {
   }
 
   private void handleStatus(GroupRequest request, GroupStatus status, long sendTimeNs) {
-    context.origin().recordStatus(status);
+    context.origin().recordStatus(status, sendTimeNs, System.nanoTime());
     needsFirstOffset = false;
     boolean hasOtherOwner = status.owner() != null && !context.memberId().equals(status.owner());
     if (isRetryDue() && (consuming || hasOtherOwner)) {
@@ -172,7 +176,7 @@ final class ShardMembership {
     }
     StartPosition storedOffset =
         status.offset() == null ? null : StartPosition.parse(status.offset());
-    if (processor == null && !leaving && canStartAt(status.offset())) {
+    if (processor == null && !leaving && canStartAt(status)) {
       if (storedOffset == null && initialStart.getLogToken() == null && request.timeMs() == null) {
         needsFirstOffset = true;
         return;
@@ -183,6 +187,7 @@ final class ShardMembership {
       processor =
           new ShardProcessor(
               context, shard, status.epoch(), start, runningCalls, this::handlePermanentError);
+      resetTimeAtStartMs = status.resetTimeMs();
       lastAttemptTimeNs = System.nanoTime();
     }
     if (processor != null) {
@@ -229,9 +234,10 @@ final class ShardMembership {
 
   /**
    * After INVALID_TOKEN the handler may have received a write that a fork lost, together with its
-   * offset. The remaining offset is valid, so only a reset ends that failure.
+   * offset. The remaining offset is valid, so only a reset ends that failure. The reset can precede
+   * the failure. A leader that does not report resets shows one only by a changed offset.
    */
-  private boolean canStartAt(@Nullable String offset) {
+  private boolean canStartAt(GroupStatus status) {
     ShardFailedException failure = shardFailure;
     if (failure == null || failure.getCode() != ErrorCode.INVALID_TOKEN) {
       return isRetryDue();
@@ -240,9 +246,10 @@ final class ShardMembership {
       reportFailure(failure);
     }
     if (offsetAtFailure == null) {
-      offsetAtFailure = String.valueOf(offset);
+      offsetAtFailure = String.valueOf(status.offset());
     }
-    return !offsetAtFailure.equals(String.valueOf(offset));
+    return !offsetAtFailure.equals(String.valueOf(status.offset()))
+        || (status.resetTimeMs() != null && !status.resetTimeMs().equals(resetTimeAtStartMs));
   }
 
   private void reportFailure(ShardFailedException failure) {

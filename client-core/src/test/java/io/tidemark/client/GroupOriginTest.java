@@ -10,31 +10,78 @@ class GroupOriginTest {
 
   @Test
   void restoredShardWaitsForAnOlderOne() {
-    recordStatus(0, 900, new GroupStatus.History(500, true));
+    recordStatus(0, 900, new GroupStatus.History(500, true, true));
     assertThat(origin.isKnown()).isFalse();
-    recordStatus(1, 800, new GroupStatus.History(100, false));
+    recordStatus(1, 800, new GroupStatus.History(100, false, false));
     assertThat(origin.isKnown()).isTrue();
-    assertThat(origin.getCreationTimeMs()).isEqualTo(800);
+    assertThat(origin.getCreationTimeMs(0)).isEqualTo(800);
   }
 
   @Test
   void shardThatWasAddedAfterARestoreDoesNotProveAGroupNew() {
-    recordStatus(0, 900, new GroupStatus.History(500, true));
-    recordStatus(1, 900, new GroupStatus.History(600, false));
-    assertThat(origin.getCreationTimeMs()).isLessThan(500);
+    recordStatus(0, 900, new GroupStatus.History(500, true, true));
+    recordStatus(1, 900, new GroupStatus.History(600, false, false));
+    assertThat(origin.getCreationTimeMs(0)).isLessThan(500);
   }
 
   @Test
   void originalFirstShardDecidesOnlyWithoutAnAnswerOfTheOthers() {
-    recordStatus(0, 900, new GroupStatus.History(100, false));
+    recordStatus(0, 900, new GroupStatus.History(100, false, false));
     assertThat(origin.isKnown()).isFalse();
     origin.recordFailure(1);
     assertThat(origin.isKnown()).isTrue();
   }
 
+  @Test
+  void restoredAndTrimmedShardDoesNotDecideAlone() {
+    recordStatus(0, 900, new GroupStatus.History(500, false, true));
+    origin.recordFailure(1);
+    assertThat(origin.isKnown()).isFalse();
+    recordStatus(1, 300, new GroupStatus.History(100, false, false));
+    assertThat(origin.isKnown()).isTrue();
+    assertThat(origin.getCreationTimeMs(0)).isEqualTo(300);
+  }
+
+  @Test
+  void creationTimeIsConvertedToTheClockOfTheTargetShard() {
+    var history = new GroupStatus.History(100, false, false);
+    // Shard 0, whose clock is 60 s ahead, recorded the group 10 s before shard 1.
+    recordStatus(0, 150_000, history, 160_000L);
+    recordStatus(1, 100_000, history, 100_000L);
+    assertThat(origin.getCreationTimeMs(0)).isEqualTo(150_000);
+    assertThat(origin.getCreationTimeMs(1)).isBetween(89_950L, 90_000L);
+  }
+
+  @Test
+  void clockDifferenceWithinTheRoundTripIsIgnored() {
+    var history = new GroupStatus.History(100, false, false);
+    recordStatus(0, 90_000, history, 100_010L);
+    recordStatus(1, 100_000, history, 100_000L);
+    assertThat(origin.getCreationTimeMs(1)).isEqualTo(90_000);
+  }
+
   private void recordStatus(int shard, long creationTimeMs, GroupStatus.History history) {
-    origin.recordStatus(
+    recordStatus(shard, creationTimeMs, history, null);
+  }
+
+  private void recordStatus(
+      int shard, long creationTimeMs, GroupStatus.History history, Long leaderTimeMs) {
+    var status =
         new GroupStatus(
-            "g", shard, "m", 1, null, false, 1, null, null, null, creationTimeMs, history));
+            "g",
+            shard,
+            "m",
+            1,
+            null,
+            false,
+            1,
+            null,
+            null,
+            null,
+            creationTimeMs,
+            history,
+            null,
+            leaderTimeMs);
+    origin.recordStatus(status, 0, 20_000_000);
   }
 }

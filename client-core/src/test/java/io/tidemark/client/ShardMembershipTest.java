@@ -22,13 +22,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The requests of a member to two leaders that fail in chosen ways. */
 @Timeout(60)
 class ShardMembershipTest {
   private final List<GroupRequest> accepted = new CopyOnWriteArrayList<>();
   private volatile long epoch = 1;
+  private volatile Long resetTimeMs;
   private MockNode first;
   private MockNode second;
   private TidemarkClient client;
@@ -104,9 +104,6 @@ class ShardMembershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after INVALID_TOKEN, a member notices only a reset that changes the offset's text",
-      withExceptions = AssertionError.class)
   void resetToTheSameOffsetResumesAFailedShard() throws Exception {
     first.subscribeError = ErrorCode.INVALID_TOKEN;
     try (GroupConsumer consumer = joinGroup()) {
@@ -114,6 +111,10 @@ class ShardMembershipTest {
       waitForRequests(3);
       first.subscribeError = null;
       epoch = 2;
+      waitForRequests(3);
+      assertThat(consumer.getOwnedShards()).as("after a reassignment without a reset").isEmpty();
+      resetTimeMs = 1000L;
+      epoch = 3;
       waitForRequests(3);
       assertThat(consumer.getOwnedShards()).contains(0);
     }
@@ -138,6 +139,19 @@ class ShardMembershipTest {
   private GroupStatus createStatus(GroupRequest request, String owner) {
     String offset = Token.endOf(1, request.shard(), 0).toString();
     return new GroupStatus(
-        "g", request.shard(), owner, epoch, offset, false, 1, null, null, null, null, null);
+        "g",
+        request.shard(),
+        owner,
+        epoch,
+        offset,
+        false,
+        1,
+        null,
+        null,
+        null,
+        null,
+        null,
+        resetTimeMs,
+        null);
   }
 }

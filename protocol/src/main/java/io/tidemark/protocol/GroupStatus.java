@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param creationTimeMs when the group was created on this shard; 0 if that is not recorded, and
  *     null if the group does not exist
  * @param history the first history of the shard's log
+ * @param resetTimeMs when the offset was last reset; null if no reset is recorded
+ * @param leaderTimeMs the clock of the shard's leader at this answer; null if it is not reported
  */
 public record GroupStatus(
     String group,
@@ -30,12 +32,15 @@ public record GroupStatus(
     @Nullable Long lagMs,
     @Nullable List<String> tables,
     @Nullable Long creationTimeMs,
-    @Nullable History history) {
+    @Nullable History history,
+    @Nullable Long resetTimeMs,
+    @Nullable Long leaderTimeMs) {
   /**
    * What distinguishes a new group from one that a new log does not know yet. Immutable.
    *
    * @param creationTimeMs in Unix milliseconds, or 0 if that is not recorded
    * @param restored whether the log continues a backup, and still retains its first transaction
+   * @param fromBackup whether the log continues a backup, whatever it retains
    */
-  public record History(long creationTimeMs, boolean restored) {}
+  public record History(long creationTimeMs, boolean restored, boolean fromBackup) {}
 }

@@ -29,7 +29,11 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -37,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -143,6 +148,54 @@ class ConsumerGroupIT {
     cluster.runCommand("groups", "delete", "replay").assertSuccess();
     assertThat(cluster.runCommand("groups", "list").assertSuccess().stdout())
         .doesNotContain("replay");
+  }
+
+  @Test
+  void groupsCreatedOrResetDuringACommitDoNotSkipIt() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.files (id INT PRIMARY KEY, content LONGTEXT)");
+    var admin = new GroupAdmin(client, TestCluster.TIMEOUT);
+    List<String> earlierGroups = new ArrayList<>();
+    try (Connection writer = cluster.openPrimaryConnection(0);
+        Statement insert = writer.createStatement();
+        Connection reader = cluster.openPrimaryConnection(0);
+        Statement query = reader.createStatement()) {
+      writer.setAutoCommit(false);
+      for (int id = 0; id < 50; id++) {
+        insert.execute("INSERT shop.files VALUES (%d, REPEAT('x', 1000000))".formatted(id));
+      }
+      var commit = new FutureTask<>(() -> insert.execute("COMMIT"));
+      for (int index = 0; !commit.isDone(); index++) {
+        String group = "during-commit-" + index;
+        (index % 3 == 2
+                ? admin.resetOffsets(group, "latest", null)
+                : admin.setTables(group, List.of()))
+            .get();
+        try (ResultSet rows = query.executeQuery("SELECT id FROM shop.files LIMIT 1")) {
+          if (!rows.next()) {
+            earlierGroups.add(group);
+          }
+        }
+        if (index == 0) {
+          new Thread(commit).start();
+        } else if (index == 50) {
+          break;
+        }
+      }
+      commit.get();
+    }
+    long commitPosition = cluster.getCommitToken(client, 0).position();
+    assertThat(earlierGroups).isNotEmpty();
+    for (String group : earlierGroups) {
+      String offset =
+          admin
+              .sendHeartbeats(
+                  shard -> GroupRequest.heartbeat(shard, group, "m"), StartPosition.Named.LATEST)
+              .get()
+              .groups()
+              .get(0)
+              .offset();
+      assertThat(Token.parse(offset).position()).as(group).isLessThan(commitPosition);
+    }
   }
 
   @Test

@@ -135,7 +135,9 @@ class WireCodecTest {
             null,
             List.of(text),
             4L,
-            new GroupStatus.History(5, true));
+            new GroupStatus.History(5, true, true),
+            6L,
+            7L);
     values.add(new Message.GroupResult(id, List.of(status)));
     values.add(new Message.Schema(SCHEMA));
     values.add(new Message.Failure(id, ErrorCode.OVERLOADED, text));

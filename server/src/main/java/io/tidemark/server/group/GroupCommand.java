@@ -1,5 +1,6 @@
 package io.tidemark.server.group;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the group's expected current epoch, 0 for a new group; a reset ignores it
  * @param tables replace the group's tables in a reset, and otherwise only unknown ones
- * @param timeMs the creation time of a group that this command creates
+ * @param timeMs the time of a reset, and the creation time of a group that this command creates
+ * @param creationPosition the primary's visible position, for a group that this command creates
  */
 record GroupCommand(
     CommandType type,
@@ -18,10 +20,11 @@ record GroupCommand(
     long epoch,
     @Nullable String offset,
     @Nullable List<String> tables,
-    long timeMs) {
+    long timeMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long creationPosition) {
   /** Returns this command without the fields that need {@code Capability.GROUP_ORIGINS}. */
   GroupCommand withoutOrigin() {
-    return new GroupCommand(type, group, keyName, member, epoch, offset, null, 0);
+    return new GroupCommand(type, group, keyName, member, epoch, offset, null, 0, null);
   }
 
   enum CommandType {

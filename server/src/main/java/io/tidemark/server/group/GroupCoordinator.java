@@ -24,6 +24,7 @@ final class GroupCoordinator {
   private final GroupStore store;
   private final Function<GroupCommand, CompletableFuture<Boolean>> log;
   private final LongSupplier clockMs;
+  private final LongSupplier latestPosition;
   private final long leaderStartMs;
   private final Map<String, GroupSessions> sessionsByGroup = new HashMap<>();
   private final Map<String, OwnerLease> leasesByGroup = new HashMap<>();
@@ -33,12 +34,14 @@ final class GroupCoordinator {
       int shardCount,
       GroupStore store,
       Function<GroupCommand, CompletableFuture<Boolean>> log,
-      LongSupplier clockMs) {
+      LongSupplier clockMs,
+      LongSupplier latestPosition) {
     this.shard = shard;
     this.shardCount = shardCount;
     this.store = store;
     this.log = log;
     this.clockMs = clockMs;
+    this.latestPosition = latestPosition;
     leaderStartMs = clockMs.getAsLong();
     store.listGroups().forEach(group -> getLease(group.group()).renewLease(group, leaderStartMs));
   }
@@ -175,9 +178,19 @@ final class GroupCoordinator {
       @Nullable String offset,
       @Nullable List<String> tables) {
     long timeMs = System.currentTimeMillis();
+    boolean canCreateGroup = current.epoch() == 0 || type == CommandType.RESET;
+    Long position = canCreateGroup ? latestPosition.getAsLong() : null;
     return log.apply(
         new GroupCommand(
-            type, current.group(), keyName, member, current.epoch(), offset, tables, timeMs));
+            type,
+            current.group(),
+            keyName,
+            member,
+            current.epoch(),
+            offset,
+            tables,
+            timeMs,
+            position));
   }
 
   private GroupSessions getSessions(String group) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param offset the text of a {@link StartPosition}
  * @param tables the tables that the offset is for, as {@link TableSets} lists them; null if unknown
  * @param creationTimeMs 0 if the group is older than this field
+ * @param creationPosition the primary's visible position at the creation; null if not recorded
+ * @param resetTimeMs when the offset was last reset; null if no reset is recorded
  */
 record GroupRecord(
     String group,
@@ -22,14 +24,17 @@ record GroupRecord(
     long epoch,
     @Nullable String offset,
     @Nullable List<String> tables,
-    long creationTimeMs) {
+    long creationTimeMs,
+    @Nullable Long creationPosition,
+    @Nullable Long resetTimeMs) {
 
   boolean isOwnedBy(@Nullable String member, long memberEpoch) {
     return owner != null && owner.equals(member) && epoch == memberEpoch;
   }
 
   GroupRecord withoutOwner() {
-    return new GroupRecord(group, keyName, null, epoch, offset, tables, creationTimeMs);
+    return new GroupRecord(
+        group, keyName, null, epoch, offset, tables, creationTimeMs, creationPosition, resetTimeMs);
   }
 
   static @Nullable Token parseToken(@Nullable String offset) {

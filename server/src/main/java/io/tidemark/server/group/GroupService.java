@@ -1,5 +1,6 @@
 package io.tidemark.server.group;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,6 +18,7 @@ import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.security.Principal;
+import io.tidemark.server.watermark.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,12 +36,14 @@ public final class GroupService implements AutoCloseable {
   private static final int MAX_GROUP_COUNT = 2048;
   static final int MAX_GROUPS_PER_KEY = 512;
   private static final int MAX_TABLES_LENGTH = 64 << 10;
+  private static final long SAMPLE_INTERVAL_MS = 50;
 
   private final int shard;
   private final int shardCount;
   private final GroupStore store;
   private final Consensus consensus;
   private final Predicate<String> isActiveKeyName;
+  private final VisiblePositions positions;
   private final OffsetResolver offsets;
   private final MultiGauge lagGauge;
   private final CommandBatcher batcher;
@@ -60,6 +64,7 @@ public final class GroupService implements AutoCloseable {
       int shardCount,
       GroupStore store,
       Consensus consensus,
+      Watermarks watermarks,
       Predicate<String> isActiveKeyName,
       MeterRegistry registry) {
     this.shard = shard;
@@ -67,7 +72,8 @@ public final class GroupService implements AutoCloseable {
     this.store = store;
     this.consensus = consensus;
     this.isActiveKeyName = isActiveKeyName;
-    offsets = new OffsetResolver(shard, consensus.getLog());
+    positions = new VisiblePositions(consensus.getLog(), watermarks);
+    offsets = new OffsetResolver(shard, consensus.getLog(), positions);
     batcher =
         new CommandBatcher(batch -> consensus.submitCommand(GroupStore.STATE_NAME, batch), timer);
     leadership = new LeadershipCheck(consensus, timer);
@@ -76,6 +82,7 @@ public final class GroupService implements AutoCloseable {
             .description("Committed transactions after a consumer group's offset; leader only")
             .register(registry);
     timer.scheduleWithFixedDelay(this::runMaintenance, 1, 1, SECONDS);
+    timer.scheduleWithFixedDelay(positions::recordSample, 0, SAMPLE_INTERVAL_MS, MILLISECONDS);
   }
 
   /** Yields the group's state after the request, or a {@link TidemarkException}. */
@@ -113,8 +120,18 @@ public final class GroupService implements AutoCloseable {
       return diskTasks.submitTask(principal, () -> listGroups(coordinator, principal));
     }
     String group = GroupRequest.checkName("group", request.group());
-    checkAccess(principal, store.getGroup(group), request.action());
-    return changeGroup(coordinator, principal, group, request)
+    boolean needsLatestPosition =
+        store.getGroup(group).epoch() == 0 || request.action() == GroupRequest.Action.RESET;
+    CompletableFuture<?> ready =
+        needsLatestPosition
+            ? positions.waitForLogEnd(timer)
+            : CompletableFuture.completedFuture(null);
+    return ready
+        .thenCompose(
+            unused -> {
+              checkAccess(principal, store.getGroup(group), request.action());
+              return changeGroup(coordinator, principal, group, request);
+            })
         .thenApply(
             unused ->
                 List.of(
@@ -261,7 +278,9 @@ public final class GroupService implements AutoCloseable {
         lagMs,
         group.tables(),
         group.epoch() == 0 ? null : group.creationTimeMs(),
-        offsets.describeHistory());
+        offsets.describeHistory(),
+        group.resetTimeMs(),
+        System.currentTimeMillis());
   }
 
   private synchronized GroupCoordinator getCoordinator(long term) {
@@ -289,7 +308,8 @@ public final class GroupService implements AutoCloseable {
               shardCount,
               store,
               command -> batcher.submitCommand(storesOrigins() ? command : command.withoutOrigin()),
-              () -> NANOSECONDS.toMillis(System.nanoTime()));
+              () -> NANOSECONDS.toMillis(System.nanoTime()),
+              positions::getLatestPosition);
     }
     return currentCoordinator;
   }

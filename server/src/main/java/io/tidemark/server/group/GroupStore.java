@@ -25,7 +25,8 @@ public final class GroupStore implements ReplicatedState {
 
   /** Returns the record of {@code group}, with epoch 0 if the group does not exist. */
   synchronized GroupRecord getGroup(String group) {
-    return groups.getOrDefault(group, new GroupRecord(group, null, null, 0, null, null, 0));
+    return groups.getOrDefault(
+        group, new GroupRecord(group, null, null, 0, null, null, 0, null, null));
   }
 
   synchronized List<GroupRecord> listGroups() {
@@ -90,7 +91,11 @@ public final class GroupStore implements ReplicatedState {
         keepsEpoch ? current.epoch() : ++lastEpoch,
         offset,
         type == CommandType.RESET || current.tables() == null ? command.tables() : current.tables(),
-        current.epoch() == 0 ? command.timeMs() : current.creationTimeMs());
+        current.epoch() == 0 ? command.timeMs() : current.creationTimeMs(),
+        current.epoch() == 0 ? command.creationPosition() : current.creationPosition(),
+        type == CommandType.RESET && command.offset() != null
+            ? Long.valueOf(command.timeMs())
+            : current.resetTimeMs());
   }
 
   /** A retried commit can arrive after a newer one. */

@@ -18,7 +18,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Relates group offsets to one shard's log. Thread-safe. */
-record OffsetResolver(int shard, CommittedLog log) {
+record OffsetResolver(int shard, CommittedLog log, VisiblePositions positions) {
   /** Throws unless {@code offset} is a token or cursor within this shard's history. */
   void checkOffset(@Nullable String offset) {
     if (offset != null && offset.length() > MAX_OFFSET_LENGTH) {
@@ -71,7 +71,7 @@ record OffsetResolver(int shard, CommittedLog log) {
       return createToken(0).toString();
     }
     return groupTimeMs > 0 && named == StartPosition.Named.LATEST
-        ? findTokenBeforeTime(groupTimeMs).toString()
+        ? createRetainedToken(positions.findCreationPosition(group, groupTimeMs)).toString()
         : resolveNamedOffset(named, group);
   }
 
@@ -80,7 +80,8 @@ record OffsetResolver(int shard, CommittedLog log) {
    */
   @Nullable String resolveResetOffset(GroupRequest request, GroupRecord group) {
     if (request.timeMs() != null) {
-      return findTokenBeforeTime(request.timeMs()).toString();
+      long position = log.findPositionBeforeTime(MILLISECONDS.toMicros(request.timeMs()));
+      return createRetainedToken(position).toString();
     }
     if (request.offset() == null) {
       if (request.tables() != null) {
@@ -121,13 +122,14 @@ record OffsetResolver(int shard, CommittedLog log) {
     long genesisId = log.getLineage().genesisId();
     return new GroupStatus.History(
         HistoryIds.getCreationTimeMs(genesisId),
-        HistoryIds.isRestored(genesisId) && log.getFirstPosition() == 1);
+        HistoryIds.isRestored(genesisId) && log.getFirstPosition() == 1,
+        HistoryIds.isRestored(genesisId));
   }
 
   private String resolveNamedOffset(StartPosition.Named named, GroupRecord group) {
     return switch (named) {
       case EARLIEST -> named.toString();
-      case LATEST -> createToken(log.getLastPosition()).toString();
+      case LATEST -> createToken(positions.getLatestPosition()).toString();
       case SNAPSHOT -> StartPosition.snapshotAfter(findBacklogStart(group)).toString();
     };
   }
@@ -148,9 +150,8 @@ record OffsetResolver(int shard, CommittedLog log) {
     return token;
   }
 
-  private Token findTokenBeforeTime(long timeMs) {
-    long position = log.findPositionBeforeTime(MILLISECONDS.toMicros(timeMs));
-    if (position == CommittedLog.NO_POSITION) {
+  private Token createRetainedToken(long position) {
+    if (position < log.getFirstPosition() - 1) {
       throw TidemarkException.of(
           ErrorCode.POSITION_EXPIRED,
           "the time precedes the retained log of shard " + shard + "; use earliest or snapshot");

@@ -191,7 +191,13 @@ public final class Node implements AutoCloseable {
     GroupService groups =
         addComponent(
             new GroupService(
-                self.shard(), shardCount, groupStore, consensus, apiKeys::hasKeyName, registry));
+                self.shard(),
+                shardCount,
+                groupStore,
+                consensus,
+                watermarks,
+                apiKeys::hasKeyName,
+                registry));
 
     ListenerContext listenerContext =
         new ListenerContext(

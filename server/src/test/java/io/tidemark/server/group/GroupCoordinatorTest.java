@@ -29,7 +29,19 @@ class GroupCoordinatorTest {
   private final List<GroupCommand> pendingCommands = new ArrayList<>();
   private boolean isLogStalled;
   private long nowMs;
+  private long latestPosition;
   private GroupCoordinator leader = createLeader(store);
+
+  @Example
+  void groupKeepsItsCreationPositionAndRecordsOnlyResetsOfItsOffset() {
+    latestPosition = 7;
+    leader.resetGroup(GROUP, null, List.of("shop.orders"), null);
+    latestPosition = 9;
+    assertThat(sendHeartbeat(PREFERRED).resetTimeMs()).isNull();
+    leader.resetGroup(GROUP, createOffset(2).toString(), null, null);
+    assertThat(sendHeartbeat(PREFERRED).resetTimeMs()).isNotNull();
+    assertThat(store.getGroup(GROUP).creationPosition()).isEqualTo(7);
+  }
 
   @Example
   void expiredOwnerIsReplacedAndCannotCommit() {
@@ -170,7 +182,8 @@ class GroupCoordinatorTest {
       """
             .getBytes(StandardCharsets.UTF_8));
     assertThat(sendHeartbeat("a"))
-        .isEqualTo(new GroupRecord(GROUP, null, "a", 1, null, List.of("shop.orders"), 0));
+        .isEqualTo(
+            new GroupRecord(GROUP, null, "a", 1, null, List.of("shop.orders"), 0, null, null));
     assertThatThrownBy(() -> leader.handleHeartbeat(GROUP, "b", "key", List.of("shop.*")))
         .hasMessageContaining("adds [shop.*] and omits []");
     assertThat(leader.countMembers(GROUP)).isOne();
@@ -192,7 +205,8 @@ class GroupCoordinatorTest {
   }
 
   private GroupCoordinator createLeader(GroupStore localStore) {
-    return new GroupCoordinator(0, 1, localStore, this::applyCommand, () -> nowMs);
+    return new GroupCoordinator(
+        0, 1, localStore, this::applyCommand, () -> nowMs, () -> latestPosition);
   }
 
   /** The member may not receive the responses that end its ownership. */

@@ -10,7 +10,9 @@ import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.Genesis;
@@ -18,18 +20,61 @@ import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.log.LogSettings;
 import io.tidemark.server.log.TestLog;
 import io.tidemark.server.log.TestTransactions;
+import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OffsetResolverTest {
   private static final LogSettings SETTINGS =
       new LogSettings(1 << 20, 1 << 30, Duration.ofDays(1), 1 << 20);
-  private static final GroupRecord GROUP = new GroupRecord("g", null, "m", 1, null, null, 0);
+  private static final GroupRecord GROUP =
+      new GroupRecord("g", null, "m", 1, null, null, 0, null, null);
+
+  private final Watermarks watermarks = new Watermarks();
+
+  @Test
+  void latestPrecedesATransactionThatWasLoggedButNotVisible(@TempDir Path directory)
+      throws IOException {
+    try (TestLog log = new TestLog(directory, SETTINGS)) {
+      log.appendPayload(EntryCodec.encodeGenesis(GENESIS));
+      log.appendTransaction(TestTransactions.createTransaction(1, 500));
+      log.appendTransaction(TestTransactions.createTransaction(2, 500));
+      OffsetResolver resolver = createResolver(log);
+      String expected = Token.endOf(GENESIS.historyId(), 0, 1).toString();
+      watermarks.primaryVisible().advance(1);
+      resolver.positions().recordSample();
+      long timeMs = System.currentTimeMillis() + 60_000;
+      assertThat(
+              resolver.resolveResetOffset(
+                  GroupRequest.reset(0, "g", StartPosition.latest()), GROUP))
+          .isEqualTo(expected);
+
+      watermarks.primaryVisible().advance(2);
+      assertThat(resolver.resolveFirstOffset(createGroup(timeMs, 1), "latest", timeMs))
+          .isEqualTo(expected);
+      assertThat(resolver.resolveFirstOffset(createGroup(timeMs + 5000, 2), "latest", timeMs))
+          .as("on a shard that missed the creation")
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void restartedLeaderOfAShardThatMissedTheCreationAppliesAMargin(@TempDir Path directory)
+      throws IOException {
+    try (TestLog log = new TestLog(directory, SETTINGS)) {
+      log.appendPayload(EntryCodec.encodeGenesis(GENESIS));
+      for (int number = 1; number <= 100; number++) {
+        log.appendTransaction(TestTransactions.createTransaction(number, 500));
+      }
+      assertThat(
+              createResolver(log).resolveFirstOffset(createGroup(101_000, 100), "latest", 90_500))
+          .isEqualTo(Token.endOf(GENESIS.historyId(), 0, 30).toString());
+    }
+  }
 
   @Test
   void latestOfANewGroupIsItsCreation(@TempDir Path directory) throws IOException {
@@ -43,9 +88,7 @@ class OffsetResolverTest {
               next.info().gtid(), next.info().kind(), null, creationTimeMs * 1000, 500);
       log.appendTransaction(new BinlogTransaction(info, next.bytes()));
 
-      assertThat(
-              new OffsetResolver(0, log.getLog())
-                  .resolveFirstOffset(GROUP, "latest", creationTimeMs))
+      assertThat(createResolver(log).resolveFirstOffset(GROUP, "latest", creationTimeMs))
           .isEqualTo(Token.endOf(GENESIS.historyId(), 0, 1).toString());
     }
   }
@@ -59,7 +102,7 @@ class OffsetResolverTest {
       appendBeyondRetention(log);
       long basePosition = log.getLog().getFirstPosition() - 1;
       assertThat(basePosition).isPositive();
-      OffsetResolver resolver = new OffsetResolver(0, log.getLog());
+      OffsetResolver resolver = createResolver(log);
 
       long baseTimeMs = basePosition * 1000;
       assertThat(resolver.resolveFirstOffset(GROUP, "latest", baseTimeMs + 1))
@@ -70,10 +113,6 @@ class OffsetResolverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a restored shard 0 looks original once its log is trimmed, so members trust it alone",
-      withExceptions = AssertionError.class)
   void trimmedLogStillReportsItsRestore(@TempDir Path directory) throws IOException {
     var settings = new LogSettings(1 << 16, 1 << 18, Duration.ofDays(1), 1 << 16);
     try (TestLog log = new TestLog(directory, settings)) {
@@ -81,7 +120,7 @@ class OffsetResolverTest {
           new Genesis(HistoryIds.createRestored(), GtidSet.parse(""), true, Catalog.EMPTY);
       log.appendPayload(EntryCodec.encodeGenesis(genesis));
       appendBeyondRetention(log);
-      assertThat(new OffsetResolver(0, log.getLog()).describeHistory().restored()).isTrue();
+      assertThat(createResolver(log).describeHistory().fromBackup()).isTrue();
     }
   }
 
@@ -89,7 +128,7 @@ class OffsetResolverTest {
   void onlyAnOffsetThatTheLogCanStillReachIsRetryable(@TempDir Path directory) throws IOException {
     try (TestLog log = new TestLog(directory, SETTINGS)) {
       log.appendPayload(EntryCodec.encodeGenesis(GENESIS));
-      OffsetResolver resolver = new OffsetResolver(0, log.getLog());
+      OffsetResolver resolver = createResolver(log);
       long historyId = GENESIS.historyId();
       for (Token foreign :
           List.of(Token.endOf(historyId + 1, 0, 1), Token.endOf(historyId, 1, 1))) {
@@ -102,6 +141,14 @@ class OffsetResolverTest {
       log.appendTransaction(TestTransactions.createTransaction(1, 500));
       assertThatCode(() -> resolver.checkOffset(offset)).doesNotThrowAnyException();
     }
+  }
+
+  private OffsetResolver createResolver(TestLog log) {
+    return new OffsetResolver(0, log.getLog(), new VisiblePositions(log.getLog(), watermarks));
+  }
+
+  private static GroupRecord createGroup(long creationTimeMs, long creationPosition) {
+    return new GroupRecord("g", null, "m", 1, null, null, creationTimeMs, creationPosition, null);
   }
 
   private static void appendBeyondRetention(TestLog log) throws IOException {

@@ -1,0 +1,30 @@
+# A new group skipped a transaction that was still committing
+
+**Found by** the independent tester of consumers. A group was created during the `COMMIT` of 50 MB. The rows were neither on the primary after the creation nor in the group's events.
+
+**Cause.** The first offset came from a search by MySQL's commit timestamp, which precedes the quorum, the visibility and the confirmation. The search also compared
+the clocks of different nodes. `reset --to latest` had a twin: it used the end of the log, which precedes visibility too.
+
+**Fix.** `latest` is the position that is visible on the primary. Each shard stores it in the command that creates the group, and a first offset never exceeds it, so no clock can cause a skip there.
+
+A shard that missed the creation has only another shard's time:
+
+1. The member converts that time to the shard's clock, if the leaders' answers prove that the clocks differ.
+2. Every node samples the primary's visible position by its monotonic clock, and the leader takes the last sample before that time.
+3. A leader that has started since then searches by commit timestamp, with a margin of 60 s.
+
+| Rejected option | Why |
+| --- | --- |
+| A margin on all shards | Every new group would get earlier events |
+| The position of the creating log entry | A transaction is in the log before it is visible |
+| Creating a group only while all shards answer | One down shard of 48 would stop every new group |
+| Always correcting by the measured clock difference | Its error is a round trip, so synchronized clusters would deliver writes from before the join |
+
+**Limit.** A shard that missed the creation has no causal order with it, so clocks remain in three cases, none of which was reproduced: a difference below the
+member's round trip; a later change of leader, on either side, between nodes whose clocks differ; and case 3 with a commit that lasts over 60 s.
+
+**Tests.** `ConsumerGroupIT.groupsCreatedOrResetDuringACommitDoNotSkipIt`, `OffsetResolverTest.latestPrecedesATransactionThatWasLoggedButNotVisible` and
+`GroupOriginTest.creationTimeIsConvertedToTheClockOfTheTargetShard`.
+
+**Cost.** A creation or reset waits up to 200 ms for running commits. A shard that missed the creation can deliver earlier events: 60 s of them in case 3.
+Group records and statuses gain optional JSON fields, which earlier releases ignore. A record that such a release wrote or restored has no position, and uses the time.
