@@ -4,8 +4,7 @@ Each repeated on the real programs, and has a script in `integration-tests/scrip
 
 | Finder | Bug and script | Cause |
 | --- | --- | --- |
-| The independent tester of consumers | A new group skips a large transaction that was committing: `new_group_skips_commit_in_progress.py` | The first offset is found by MySQL's commit timestamp, which precedes visibility |
-| The same | A blocked call stops its shard after a member joins and leaves: `hung_handler_stops_shard_after_short_join.py` | A drain cannot be undone, and the release timeout ends with the request |
+| The independent tester of consumers | A blocked call stops its shard after a member joins and leaves: `hung_handler_stops_shard_after_short_join.py` | A drain cannot be undone, and the release timeout ends with the request |
 | The same | The first connection to a paused replica waits 6 s: `first_replica_connection_waits_for_paused_mysql.py` | `ReplicaMonitor` suspends its timeout until a replica's first connection |
 | The same | `tail` ignores a silent shard once another has failed | The failure completes `whenStarted` |
 | The independent tester of reads | A partition comment with a line of `)` stops both appliers: `ddl_text_escapes_replica_safeguards.py` | `CreateTableReader` probably inserts `START TRANSACTION` into the comment |

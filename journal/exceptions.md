@@ -38,7 +38,7 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X27 | One bundle on two machines votes twice; a restored marker or memory snapshot hides an old disk | **Open**, not attempted |
 | X28 | A clone deletes the old data first on a small disk | **Fixed** for data that may hold the only version of a write: `ReturningNodeIT.neitherServesNorDeletesDiscardedWritesWhoseGtidsWereReused`. Corrupt or outdated data is still deleted first |
 | X29 | A scheduled event that is due while there is no primary is skipped | **Outside**: no write was acknowledged |
-| X30 | A restore erases offsets, and a restore of all shards erases keys and accounts | **Outside**: all copies are lost. **Open**, not attempted: a group can skip the events of a restored, trimmed shard 0 (expected failure `OffsetResolverTest.trimmedLogStillReportsItsRestore`) |
+| X30 | A restore erases offsets, and a restore of all shards erases keys and accounts | **Outside**: all copies are lost. **Fixed** for a group that skipped the events of a restored, trimmed shard 0: `GroupOriginTest.restoredAndTrimmedShardDoesNotDecideAlone` |
 | X31 | A consumer behind the retention loses its events | **Outside**: it is refused with `POSITION_EXPIRED`, and the brief sets no retention |
 | X32 | With `no_data`, Kafka delivery is at least once only after the first stored offset | **Fixed**: `RecordPollerTest.shardSendsNoRowBeforeItsStartIsStored`. A task that restarts earlier has sent no row, and chooses its start again |
 | X33 | Rows that a cascade or DDL changes have no row events | **Outside**: the brief promises no event per row, and reads are exact |
