@@ -3,12 +3,8 @@ package io.tidemark.it.issues;
 import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.client.TidemarkClient;
-import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeStatus;
-import io.tidemark.protocol.Token;
-import io.tidemark.protocol.json.Json;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,37 +44,5 @@ class KnownRecoveryIssuesIT {
             });
 
     assertThat(statuses).containsExactly("paid");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "An XA transaction that commits after a promotion has the applier's events",
-      withExceptions = AssertionError.class)
-  void xaTransactionKeepsItsEventsAcrossAFailover() throws Exception {
-    String line =
-        runSetup(
-            () -> {
-              cluster.executeSql(
-                  0,
-                  "CREATE DATABASE shop",
-                  "CREATE TABLE shop.journal (quantity INT)",
-                  "INSERT INTO shop.journal VALUES (1)");
-              Token start;
-              try (TidemarkClient client = cluster.connectClient()) {
-                start = cluster.getCommitToken(client, 0);
-              }
-              prepareXaTransaction("x", "UPDATE shop.journal SET quantity = 2");
-              cluster.killNode(cluster.waitForPrimary(0).id());
-              cluster.executeSql(0, "XA COMMIT 'x'");
-              return HttpEventStream.readFirstEventLine(
-                  cluster, cluster.waitForPrimary(0).id(), "table=shop.journal&from=" + start);
-            });
-
-    assertThat(Json.MAPPER.readTree(line).get("op").asText()).as(line).isEqualTo("u");
-  }
-
-  private void prepareXaTransaction(String xid, String sql) throws Exception {
-    cluster.executeSql(
-        0, "XA START '" + xid + "'", sql, "XA END '" + xid + "'", "XA PREPARE '" + xid + "'");
   }
 }

@@ -63,6 +63,17 @@ public final class BinlogEvent {
     return new BinlogEvent(array, offset, bodyLength);
   }
 
+  /** Returns the checksummed event of {@code header} and {@code body}, with its true length. */
+  public static byte[] encodeEvent(byte[] header, ByteBuffer body) {
+    byte[] bytes = new byte[HEADER_BYTES + body.remaining() + CHECKSUM_BYTES];
+    ByteBuffer event = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    event.put(header).put(body).putInt(LENGTH_OFFSET, bytes.length);
+    CRC32 crc = new CRC32();
+    crc.update(bytes, 0, event.position());
+    event.putInt((int) crc.getValue());
+    return bytes;
+  }
+
   /** Returns an {@link EventType} code. */
   public int getType() {
     return Byte.toUnsignedInt(array[offset + TYPE_OFFSET]);

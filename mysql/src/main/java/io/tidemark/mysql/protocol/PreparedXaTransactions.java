@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Recreates the prepared XA transactions of a server. Stateless. */
 public final class PreparedXaTransactions {
+  /** The connection id that the binlog has for a recreated transaction. No session has it. */
+  public static final long CONNECTION_ID = 0;
 
   private PreparedXaTransactions() {}
 
@@ -60,6 +62,7 @@ public final class PreparedXaTransactions {
       statement.execute(
           "SET SESSION rbr_exec_mode = "
               + (options.needsIdempotent(analysis) ? "IDEMPOTENT" : "STRICT"));
+      statement.execute("SET SESSION pseudo_thread_id = " + CONNECTION_ID);
       statement.execute("XA START " + xid);
       rewriter.rewriteTransaction(source, catalog, analysis, options, binlogStatement);
       binlogStatement.executeBatch();

@@ -33,8 +33,8 @@ public final class XaTranslator {
   private XaTranslator() {}
 
   /**
-   * Prepares each unresolved transaction of {@code log} that the server lacks, which logs it a
-   * second time. Call this after {@link BinlogCapture#start} and before admitting users. It may
+   * Prepares each unresolved transaction of {@code log} that the server lacks, which logs an empty
+   * transaction. Call this after {@link BinlogCapture#start} and before admitting users. It may
    * turn {@code super_read_only} off, and has no timeout.
    *
    * @param quarantineSelector called before each prepare; returns the tables in which this copy can

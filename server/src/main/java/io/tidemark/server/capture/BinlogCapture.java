@@ -151,8 +151,16 @@ public final class BinlogCapture extends ReplicationTask {
         refreshCatalogWhileIdle();
       }
       CapturedTransaction captured = new CapturedTransaction(recentMaps);
+      buffer.setTruncationCondition(captured::isRepeatedPrepare);
       TransactionInfo info = dump.readTransaction(buffer, captured);
-      if (info != null) {
+      if (info == null) {
+        continue;
+      }
+      if (captured.isRepeatedPrepare() && !buffer.hasPassedChunk()) {
+        addTransaction(
+            new CapturedTransaction(recentMaps),
+            RepeatedPrepares.createEmptyTransaction(info, buffer.takeRemainder()));
+      } else {
         addTransaction(captured, new BinlogTransaction(info, buffer.takeRemainder()));
       }
     }

@@ -13,6 +13,7 @@ import io.tidemark.mysql.binlog.row.TableMap;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.mysql.ddl.DdlStatement;
+import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import io.tidemark.protocol.row.TableName;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -118,6 +119,11 @@ final class CapturedTransaction implements RowEventListener {
   /** Returns whether it has rows other than a repair's, and its events name their connection. */
   boolean hasWriter() {
     return begin != null && statement == null && !hasUnknownTables;
+  }
+
+  /** Returns whether a new primary has prepared it again. This is known from its first rows on. */
+  boolean isRepeatedPrepare() {
+    return begin != null && begin.getConnectionId() == PreparedXaTransactions.CONNECTION_ID;
   }
 
   /** Returns the connection that wrote its rows. */

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Collects one transaction's bytes, and passes on full chunks if it has more. Not thread-safe. */
 final class ChunkBuffer extends OutputStream {
@@ -21,12 +22,20 @@ final class ChunkBuffer extends OutputStream {
   private final List<byte[]> leadingChunks = new ArrayList<>();
   private final byte[] buffer;
   private final ChunkHandler handler;
+  private BooleanSupplier isTruncated = () -> false;
   private int length;
   private boolean isFirstChunk = true;
 
   ChunkBuffer(int chunkBytes, ChunkHandler handler) {
     this.buffer = new byte[chunkBytes];
     this.handler = handler;
+  }
+
+  /**
+   * Discards the bytes after a transaction's first chunk if {@code condition} holds from then on.
+   */
+  void setTruncationCondition(BooleanSupplier condition) {
+    isTruncated = condition;
   }
 
   @Override
@@ -39,6 +48,9 @@ final class ChunkBuffer extends OutputStream {
     int copiedCount = 0;
     while (copiedCount < byteCount) {
       if (length == buffer.length) {
+        if (isFirstChunk && isTruncated.getAsBoolean()) {
+          return;
+        }
         byte[] chunk = buffer.clone();
         retainIfLeading(chunk);
         handler.handleChunk(isFirstChunk, chunk);

@@ -7,13 +7,10 @@ import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.protocol.row.TableName;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,16 +37,7 @@ final class RecentTableMaps {
         || prefix.getBodyLength() >= EventStream.MAX_PREFIX_BYTES) {
       return;
     }
-    byte[] bytes =
-        new byte[BinlogEvent.HEADER_BYTES + prefix.getBodyLength() + BinlogEvent.CHECKSUM_BYTES];
-    ByteBuffer event = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    event
-        .put(prefix.copyHeader())
-        .put(prefix.getBody())
-        .putInt(BinlogEvent.LENGTH_OFFSET, bytes.length);
-    CRC32 crc = new CRC32();
-    crc.update(bytes, 0, event.position());
-    event.putInt((int) crc.getValue());
+    byte[] bytes = BinlogEvent.encodeEvent(prefix.copyHeader(), prefix.getBody());
     if (totalBytes > MAX_TOTAL_BYTES) {
       entriesById.clear();
       totalBytes = 0;

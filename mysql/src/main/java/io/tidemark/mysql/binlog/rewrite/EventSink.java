@@ -18,10 +18,14 @@ public interface EventSink {
 
   /** Writes a query event without a database or variables, and overwrites {@code header}. */
   default void writeQuery(byte[] header, String statement) throws IOException {
-    int emptyPrefixBytes = 14;
     header[BinlogEvent.TYPE_OFFSET] = EventType.QUERY;
-    writeEvent(
-        header, ("\0".repeat(emptyPrefixBytes) + statement).getBytes(StandardCharsets.US_ASCII));
+    writeEvent(header, encodeQueryBody(statement));
+  }
+
+  /** Returns the body of a query event without a database or variables. */
+  static byte[] encodeQueryBody(String statement) {
+    int emptyPrefixBytes = 14;
+    return ("\0".repeat(emptyPrefixBytes) + statement).getBytes(StandardCharsets.US_ASCII);
   }
 
   default void writeEvent(byte[] header, byte[] body) throws IOException {

@@ -1,0 +1,40 @@
+package io.tidemark.server.capture;
+
+import io.tidemark.mysql.binlog.BinlogEvent;
+import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.EventType;
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.UnsupportedTransactionException;
+import io.tidemark.mysql.binlog.rewrite.EventSink;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Keeps the writer's own {@code XA PREPARE} in effect when a new primary prepares it again. The
+ * repetition has the rows in the applier's form, so the log gets only its GTID. Stateless.
+ */
+final class RepeatedPrepares {
+  private RepeatedPrepares() {}
+
+  /** Returns a transaction without changes, with the GTID event that starts {@code events}. */
+  static BinlogTransaction createEmptyTransaction(TransactionInfo info, byte[] events) {
+    if (info.kind() != TransactionKind.XA_PREPARE) {
+      throw new UnsupportedTransactionException(info.gtid(), "its pseudo_thread_id is reserved");
+    }
+    BinlogEvent gtidEvent = BinlogEvent.wrap(events, 0, events.length);
+    byte[] header = gtidEvent.copyHeader();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(BinlogEvent.encodeEvent(header, gtidEvent.getBody()));
+    header[BinlogEvent.TYPE_OFFSET] = EventType.QUERY;
+    for (String statement : List.of("BEGIN", "COMMIT")) {
+      bytes.writeBytes(
+          BinlogEvent.encodeEvent(header, ByteBuffer.wrap(EventSink.encodeQueryBody(statement))));
+    }
+    return new BinlogTransaction(
+        new TransactionInfo(
+            info.gtid(), TransactionKind.ROWS, null, info.commitTimeMicros(), bytes.size()),
+        bytes.toByteArray());
+  }
+}
