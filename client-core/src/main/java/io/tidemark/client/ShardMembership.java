@@ -53,6 +53,7 @@ final class ShardMembership {
 
   private final long joinTimeNs = System.nanoTime();
   private boolean isRequestInFlight;
+  private boolean isReleaseRequested;
   private boolean leaving;
   private boolean hasLeft;
   private long nextHeartbeatNs = System.nanoTime();
@@ -102,6 +103,13 @@ final class ShardMembership {
       pendingRelease =
           GroupRequest.release(
               shard, group, member, current.getEpoch(), findStorableOffset(current));
+    } else if (current != null && current.isDrainOverdue() && !leaving && !isReleaseRequested) {
+      // A blocked call prevents the release, which no other member awaits. The next processor
+      // starts at the stored offset, and orders its events after that call.
+      consuming = false;
+      processor = null;
+      current = null;
+      nextHeartbeatNs = System.nanoTime();
     }
     if (pendingRelease != null) {
       sendRequest(pendingRelease);
@@ -165,8 +173,10 @@ final class ShardMembership {
   private void handleStatus(GroupRequest request, GroupStatus status, long sendTimeNs) {
     context.origin().recordStatus(status, sendTimeNs, System.nanoTime());
     needsFirstOffset = false;
+    isReleaseRequested = status.releaseRequested();
     boolean hasOtherOwner = status.owner() != null && !context.memberId().equals(status.owner());
-    if (isRetryDue() && (consuming || hasOtherOwner)) {
+    boolean isStreaming = consuming && processor != null && !processor.isDraining();
+    if (isRetryDue() && (isStreaming || hasOtherOwner)) {
       shardFailure = null;
     }
     if (!context.memberId().equals(status.owner())
@@ -196,7 +206,7 @@ final class ShardMembership {
       if (!consuming) {
         nextHeartbeatNs = sendTimeNs;
       }
-      if (status.releaseRequested()) {
+      if (isReleaseRequested) {
         processor.startDrain();
       }
     }
@@ -226,6 +236,7 @@ final class ShardMembership {
     reportFailure(failure);
     shardFailure = failure;
     offsetAtFailure = null;
+    isReleaseRequested = false;
     needsFirstOffset = false;
     if (processor != null) {
       processor.startDrain();

@@ -136,9 +136,17 @@ final class ShardProcessor {
             NANOSECONDS);
   }
 
+  boolean isDraining() {
+    return draining;
+  }
+
+  boolean isDrainOverdue() {
+    return draining && System.nanoTime() - drainDeadlineNs >= 0;
+  }
+
   /** Applies the drain timeout; returns whether the handler neither runs nor will run again. */
   boolean checkDrained() {
-    if (draining && (scheduler.isIdle() || System.nanoTime() - drainDeadlineNs >= 0)) {
+    if ((draining && scheduler.isIdle()) || isDrainOverdue()) {
       cancelled = true;
     }
     return cancelled && runningCalls.isEmpty();

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,7 @@ class ShardMembershipTest {
   private final List<GroupRequest> accepted = new CopyOnWriteArrayList<>();
   private volatile long epoch = 1;
   private volatile Long resetTimeMs;
+  private volatile boolean isReleaseRequested;
   private MockNode first;
   private MockNode second;
   private TidemarkClient client;
@@ -120,6 +122,51 @@ class ShardMembershipTest {
     }
   }
 
+  @Test
+  void blockedCallDelaysOnlyItsKeyAfterAReleaseRequestIsWithdrawn() throws Exception {
+    Semaphore permits = new Semaphore(0);
+    List<Long> startedPositions = new CopyOnWriteArrayList<>();
+    EventHandler handler =
+        event -> {
+          startedPositions.add(event.token().position());
+          permits.acquireUninterruptibly(event.token().position() == 1 ? 1 : 0);
+        };
+    var options = GroupOptions.of("g").withParallelism(4).withDrainTimeout(Duration.ofMillis(100));
+    first.logPosition = 1;
+    try (GroupConsumer consumer =
+        client.joinGroup(options, SubscriptionRequest.builder().build(), handler)) {
+      waitUntil("the handler blocks", permits::hasQueuedThreads);
+      isReleaseRequested = true;
+      waitForRequests(3);
+      first.logPosition = 2;
+      isReleaseRequested = false;
+      waitUntil("the other key is handled", () -> startedPositions.contains(2L));
+      assertThat(startedPositions).containsExactly(1L, 2L);
+      assertThat(accepted).extracting(GroupRequest::action).doesNotContain(Action.RELEASE);
+      permits.release(2);
+    }
+  }
+
+  @Test
+  void failedShardIsRetriedBesideABlockedCall() throws Exception {
+    Semaphore permits = new Semaphore(0);
+    var options = GroupOptions.of("g").withParallelism(4).withDrainTimeout(Duration.ofMillis(100));
+    first.logPosition = 1;
+    try (GroupConsumer consumer =
+        client.joinGroup(
+            options, SubscriptionRequest.builder().build(), event -> permits.acquire())) {
+      waitUntil("the handler blocks", permits::hasQueuedThreads);
+      first.groupHandler =
+          request -> {
+            throw TidemarkException.of(ErrorCode.INTERNAL, "injected");
+          };
+      waitUntil("shard 0 has failed", () -> !consumer.getShardFailures().isEmpty());
+      first.logPosition = 2;
+      first.groupHandler = this::acceptRequest;
+      waitUntil("the other key's call has started", () -> permits.getQueueLength() == 2);
+    }
+  }
+
   private void waitForRequests(int count) throws Exception {
     int expectedCount = accepted.size() + count;
     waitUntil("the member has sent its requests", () -> accepted.size() >= expectedCount);
@@ -144,7 +191,7 @@ class ShardMembershipTest {
         owner,
         epoch,
         offset,
-        false,
+        isReleaseRequested,
         1,
         null,
         null,
