@@ -174,6 +174,14 @@ public final class Subscription implements AutoCloseable {
     return List.copyOf(resumePositions.values());
   }
 
+  /** Returns the shards that have neither fixed their start nor failed, in ascending order. */
+  public synchronized List<Integer> getPendingShards() {
+    return unstartedShards.stream()
+        .filter(shard -> !failuresByShard.containsKey(shard))
+        .sorted()
+        .toList();
+  }
+
   /** Returns the failures of the shards that deliver no further events, by shard number. */
   public synchronized List<ShardFailedException> getShardFailures() {
     return List.copyOf(failuresByShard.values());

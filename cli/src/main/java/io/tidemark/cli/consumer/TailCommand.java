@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -106,14 +105,14 @@ public final class TailCommand extends BaseCommand {
   private void printEvents(Subscription subscription, OrderedJsonOutput output)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
-    CompletableFuture<Void> started = subscription.whenStarted();
     // checkError is true once the reader of a pipe, such as head, has exited.
     while (remainingEventCount > 0 && !System.out.checkError()) {
       EventBatch batch = pollBatch(subscription, output);
       if (batch != null) {
         addBatch(output, batch);
       }
-      if (!started.isDone() && System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
+      if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()
+          && !subscription.getPendingShards().isEmpty()) {
         throw new CommandException(
             "a shard did not answer within "
                 + START_TIMEOUT.toSeconds()

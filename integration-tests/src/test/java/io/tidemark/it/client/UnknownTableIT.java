@@ -14,6 +14,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
 import java.net.http.HttpResponse;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -98,6 +99,11 @@ class UnknownTableIT {
       assertThat(result.exitStatus()).isEqualTo(1);
       assertThat(result.stdout()).contains("CREATE DATABASE shop");
       assertThat(result.stderr()).contains("a shard did not answer");
+
+      result = cluster.runCommand("tail", "--from=earliest", "--from", Token.endOf(1, 0, 1));
+
+      assertThat(result.exitStatus()).isEqualTo(1);
+      assertThat(result.stderr()).contains("INVALID_TOKEN", "a shard did not answer");
     } finally {
       for (String node : nodes) {
         cluster.signalNode(node, "CONT");
