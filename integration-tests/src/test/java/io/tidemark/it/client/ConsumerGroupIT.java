@@ -32,6 +32,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -196,6 +197,44 @@ class ConsumerGroupIT {
               .offset();
       assertThat(Token.parse(offset).position()).as(group).isLessThan(commitPosition);
     }
+  }
+
+  @Test
+  void blockedDeleteDoesNotDelayASimilarKeyUnderACommonCollation() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.words (id VARCHAR(9) PRIMARY KEY)",
+        "INSERT shop.words VALUES ('bar')",
+        "DELETE FROM shop.words",
+        "INSERT shop.words VALUES ('BAR'), ('beer')");
+    var request =
+        SubscriptionRequest.builder().table("shop.words").from(StartPosition.earliest()).build();
+    List<Key> keys = new CopyOnWriteArrayList<>();
+    EventHandler handler =
+        event -> {
+          Thread.sleep(event.operation() == Operation.DELETE ? Long.MAX_VALUE : 0);
+          keys.add(event.key());
+        };
+    GroupOptions options =
+        GroupOptions.of("words").withParallelism(4).withDrainTimeout(Duration.ofMillis(100));
+    try (GroupConsumer member = client.joinGroup(options, request, handler)) {
+      cluster.waitUntil("the similar key is handled", () -> keys.contains(Key.of("beer")));
+      assertThat(keys).doesNotContain(Key.of("BAR"));
+    }
+
+    // This collation equates 'i' and 'j', and does not change the schema's fingerprint.
+    cluster.executeSql(
+        0,
+        "ALTER TABLE shop.words MODIFY id VARCHAR(9) COLLATE utf8mb4_roman_ci",
+        "INSERT shop.words VALUES ('jar')");
+    try (GroupConsumer member =
+        client.joinGroup(
+            GroupOptions.of("roman").withFilter(event -> Key.of("jar").equals(event.key())),
+            request,
+            handled::add)) {
+      cluster.waitUntil("the last insert is handled", () -> !handled.isEmpty());
+    }
+    assertThat(handled.element().schema().hasCommonKeyCollations()).isFalse();
   }
 
   @Test

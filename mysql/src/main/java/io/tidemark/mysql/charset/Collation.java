@@ -67,6 +67,13 @@ public enum Collation {
     return findCollation(definition -> definition.sqlName().equals(sqlName));
   }
 
+  /**
+   * Computes {@code TableSchema.hasCommonKeyCollations} from the results of {@link #applyToType}.
+   */
+  public static boolean areCommon(List<Collation> keyCollations) {
+    return !keyCollations.contains(UNKNOWN) && !keyCollations.stream().allMatch(BYTES::equals);
+  }
+
   /** Returns the comparison of a column of {@code type} that declares this collation. */
   public Collation applyToType(ColumnType type) {
     return switch (type) {

@@ -70,11 +70,16 @@ final class TableDescriber {
     Connection connection = statement.getConnection();
     List<ColumnDefinition> columns = ColumnDefinition.readColumns(connection, table);
     PrimaryIndex primaryIndex = PrimaryIndex.readIndex(statement, table, columns);
+    List<Collation> keyCollations =
+        primaryIndex.columns().stream()
+            .map(key -> Collation.fromSqlName(key.collation()).applyToType(key.column().type()))
+            .toList();
     TableSchema schema =
         new TableSchema(
             table,
             columns.stream().map(ColumnDefinition::column).toList(),
-            primaryIndex.columns().stream().map(columns::indexOf).toList());
+            primaryIndex.columns().stream().map(columns::indexOf).toList(),
+            Collation.areCommon(keyCollations));
     CachePolicy cachePolicy =
         CachePolicy.of(schema, index -> Collation.fromSqlName(columns.get(index).collation()))
             .withCascadeColumns(CascadeColumnReader.readColumns(connection, table));

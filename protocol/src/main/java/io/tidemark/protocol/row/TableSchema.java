@@ -23,6 +23,7 @@ public final class TableSchema {
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final byte[] encoded;
   private final long fingerprint;
+  private final boolean hasCommonKeyCollations;
 
   /**
    * Creates a schema.
@@ -30,6 +31,15 @@ public final class TableSchema {
    * @param primaryKeyIndexes indexes into {@code columns} in key order; empty without a primary key
    */
   public TableSchema(TableName table, List<Column> columns, List<Integer> primaryKeyIndexes) {
+    this(table, columns, primaryKeyIndexes, false);
+  }
+
+  /** Creates a schema with the given value of {@link #hasCommonKeyCollations}. */
+  public TableSchema(
+      TableName table,
+      List<Column> columns,
+      List<Integer> primaryKeyIndexes,
+      boolean hasCommonKeyCollations) {
     for (int index : primaryKeyIndexes) {
       if (index < 0 || index >= columns.size()) {
         throw new IllegalArgumentException(
@@ -37,6 +47,7 @@ public final class TableSchema {
       }
     }
     this.table = table;
+    this.hasCommonKeyCollations = hasCommonKeyCollations;
     this.columns = List.copyOf(columns);
     this.primaryKeyIndexes = List.copyOf(primaryKeyIndexes);
     this.primaryKeyColumns = primaryKeyIndexes.stream().map(columns::get).toList();
@@ -98,6 +109,15 @@ public final class TableSchema {
   /** Returns whether the table has a primary key. */
   public boolean hasPrimaryKey() {
     return !primaryKeyIndexes.isEmpty();
+  }
+
+  /**
+   * Returns whether the primary key has text columns whose collations are all known to ignore
+   * nothing of printable ASCII but its case and trailing spaces. It is a hint that may be false for
+   * any schema, and is not part of {@link #toByteArray} or {@link #equals}.
+   */
+  public boolean hasCommonKeyCollations() {
+    return hasCommonKeyCollations;
   }
 
   /** Returns the indexes of the primary key columns, in key order. */

@@ -17,4 +17,7 @@ public enum Capability {
 
   /** The server accepts {@link Message.FollowEffects}. */
   CACHE_EFFECTS,
+
+  /** The client accepts {@link Message.Schema#hasCommonKeyCollations}. */
+  KEY_COLLATIONS,
 }

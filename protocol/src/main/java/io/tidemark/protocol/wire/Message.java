@@ -130,7 +130,12 @@ public sealed interface Message {
   record GroupResult(int id, List<GroupStatus> groups) implements Message {}
 
   /** Precedes the connection's first frame that refers to this schema's fingerprint. */
-  record Schema(TableSchema schema) implements Message {}
+  record Schema(TableSchema schema, boolean hasCommonKeyCollations) implements Message {
+    /** Creates a message that does not need {@link Capability#KEY_COLLATIONS}. */
+    public Schema(TableSchema schema) {
+      this(schema, false);
+    }
+  }
 
   /** Ends a request or subscription, or with {@link Frames#CONNECTION_ID} the connection. */
   record Failure(int id, ErrorCode code, String message) implements Message {}

@@ -78,8 +78,7 @@ public final class MessageCodec {
       case FrameType.PONG -> new Message.Pong(NodeRole.parse(readString(input)));
       case FrameType.ERROR ->
           new Message.Failure(id, ErrorCode.valueOf(readString(input)), readString(input));
-      case FrameType.SCHEMA ->
-          new Message.Schema(TableSchema.fromByteArray(Fields.readBytes(input)));
+      case FrameType.SCHEMA -> readSchema(input);
       case FrameType.WAIT_RESULT -> new Message.WaitResult(id, readToken(input), readString(input));
       case FrameType.GROUP ->
           new Message.Group(id, Json.fromBytes(Fields.readBytes(input), GroupRequest.class));
@@ -88,6 +87,17 @@ public final class MessageCodec {
               id, Arrays.asList(Json.fromBytes(Fields.readBytes(input), GroupStatus[].class)));
       default -> throw Fields.createMalformedError("unexpected type " + type);
     };
+  }
+
+  private static Message readSchema(ByteBuf input) {
+    TableSchema schema = TableSchema.fromByteArray(Fields.readBytes(input));
+    if (!input.isReadable() || !input.readBoolean()) {
+      return new Message.Schema(schema);
+    }
+    return new Message.Schema(
+        new TableSchema(
+            schema.getTable(), schema.getColumns(), schema.getPrimaryKeyIndexes(), true),
+        true);
   }
 
   private static Message readAnnounce(ByteBuf input) {
@@ -190,6 +200,9 @@ public final class MessageCodec {
       return FrameType.ERROR;
     } else if (message instanceof Message.Schema schema) {
       Fields.writeBytes(output, schema.schema().toByteArray());
+      if (schema.hasCommonKeyCollations()) {
+        output.writeBoolean(true);
+      }
       return FrameType.SCHEMA;
     } else if (message instanceof Message.Effects effects) {
       Fields.writeBytes(output, effects.values().toByteArray());

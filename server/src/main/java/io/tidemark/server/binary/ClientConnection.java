@@ -70,7 +70,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     resources = group.resources;
     input = new InputBuffer(channel.alloc(), resources.buffers);
     output = new OutputQueue(channel, resources, group.sendBuffer);
-    writer = new FrameWriter(output);
+    writer = new FrameWriter(output, this::getClientCapabilities);
   }
 
   @Override
@@ -157,7 +157,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   int sendDelivery(int subscriptionId, Delivery delivery) {
     markUnflushed();
     resources.sentEvents.increment(delivery.getEventCount());
-    return writer.writeEvents(subscriptionId, delivery, clientCapabilities);
+    return writer.writeEvents(subscriptionId, delivery);
   }
 
   /** Writes a result, or throws {@code OVERLOADED} if there is no memory to hold it. */

@@ -18,6 +18,7 @@ import io.tidemark.server.cache.EncodedRows;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.stream.Delivery;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one connection's responses, each schema before its first use. Not thread-safe. */
@@ -27,9 +28,13 @@ final class FrameWriter {
 
   private final OutputQueue output;
   private final Delivery.BytesConsumer appendShared;
+  private final Supplier<Capabilities> clientCapabilities;
+
+  /** Each value is the last {@link Message.Schema#hasCommonKeyCollations} that was sent. */
   private final LongObjectMap<Boolean> sentFingerprints = new LongObjectHashMap<>();
 
-  FrameWriter(OutputQueue output) {
+  FrameWriter(OutputQueue output, Supplier<Capabilities> clientCapabilities) {
+    this.clientCapabilities = clientCapabilities;
     this.output = output;
     this.appendShared = output::appendShared;
   }
@@ -87,7 +92,7 @@ final class FrameWriter {
   }
 
   /** Writes one EVENTS frame and returns its length. */
-  int writeEvents(int subscriptionId, Delivery delivery, Capabilities client) {
+  int writeEvents(int subscriptionId, Delivery delivery) {
     List<TableSchema> schemas = delivery.getSchemas();
     for (int index = 0; index < schemas.size(); index++) {
       writeSchemaOnce(schemas.get(index));
@@ -100,7 +105,8 @@ final class FrameWriter {
             subscriptionId,
             delivery.getResumeToken(),
             delivery.getSnapshot(),
-            parentTables.isEmpty() || client.hasCapability(Capability.CASCADE_PARENTS)
+            parentTables.isEmpty()
+                    || clientCapabilities.get().hasCapability(Capability.CASCADE_PARENTS)
                 ? parentTables
                 : List.of());
     endHeader(buffer, frameIndex, delivery.getByteCount());
@@ -140,12 +146,15 @@ final class FrameWriter {
   }
 
   private void writeSchemaOnce(TableSchema schema) {
-    if (!sentFingerprints.containsKey(schema.getFingerprint())) {
+    Boolean hint =
+        schema.hasCommonKeyCollations()
+            && clientCapabilities.get().hasCapability(Capability.KEY_COLLATIONS);
+    if (!hint.equals(sentFingerprints.get(schema.getFingerprint()))) {
       if (sentFingerprints.size() == MAX_SENT_SCHEMA_COUNT) {
         sentFingerprints.clear();
       }
-      sentFingerprints.put(schema.getFingerprint(), Boolean.TRUE);
-      writeMessage(new Message.Schema(schema));
+      sentFingerprints.put(schema.getFingerprint(), hint);
+      writeMessage(new Message.Schema(schema, hint));
     }
   }
 }

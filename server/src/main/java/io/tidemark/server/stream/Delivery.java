@@ -265,6 +265,10 @@ public final class Delivery {
   private void addSchema(TableSchema schema) {
     for (int index = schemas.size() - 1; index >= 0; index--) {
       if (schemas.get(index).getFingerprint() == schema.getFingerprint()) {
+        if (!schema.hasCommonKeyCollations()) {
+          // A change of collation keeps the fingerprint, and the hint must hold for all events.
+          schemas.set(index, schema);
+        }
         return;
       }
     }

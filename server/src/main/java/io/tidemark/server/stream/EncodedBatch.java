@@ -39,7 +39,12 @@ public final class EncodedBatch {
           && other.cascade == null
           && scope == other.scope
           && table.equals(other.table)
-          && Objects.equals(schema, other.schema);
+          && Objects.equals(schema, other.schema)
+          && hasCommonKeyCollations() == other.hasCommonKeyCollations();
+    }
+
+    private boolean hasCommonKeyCollations() {
+      return schema != null && schema.hasCommonKeyCollations();
     }
   }
 

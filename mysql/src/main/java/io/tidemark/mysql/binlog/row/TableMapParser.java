@@ -184,9 +184,18 @@ public final class TableMapParser {
 
   private TableMap buildTableMap(long id, TableName table) {
     List<ColumnFormat> formats = columns.stream().map(ColumnBuilder::buildFormat).toList();
+    List<Collation> keyCollations =
+        primaryKeyIndexes.stream()
+            .map(
+                index ->
+                    columns.get(index).collation.applyToType(formats.get(index).column().type()))
+            .toList();
     TableSchema schema =
         new TableSchema(
-            table, formats.stream().map(ColumnFormat::column).toList(), primaryKeyIndexes);
+            table,
+            formats.stream().map(ColumnFormat::column).toList(),
+            primaryKeyIndexes,
+            Collation.areCommon(keyCollations));
     return new TableMap(
         id,
         schema,
