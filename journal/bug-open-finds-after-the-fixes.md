@@ -4,7 +4,5 @@ Each repeated on the real programs, and has a script in `integration-tests/scrip
 
 | Finder | Bug and script | Cause |
 | --- | --- | --- |
-| The independent tester of consumers | A blocked call stops its shard after a member joins and leaves: `hung_handler_stops_shard_after_short_join.py` | A drain cannot be undone, and the release timeout ends with the request |
-| The same | The first connection to a paused replica waits 6 s: `first_replica_connection_waits_for_paused_mysql.py` | `ReplicaMonitor` suspends its timeout until a replica's first connection |
-| The same | `tail` ignores a silent shard once another has failed | The failure completes `whenStarted` |
+| The independent tester of consumers | The first connection to a paused replica waits 6 s: `first_replica_connection_waits_for_paused_mysql.py` | `ReplicaMonitor` suspends its timeout until a replica's first connection |
 | The independent tester of reads | A partition comment with a line of `)` stops both appliers: `ddl_text_escapes_replica_safeguards.py` | `CreateTableReader` probably inserts `START TRANSACTION` into the comment |
