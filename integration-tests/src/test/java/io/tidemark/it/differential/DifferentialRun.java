@@ -331,7 +331,7 @@ public final class DifferentialRun implements AutoCloseable {
     Files.write(file, checker.getLoad().getTranscript());
     if (failure instanceof KnownDefect defect) {
       LOGGER.warn("Known defect; the transcript is in {}: {}", file, defect.getMessage());
-      counters.increment("exception: " + defect.getKind());
+      counters.increment("exception: stored generated values of a keyless table differ");
     } else {
       LOGGER.error("Violation; the transcript is in {}", file, failure);
       violations.add(file + ": " + failure);

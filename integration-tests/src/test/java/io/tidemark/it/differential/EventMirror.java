@@ -1,31 +1,52 @@
 package io.tidemark.it.differential;
 
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * The rows that one table's events add up to. An undetermined cascade makes the present rows
- * unknown, until a later event or a read gives them again. Not thread-safe.
+ * The rows that one table's events add up to. A value is unknown only after an event that permits
+ * exactly its change: a cascade without values for a foreign key's columns, and a rebuild for
+ * stored columns that it can compute differently. Not thread-safe.
  */
 final class EventMirror {
-  static final Set<String> STORED_COLUMNS = Set.of("g1", "g2");
-  private static final Set<String> VIRTUAL_COLUMNS =
-      Set.of("virtual1", "virtual2", "indexed_value");
+  private static final Set<String> STORED_COLUMNS = Set.of("g1", "g2");
 
-  private final Map<Key, Map<String, Object>> rowsByKey = new HashMap<>();
-  private final List<Map<String, Object>> keylessRows = new ArrayList<>();
+  /** Both are {@code v * 2}. */
+  private static final Set<String> VIRTUAL_COLUMNS = Set.of("virtual1", "virtual2");
+
+  /** The known values of one row. */
+  private static final class MirroredRow {
+    final Map<String, Object> values;
+    boolean mayBeDeleted;
+
+    MirroredRow(Map<String, Object> values) {
+      this.values = values;
+    }
+  }
+
+  private final SchemaLoad load;
+  private final String table;
+
+  /** A row without a key is stored under a unique object. */
+  private final Map<Object, MirroredRow> rowsByKey = new LinkedHashMap<>();
+
   private final Set<Key> seenKeys = new HashSet<>();
-  private final Set<Key> unknownKeys = new HashSet<>();
-  private boolean hasUnknownKeylessRows;
+
+  EventMirror(SchemaLoad load, String table) {
+    this.load = load;
+    this.table = table;
+  }
 
   /** Returns the values of {@code row} by column, without the column that DDL adds and drops. */
   static Map<String, Object> toValues(Row row) {
@@ -38,32 +59,33 @@ final class EventMirror {
   }
 
   /**
-   * Returns whether MySQL computed a virtual column before it turned the NULL in {@code v} into 0.
+   * Returns whether {@code event} has the known issue of docs/data-types.md: with a BEFORE INSERT
+   * trigger, MySQL computes a virtual column before it turns the NULL in {@code v} into 0.
    */
-  static boolean hasNullVirtualValue(Row row) {
-    return toKnownValues(row).size() < toValues(row).size();
+  boolean hasNullVirtualValue(ChangeEvent event) {
+    if (event.operation() != Operation.CREATE) {
+      return false;
+    }
+    Map<String, Object> values = toValues(event.after());
+    return VIRTUAL_COLUMNS.stream().anyMatch(name -> values.getOrDefault(name, 0) == null)
+        && mayHaveAdjustedNull(values);
   }
 
-  private static Map<String, Object> toKnownValues(Row row) {
-    Map<String, Object> values = toValues(row);
-    VIRTUAL_COLUMNS.forEach(name -> values.remove(name, null));
-    return values;
+  /** Removes the stored values that another session can compute differently from {@code values}. */
+  void removeRecomputedValues(Map<String, Object> values) {
+    values.keySet().removeAll(load.getSchema().getDependentColumns(table));
+    if (mayHaveAdjustedNull(values)) {
+      values.keySet().removeAll(STORED_COLUMNS);
+    }
   }
 
   void applyEvent(ChangeEvent event) {
     switch (event.operation()) {
-      case TRUNCATE -> removeRows(row -> true);
+      case TRUNCATE -> rowsByKey.clear();
       case DDL -> applyDdl(event.ddl());
       case CASCADE -> applyCascade(event.before(), event.after());
       default -> applyRowChange(event);
     }
-  }
-
-  /** Stores the row of {@code key}, which is null if it is absent. */
-  void putRow(Key key, Row row) {
-    seenKeys.add(key);
-    unknownKeys.remove(key);
-    rowsByKey.compute(key, (unused, previous) -> row == null ? null : toKnownValues(row));
   }
 
   /** Returns every key that the table has had. */
@@ -71,86 +93,94 @@ final class EventMirror {
     return Set.copyOf(seenKeys);
   }
 
-  List<Key> getUnknownKeys() {
-    return List.copyOf(unknownKeys);
-  }
-
-  /** Replaces the rows without a key if they are unknown, and returns whether they were. */
-  boolean reloadKeylessRows(EventMirror snapshot) {
-    boolean isReloaded = hasUnknownKeylessRows;
-    if (isReloaded) {
-      keylessRows.clear();
-      keylessRows.addAll(snapshot.keylessRows);
-      hasUnknownKeylessRows = false;
-    }
-    return isReloaded;
-  }
-
   List<Map<String, Object>> getRows() {
-    List<Map<String, Object>> rows = new ArrayList<>(keylessRows);
-    rows.addAll(rowsByKey.values());
-    return rows;
+    return rowsByKey.values().stream().map(row -> row.values).toList();
   }
 
-  /** Takes only the generated values that a rebuild has computed again from {@code snapshot}. */
-  void reloadGeneratedValues(EventMirror snapshot) {
-    List<Map<String, Object>> unmatchedRows = snapshot.getRows();
-    List<Map<String, Object>> incompleteRows = getRows();
-    incompleteRows.removeIf(unmatchedRows::remove);
-    for (Map<String, Object> row : incompleteRows) {
-      unmatchedRows.stream().filter(full -> isPartOf(row, full)).findFirst().ifPresent(row::putAll);
-      unmatchedRows.remove(row);
+  /** Takes only what is unknown from {@code actualRows}, and returns whether anything was. */
+  boolean resolveUnknownValues(List<Map<String, Object>> actualRows) {
+    Map<Object, MirroredRow> unmatchedRows = new LinkedHashMap<>(rowsByKey);
+    boolean hasUnknownValues = rowsByKey.values().stream().anyMatch(row -> row.mayBeDeleted);
+    for (Map<String, Object> values : actualRows) {
+      MirroredRow row = findRowKey(unmatchedRows, values).map(unmatchedRows::remove).orElse(null);
+      if (row != null) {
+        hasUnknownValues |= row.values.size() < values.size();
+        row.values.putAll(values);
+        row.mayBeDeleted = false;
+      }
     }
+    rowsByKey.values().removeIf(row -> row.mayBeDeleted);
+    return hasUnknownValues;
+  }
+
+  private boolean mayHaveAdjustedNull(Map<String, Object> values) {
+    return ((Number) values.get("v")).intValue() == 0 && load.hasHadInsertTrigger(table);
+  }
+
+  /** Returns the key of the most completely known row that can have {@code values}. */
+  private static Optional<Object> findRowKey(
+      Map<Object, MirroredRow> rows, Map<String, Object> values) {
+    return rows.entrySet().stream()
+        .filter(row -> values.entrySet().containsAll(row.getValue().values.entrySet()))
+        .max(
+            Map.Entry.comparingByValue(
+                Comparator.comparing((MirroredRow row) -> !row.mayBeDeleted)
+                    .thenComparing(row -> row.values.size())))
+        .map(Map.Entry::getKey);
   }
 
   /** A rebuild computes stored columns under the settings of its own session, without events. */
   private void applyDdl(String sql) {
-    removeRows(row -> sql.startsWith("DROP TABLE"));
-    if (sql.startsWith("ALTER TABLE") || sql.startsWith("OPTIMIZE TABLE")) {
-      getRows().forEach(row -> row.keySet().removeAll(STORED_COLUMNS));
+    if (sql.startsWith("DROP TABLE")) {
+      rowsByKey.clear();
+    } else if (sql.startsWith("ALTER TABLE")) {
+      getRows().forEach(this::removeRecomputedValues);
     }
-  }
-
-  private static boolean isPartOf(Map<String, Object> row, Map<String, Object> fullRow) {
-    return fullRow.entrySet().containsAll(row.entrySet());
   }
 
   private void applyRowChange(ChangeEvent event) {
     if (event.key() != null) {
-      putRow(event.key(), event.after());
-      return;
-    }
-    if (event.before() != null) {
-      Map<String, Object> before = toKnownValues(event.before());
-      if (!keylessRows.remove(before)) {
-        keylessRows.stream()
-            .filter(row -> isPartOf(row, before))
-            .findFirst()
-            .ifPresent(keylessRows::remove);
-      }
+      seenKeys.add(event.key());
+      rowsByKey.remove(event.key());
+    } else if (event.before() != null) {
+      // The outdated image of a suspect row can match another row whose values are unknown.
+      findRowKey(rowsByKey, toValues(event.before()))
+          .filter(key -> !rowsByKey.get(key).mayBeDeleted)
+          .ifPresent(rowsByKey::remove);
     }
     if (event.after() != null) {
-      keylessRows.add(toKnownValues(event.after()));
+      Map<String, Object> values = toValues(event.after());
+      if (hasNullVirtualValue(event)) {
+        VIRTUAL_COLUMNS.forEach(name -> values.replace(name, values.get("v")));
+      }
+      rowsByKey.put(event.key() == null ? new Object() : event.key(), new MirroredRow(values));
     }
   }
 
   private void applyCascade(Row before, Row after) {
     if (before == null) {
-      unknownKeys.addAll(rowsByKey.keySet());
-      hasUnknownKeylessRows = true;
+      rowsByKey.forEach(this::applyUndeterminedCascade);
       return;
     }
     Set<Map.Entry<String, Object>> oldValues = toValues(before).entrySet();
-    Predicate<Map<String, Object>> isChild = row -> row.entrySet().containsAll(oldValues);
+    Predicate<MirroredRow> isChild = row -> row.values.entrySet().containsAll(oldValues);
     if (after == null) {
-      removeRows(isChild);
+      rowsByKey.values().removeIf(isChild);
     } else {
-      getRows().stream().filter(isChild).forEach(row -> row.putAll(toValues(after)));
+      rowsByKey.values().stream()
+          .filter(isChild)
+          .forEach(row -> row.values.putAll(toValues(after)));
     }
   }
 
-  private void removeRows(Predicate<Map<String, Object>> condition) {
-    keylessRows.removeIf(condition);
-    rowsByKey.values().removeIf(condition);
+  /** OPTIMIZE TABLE has this event too. Rows that the binlog lacks get events from their repair. */
+  private void applyUndeterminedCascade(Object key, MirroredRow row) {
+    Set<String> cascadeColumns = load.getSchema().getCascadeColumns(table);
+    removeRecomputedValues(row.values);
+    row.values.keySet().removeAll(cascadeColumns);
+    // The outdated image of a suspect keyless row does not remove its former version.
+    row.mayBeDeleted =
+        load.getSchema().hasCascadingDelete(table)
+            || !(key instanceof Key || cascadeColumns.isEmpty());
   }
 }

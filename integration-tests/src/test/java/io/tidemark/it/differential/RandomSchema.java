@@ -1,7 +1,11 @@
 package io.tidemark.it.differential;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * A database with dense foreign keys, triggers and routines. All tables have the same base columns
@@ -58,6 +62,9 @@ final class RandomSchema {
   private final String database;
   private final List<Table> tables = new ArrayList<>();
   private final List<String> definitions = new ArrayList<>();
+  private final Map<String, Set<String>> dependentColumnsByTable = new HashMap<>();
+  private final Map<String, Set<String>> cascadeColumnsByTable = new HashMap<>();
+  private final Set<String> cascadingDeleteTables = new HashSet<>();
   private final boolean allowsUncheckedWrites;
 
   RandomSchema(String database, Choices choices) {
@@ -86,6 +93,20 @@ final class RandomSchema {
 
   List<Table> getTables() {
     return tables;
+  }
+
+  /** Returns the stored columns of {@code table} whose expressions depend on the session. */
+  Set<String> getDependentColumns(String table) {
+    return dependentColumnsByTable.getOrDefault(table, Set.of());
+  }
+
+  /** Returns the columns of {@code table} that a referential action can update. */
+  Set<String> getCascadeColumns(String table) {
+    return cascadeColumnsByTable.getOrDefault(table, Set.of());
+  }
+
+  boolean hasCascadingDelete(String table) {
+    return cascadingDeleteTables.contains(table);
   }
 
   List<String> getDefinitions() {
@@ -132,6 +153,11 @@ final class RandomSchema {
                   ? GENERATED_COLUMNS
                   : GENERATED_COLUMNS.subList(0, INDEPENDENT_COLUMN_COUNT));
       parts.add((definition.endsWith("VIRTUAL") ? "virtual" : "g") + index + " " + definition);
+      if (GENERATED_COLUMNS.indexOf(definition) >= INDEPENDENT_COLUMN_COUNT) {
+        dependentColumnsByTable
+            .computeIfAbsent(table.name, name -> new HashSet<>())
+            .add("g" + index);
+      }
     }
     if (table.keyKind != KeyKind.NONE) {
       parts.add(table.keyKind.definition);
@@ -156,10 +182,17 @@ final class RandomSchema {
     for (String column : List.of("a", "b", "a")) {
       Table parent = choices.selectOne(parents);
       if (choices.nextBoolean(parent.equals(table) ? 15 : keys.isEmpty() ? 85 : 25)) {
+        String deleteAction = choices.selectOne(ACTIONS);
+        String updateAction = choices.selectOne(ACTIONS);
+        if (deleteAction.equals("CASCADE")) {
+          cascadingDeleteTables.add(table.name);
+        }
+        if (deleteAction.equals("SET NULL") || updateAction.matches("CASCADE|SET NULL")) {
+          cascadeColumnsByTable.computeIfAbsent(table.name, name -> new HashSet<>()).add(column);
+        }
         keys.add(
             "FOREIGN KEY (%s) REFERENCES %s (id) ON DELETE %s ON UPDATE %s"
-                .formatted(
-                    column, parent.name, choices.selectOne(ACTIONS), choices.selectOne(ACTIONS)));
+                .formatted(column, parent.name, deleteAction, updateAction));
       }
     }
     return keys;

@@ -163,16 +163,10 @@ final class SchemaChecker implements AutoCloseable {
     for (TableName table : mirrors.keySet()) {
       assertEqualRows("a snapshot", table, snapshots.get(table).getRows());
       EventMirror mirror = mirrors.get(table);
-      List<Key> keys = mirror.getUnknownKeys();
-      List<Row> rows = keys.isEmpty() ? List.of() : client.read(token, table, keys).rows();
-      for (int index = 0; index < keys.size(); index++) {
-        mirror.putRow(keys.get(index), rows.get(index));
-      }
       counters.increment(
-          mirror.reloadKeylessRows(snapshots.get(table))
-              ? "tables compared with events and reads after an undetermined cascade"
+          mirror.resolveUnknownValues(snapshots.get(table).getRows())
+              ? "tables compared with events that leave values unknown"
               : "tables compared with events alone");
-      mirror.reloadGeneratedValues(snapshots.get(table));
       assertEqualRows("the sum of the events", table, mirror.getRows());
     }
   }
@@ -191,7 +185,7 @@ final class SchemaChecker implements AutoCloseable {
         if (targets.containsKey(event.table())) {
           load.getTranscript().add(describeEvent(event));
           targets.get(event.table()).applyEvent(event);
-          if (event.after() != null && EventMirror.hasNullVirtualValue(event.after())) {
+          if (targets.get(event.table()).hasNullVirtualValue(event)) {
             counters.increment("exception: an event has a virtual value of an adjusted NULL");
           }
         }
@@ -214,27 +208,34 @@ final class SchemaChecker implements AutoCloseable {
     actualRows.forEach(row -> excessCounts.merge(row, 1, Integer::sum));
     toValues(expectedRows.get(table)).forEach(row -> excessCounts.merge(row, -1, Integer::sum));
     excessCounts.values().removeIf(count -> count == 0);
-    if (!schemas.get(table).hasPrimaryKey()
-        && view.startsWith("the copy")
-        && differsOnlyInStoredColumns(excessCounts)) {
-      throw new KnownDefect(
-          "stored generated values of a keyless table differ", table + ": " + excessCounts);
+    if (view.startsWith("the copy") && isKnownDefect(table, excessCounts)) {
+      throw new KnownDefect(table + ": " + excessCounts);
     }
     assertThat(excessCounts)
         .as("rows of %s that %s has in excess of the primary", table, view)
         .isEmpty();
   }
 
-  private static boolean differsOnlyInStoredColumns(
-      Map<Map<String, Object>, Integer> excessCounts) {
+  /**
+   * Returns whether keyless rows differ only in stored values that the applier recomputes, and none
+   * has a unique value by which the applier could find it.
+   */
+  private boolean isKnownDefect(TableName table, Map<Map<String, Object>, Integer> excessCounts) {
+    if (excessCounts.isEmpty() || schemas.get(table).hasPrimaryKey()) {
+      return false;
+    }
     Map<Map<String, Object>, Integer> baseCounts = new HashMap<>();
     excessCounts.forEach(
         (row, count) -> {
           Map<String, Object> base = new HashMap<>(row);
-          base.keySet().removeAll(EventMirror.STORED_COLUMNS);
+          mirrors.get(table).removeRecomputedValues(base);
           baseCounts.merge(base, count, Integer::sum);
         });
-    return !baseCounts.isEmpty() && baseCounts.values().stream().allMatch(count -> count == 0);
+    boolean hasUniqueIndex =
+        load.getSchema().getTables().stream()
+            .anyMatch(other -> other.name().equals(table.table()) && other.keyKind().isUnique());
+    return baseCounts.values().stream().allMatch(count -> count == 0)
+        && baseCounts.keySet().stream().allMatch(row -> !hasUniqueIndex || row.get("id") == null);
   }
 
   private static List<Map<String, Object>> toValues(List<Row> rows) {
@@ -244,7 +245,7 @@ final class SchemaChecker implements AutoCloseable {
   private Map<TableName, EventMirror> createMirrors() {
     Map<TableName, EventMirror> result = new TreeMap<>();
     for (RandomSchema.Table table : load.getSchema().getTables()) {
-      result.put(new TableName(database, table.name()), new EventMirror());
+      result.put(new TableName(database, table.name()), new EventMirror(load, table.name()));
     }
     return result;
   }

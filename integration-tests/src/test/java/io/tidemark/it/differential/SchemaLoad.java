@@ -43,6 +43,16 @@ final class SchemaLoad implements AutoCloseable {
     return sessions;
   }
 
+  /** Returns whether {@code table} has or has had a BEFORE INSERT trigger. */
+  boolean hasHadInsertTrigger(String table) {
+    // Error 0 is a lost connection, after which the statement can have succeeded.
+    return List.copyOf(transcript).stream()
+        .anyMatch(
+            line ->
+                line.contains("BEFORE INSERT ON " + table + " ")
+                    && !line.matches(".*-- error [1-9]\\d*"));
+  }
+
   /** Returns the statements in order of completion. The caller may add comments. */
   List<String> getTranscript() {
     return transcript;
