@@ -32,9 +32,8 @@ final class RepairFaults implements FaultWrapper {
       "((kill|term|stop)-(node|mysql)|partition|reboot|(empty|old)-disk|disk-power-loss)"
           + "-(primary|replica|all)|kill-(with-unsaved-commits|node-in-(clone|promotion))";
 
-  /** The faults in which the exact copy loses its disk, or the writes that it has not fsynced. */
-  private static final String LOSSY_NAME_PATTERN =
-      "(empty-disk-primary|disk-power-loss-(primary|all))-in-\\w+";
+  /** The faults in which the exact copy loses its disk. */
+  private static final String LOSSY_NAME_PATTERN = "empty-disk-primary-in-\\w+";
 
   private final FaultCluster faultCluster;
   private final TestCluster cluster;

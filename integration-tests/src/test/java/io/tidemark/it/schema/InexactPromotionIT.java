@@ -162,6 +162,26 @@ class InexactPromotionIT {
     assertChangeIsOnAllCopies();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeSurvivesKillDirectlyAfterItsCommit(boolean killsAllNodes) throws Exception {
+    ProcessHandle mysql = ProcessHandle.of(cluster.getStatus(exactId).mysqlPid()).orElseThrow();
+    List<NodeStatus> killedNodes = killsAllNodes ? cluster.getStatuses() : List.of();
+
+    updateWithoutLog(writer, 2);
+    mysql.destroyForcibly();
+    for (NodeStatus node : killedNodes) {
+      cluster.killNode(node.id());
+    }
+    cluster.waitUntil(
+        "the node notices the kill",
+        () -> !Objects.equals(cluster.getStatus(exactId).mysqlPid(), mysql.pid()));
+    cluster.start();
+
+    copies.waitUntilEqual();
+    cluster.assertAllCopiesReturn("SELECT total FROM shop.orders WHERE id > 0", "11", "11");
+  }
+
   private static void waitUntilReplicaIsEqual() throws Exception {
     long position = cluster.waitForPrimary(0).durablePosition();
     cluster.waitUntil(
@@ -175,9 +195,6 @@ class InexactPromotionIT {
   }
 
   private void killExactCopy() throws Exception {
-    try (Connection administrator = copies.openNodeConnection(exactId)) {
-      administrator.createStatement().execute("FLUSH LOCAL ENGINE LOGS");
-    }
     cluster.killNode(exactId);
     cluster.waitUntil(
         "a leader waits or is the primary",

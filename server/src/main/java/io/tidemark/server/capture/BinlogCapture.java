@@ -60,6 +60,7 @@ public final class BinlogCapture extends ReplicationTask {
   private final Acknowledger acknowledger;
   private final CatalogTracker catalogTracker;
   private final TransactionAnnotator annotator;
+  private final CheckpointWriter checkpointWriter;
   private final Timer acknowledgmentTimer;
   private final Counter capturedBytes;
   private final AtomicLong inFlightBytes = new AtomicLong();
@@ -77,6 +78,7 @@ public final class BinlogCapture extends ReplicationTask {
 
   private BinlogCapture(
       MysqlEndpoint endpoint,
+      PrepareCheckpoint checkpoint,
       LogWriter writer,
       CommittedLog log,
       Watermarks watermarks,
@@ -95,6 +97,7 @@ public final class BinlogCapture extends ReplicationTask {
     loggedCatalog = Objects.requireNonNull(log.getCatalog(), "the log has no genesis");
     try {
       Connection connection = openConnection(endpoint);
+      checkpointWriter = new CheckpointWriter(checkpoint, connection);
       Supplier<BackgroundSession> sessions = () -> new BackgroundSession(endpoint, connection);
       WriterInspector inspector =
           new WriterInspector(
@@ -123,6 +126,7 @@ public final class BinlogCapture extends ReplicationTask {
    */
   public static BinlogCapture start(
       MysqlEndpoint endpoint,
+      PrepareCheckpoint checkpoint,
       LogWriter writer,
       CommittedLog log,
       Watermarks watermarks,
@@ -131,7 +135,8 @@ public final class BinlogCapture extends ReplicationTask {
       Runnable failureListener)
       throws SQLException, IOException {
     BinlogCapture capture =
-        new BinlogCapture(endpoint, writer, log, watermarks, throttle, registry, failureListener);
+        new BinlogCapture(
+            endpoint, checkpoint, writer, log, watermarks, throttle, registry, failureListener);
     try {
       // The previous leader may have failed between a DDL statement and its catalog.
       capture.proposeCatalog();
@@ -182,6 +187,7 @@ public final class BinlogCapture extends ReplicationTask {
     if (isChunked) {
       TransactionInfo annotated =
           annotator.annotateBatch(List.of(captured), loggedCatalog).get(0).info();
+      checkpointWriter.recordTransaction(info, dump.getOffset()); // Its chunks are not analyzed.
       awaitThrottle(1);
       proposeAndAcknowledge(
           bytes.length, dump.getOffset(), () -> writer.appendLastChunk(annotated, bytes));
@@ -217,6 +223,7 @@ public final class BinlogCapture extends ReplicationTask {
         catalogTracker.hasPendingDdl() && batch.stream().anyMatch(this::needsNewCatalog));
     List<BinlogTransaction> transactions = annotator.annotateBatch(batch, loggedCatalog);
     proposeCatalog(); // A later leader cannot read the inexact parents from MySQL.
+    checkpointWriter.recordBatch(transactions, batchEnd, loggedCatalog);
     awaitThrottle(transactions.size());
     proposeAndAcknowledge(batchBytes, batchEnd, () -> writer.appendTransactions(transactions));
     batch.clear();

@@ -37,8 +37,12 @@ public interface Database {
    */
   CompletableFuture<Void> initialize(@Nullable MysqlVersion shardVersion);
 
+  /** Returns whether {@link #rewind} needs all that will be committed of the server's term. */
+  boolean needsLogForRewind();
+
   /**
-   * Makes the stopped server's next start roll back every transaction that it had not committed.
+   * Makes the stopped server's next start roll back every transaction that it had not committed,
+   * except for those that the committed log has and may be unable to reproduce.
    */
   CompletableFuture<Void> rewind();
 

@@ -14,6 +14,7 @@ final class Stopped implements RoleState {
   private final String reason;
   private final Deadline retryTime;
   private final Deadline peerDeadline;
+  private boolean isAwaitingLog;
 
   Stopped(RoleContext context, String reason, Duration retryDelay) {
     this.context = context;
@@ -50,6 +51,12 @@ final class Stopped implements RoleState {
     if (state.primaryTerm() == 0) {
       return startServer(context);
     }
+    isAwaitingLog =
+        database.needsLogForRewind()
+            && (context.isLeaderOf(state.primaryTerm()) || !context.isLogCurrent());
+    if (isAwaitingLog) {
+      return this;
+    }
     return new AwaitingOperation(
         "rewinding the binlog of term " + state.primaryTerm(),
         database.rewind(),
@@ -71,6 +78,8 @@ final class Stopped implements RoleState {
 
   @Override
   public String describe() {
-    return "MySQL is stopped: " + reason;
+    return "MySQL is stopped: "
+        + reason
+        + (isAwaitingLog ? "; " + Verifying.describeLogWait(context) : "");
   }
 }

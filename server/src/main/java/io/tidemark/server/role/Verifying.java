@@ -132,9 +132,13 @@ final class Verifying implements RoleState {
 
   @Override
   public String describe() {
-    if (context.consensus().getState().isRecovering()) {
-      return "waiting for the log and for a report from both peers";
-    }
-    return context.isLogCurrent() ? "comparing MySQL with the log" : "waiting for a leader";
+    return context.isLogCurrent() ? "comparing MySQL with the log" : describeLogWait(context);
+  }
+
+  /** Says why the log is not current. */
+  static String describeLogWait(RoleContext context) {
+    return context.consensus().getState().isRecovering()
+        ? "waiting for the log and for a report from both peers"
+        : "waiting for a leader";
   }
 }

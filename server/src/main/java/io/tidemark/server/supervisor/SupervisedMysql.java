@@ -29,6 +29,7 @@ import io.tidemark.server.apply.XaRestorer;
 import io.tidemark.server.capture.BinlogCapture;
 import io.tidemark.server.capture.BinlogRewinder;
 import io.tidemark.server.capture.ErrantGtidReconciler;
+import io.tidemark.server.capture.PrepareCheckpoint;
 import io.tidemark.server.capture.UnconfirmedDdl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
@@ -81,6 +82,7 @@ public final class SupervisedMysql implements Database {
   private final MysqlAdmin admin;
   private final ApplierMonitor applier;
   private final UnconfirmedDdl unconfirmedDdl = new UnconfirmedDdl();
+  private final PrepareCheckpoint checkpoint;
   private final ReplicaChannel channel;
   private final XaRestorer xaRestorer;
   private final Counter quarantinedPromotions;
@@ -116,6 +118,7 @@ public final class SupervisedMysql implements Database {
     visibilityInterval = settings.visibilityInterval();
     directory = new MysqlDataDirectory(node.self().dataDirectory());
     quarantineFile = new QuarantineFile(directory.getPath(), watermarks.quarantine(), consensus);
+    checkpoint = new PrepareCheckpoint(directory.getPath());
     historyFile = new HistoryFile(directory, consensus);
     installation = new InstallationSelector(node, directory.getPath());
     session = new AdminSession(endpoint);
@@ -206,12 +209,17 @@ public final class SupervisedMysql implements Database {
   }
 
   @Override
+  public boolean needsLogForRewind() {
+    return checkpoint.isPresent();
+  }
+
+  @Override
   public CompletableFuture<Void> rewind() {
     return runAsync(
         "rewind",
         () -> {
           unconfirmedDdl.recordBinlog(directory.getPath());
-          BinlogRewinder.discardBinlog(directory.getPath());
+          checkpoint.rewindBinlog(log);
         });
   }
 
@@ -223,8 +231,11 @@ public final class SupervisedMysql implements Database {
           directory.deleteStagingDirectory();
           directory.reclaimRelayLogs();
           healthCheck.checkFreeSpace();
-          BinlogRewinder.discardRefusedStatements(directory.getPath());
+          if (!checkpoint.isPresent()) {
+            BinlogRewinder.discardRefusedStatements(directory.getPath());
+          }
           launcher.startOnData(installation.getConfig());
+          checkpoint.deleteCheckpoint(session);
           directory.removeOrphanSchemaDirectories(admin.readSchemaNames());
           quarantineFile.markInexactTablesOfPrimary();
         });
@@ -411,7 +422,14 @@ public final class SupervisedMysql implements Database {
           admin.enableSemiSync();
           capture =
               BinlogCapture.start(
-                  getEndpoint(), writer, log, watermarks, throttle, registry, changeListener);
+                  getEndpoint(),
+                  checkpoint,
+                  writer,
+                  log,
+                  watermarks,
+                  throttle,
+                  registry,
+                  changeListener);
         });
   }
 
@@ -450,6 +468,7 @@ public final class SupervisedMysql implements Database {
     run("stopping the event scheduler", () -> scheduledEvents.setSchedulerRunning(false));
     run("ending the primary's sessions", admin::killPrimarySessions);
     run("flushing the logs", admin::flushLogs);
+    run("deleting the checkpoint", () -> checkpoint.deleteCheckpoint(session));
   }
 
   @Override

@@ -77,6 +77,7 @@ final class ReplicatedServer implements AutoCloseable {
     capture =
         BinlogCapture.start(
             mysql.getEndpoint(),
+            new PrepareCheckpoint(mysql.getDataDirectory()),
             log,
             log.getCommitted(),
             watermarks,
@@ -106,8 +107,10 @@ final class ReplicatedServer implements AutoCloseable {
   /** Kills the server, rewinds its binlog and starts it fenced. */
   void rewindAndRestart() throws Exception {
     kill();
-    BinlogRewinder.discardBinlog(mysql.getDataDirectory());
+    PrepareCheckpoint checkpoint = new PrepareCheckpoint(mysql.getDataDirectory());
+    checkpoint.rewindBinlog(log.getCommitted());
     mysql.restartFenced();
+    checkpoint.deleteCheckpoint(mysql.getSession());
     BinlogRewinder.restoreLostGtids(mysql.getAdmin(), log.getCommitted());
     startTracker();
   }

@@ -146,6 +146,8 @@ final class FaultInjector {
     DiskImage image = backup == null ? new DiskImage(new RaftDisk(), null) : backup.createCopy();
     boolean losesLog = scheduler.drawChance(0.85);
     boolean losesMysqlData = !losesLog || scheduler.drawChance(0.8);
+    machine.history.hasLostHazardSource |=
+        losesMysqlData && machine.history.hazardSources.contains(machine.mysqlData);
     machine.raftDisk = losesLog ? image.raftDisk() : machine.raftDisk;
     machine.mysqlData = losesMysqlData ? image.mysqlData() : machine.mysqlData;
     machine.marker = scheduler.drawChance(0.5) ? null : machine.marker;

@@ -18,6 +18,15 @@ final class History {
 
   final Map<Long, Hazard> hazardsById = new HashMap<>();
 
+  /** The data on which a primary has run a transaction with a hazard. */
+  final List<MysqlData> hazardSources = new ArrayList<>();
+
+  /** Whether a fault has replaced one of {@link #hazardSources}. */
+  boolean hasLostHazardSource;
+
+  /** Whether a former primary's applier has failed on a transaction that its crash rolled back. */
+  boolean hasFailedReplay;
+
   private final Scheduler scheduler;
   private final Set<Long> ledTerms = new HashSet<>();
   private final List<Entry> entries = new ArrayList<>();

@@ -24,6 +24,8 @@ enum Invariant {
   ONLY_FAILING_ENTRIES_ARE_SKIPPED,
   /** A copy that may lack changes becomes primary only at an operator's request. */
   ONLY_OPERATOR_ACCEPTS_LOSS,
+  /** A shard needs an operator only after the disk of its exact copy was lost. */
+  ONLY_DISK_LOSS_NEEDS_OPERATOR,
   /** After the last fault, the shard returns to three equal serving copies. */
   SHARD_RECOVERS
 }

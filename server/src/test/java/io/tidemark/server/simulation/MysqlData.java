@@ -16,6 +16,9 @@ final class MysqlData {
   /** The transactions that are in the binlog and wait for their acknowledgment. */
   final List<Transaction> prepared = new ArrayList<>();
 
+  /** The transactions that were prepared at the last checkpoint, which a crash does not lose. */
+  List<Transaction> checkpoint = List.of();
+
   /** The first position whose rows differ from the log's, because of a {@link Hazard}. */
   int firstWrongPosition = Integer.MAX_VALUE;
 
@@ -57,6 +60,7 @@ final class MysqlData {
   MysqlData createCopy() {
     MysqlData copy = new MysqlData(serverUuid, states, nodeState);
     copy.prepared.addAll(prepared);
+    copy.checkpoint = checkpoint;
     copy.copyDifferencesOf(this);
     return copy;
   }

@@ -53,6 +53,10 @@ final class MysqlModel {
     process = new SimulatedProcess(scheduler);
     data.prepared.forEach(this::commitRows);
     data.prepared.clear();
+    if (!data.checkpoint.isEmpty()) {
+      data.syncedPosition = data.getPosition();
+      data.checkpoint = List.of();
+    }
     executedGtids = data.getTable().gtidSet();
   }
 
@@ -129,6 +133,7 @@ final class MysqlModel {
               case STRICT_ERROR -> mode.quarantinedTables().isEmpty();
               case ERROR, CRASH -> true;
             };
+    history.hasFailedReplay |= isFailing && transaction.gtid().uuid().equals(data.serverUuid);
     watermarks.fed().advance(position);
     isApplyScheduled = true;
     process.scheduleAction(
@@ -155,7 +160,9 @@ final class MysqlModel {
   /** Stands in for a comparison and a repair from the primary. */
   void repairTable() {
     QuarantineSet quarantine = watermarks.quarantine();
+    // A comparison holds the feed, and reads only after MySQL has applied all that it received.
     if (process.isRunning()
+        && !isApplyScheduled
         && node.servingState.getRole().isServing()
         && !quarantine.isEmpty()
         && quarantine.getState().cloneReason() == null) {
@@ -186,6 +193,19 @@ final class MysqlModel {
   private void captureTransaction(long term, Transaction transaction) {
     if (captureTerm != term || taskFailure != null) {
       return;
+    }
+    Hazard hazard = history.hazardsById.getOrDefault(transaction.id(), Hazard.NONE);
+    if (hazard != Hazard.NONE) {
+      history.hazardSources.add(data);
+    }
+    if (hazard == Hazard.INEXACT) {
+      if (!process.isAlive()) {
+        taskFailure = new DatabaseException("the checkpoint failed");
+        return;
+      }
+      data.syncedPosition = data.getPosition();
+      data.checkpoint =
+          List.copyOf(data.prepared.subList(0, data.prepared.indexOf(transaction) + 1));
     }
     node.consensus
         .appendContent(term, transaction)

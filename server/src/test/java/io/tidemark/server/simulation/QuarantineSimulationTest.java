@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a simulated shard whose log has transactions that appliers do not reproduce. */
 class QuarantineSimulationTest {
@@ -28,6 +29,18 @@ class QuarantineSimulationTest {
 
   @Test
   void keepsInvariantsUnderFaults() {
+    runSchedules(/* excusesFailedReplay= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A crash rolls back a transaction on which every applier fails",
+      withExceptions = AssertionError.class)
+  void applierFailureNeedsNoOperatorAfterCrashOfPrimary() {
+    runSchedules(/* excusesFailedReplay= */ false);
+  }
+
+  private static void runSchedules(boolean excusesFailedReplay) {
     long firstSeed = Long.getLong("simulation.seed", 0);
     Map<String, Long> totals = new ConcurrentSkipListMap<>();
     LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.count", 300))
@@ -35,6 +48,7 @@ class QuarantineSimulationTest {
         .forEach(
             seed -> {
               Simulation schedule = new Simulation(seed);
+              schedule.excusesFailedReplay = excusesFailedReplay;
               schedule.drawHazards();
               assertThatCode(schedule::run)
                   .as(
@@ -49,6 +63,7 @@ class QuarantineSimulationTest {
         .containsKeys(
             "applier crashes",
             "applier errors",
+            "commits from a checkpoint",
             "queries of wrong rows",
             "repairs",
             "forced promotions");
@@ -78,9 +93,7 @@ class QuarantineSimulationTest {
   void onlyGoodCopyIsPrimaryAgainAfterItsMysqlRestarts(RepetitionInfo repetition) {
     startShard(repetition);
     commitTransaction(Hazard.INEXACT);
-    MysqlModel mysql = Objects.requireNonNull(primary.database.server);
-    mysql.data.syncedPosition = mysql.data.getPosition();
-    mysql.kill();
+    Objects.requireNonNull(primary.database.server).kill();
     runForSeconds(10);
     assertThat(listNodes(NodeRole.PRIMARY)).containsExactly(primary);
   }

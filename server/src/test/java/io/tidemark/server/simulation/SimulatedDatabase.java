@@ -91,12 +91,26 @@ final class SimulatedDatabase implements Database {
   }
 
   @Override
+  public boolean needsLogForRewind() {
+    return !getData().checkpoint.isEmpty();
+  }
+
+  @Override
   public CompletableFuture<Void> rewind() {
     return startOperation(
         () -> {
           List<Transaction> prepared = getData().prepared;
           machine.history.incrementCount(prepared.isEmpty() ? "empty rewinds" : "rewinds");
           prepared.clear();
+          SimulatedLog log = node.consensus.getLog();
+          for (Transaction transaction : getData().checkpoint) {
+            int position = getData().getPosition() + prepared.size() + 1;
+            if (position <= log.getLastPosition()
+                && transaction.equals(log.findTransaction(position))) {
+              prepared.add(transaction);
+              machine.history.incrementCount("commits from a checkpoint");
+            }
+          }
         });
   }
 
@@ -230,6 +244,7 @@ final class SimulatedDatabase implements Database {
     machine.history.incrementCount("step-downs without restart");
     mysql.disableSemiSync();
     mysql.data.syncedPosition = mysql.data.getPosition();
+    mysql.data.checkpoint = List.of();
   }
 
   @Override

@@ -22,6 +22,9 @@ final class Simulation {
   final History history;
   final List<Machine> machines;
 
+  /** Whether the known issue of {@link History#hasFailedReplay} may need an operator. */
+  boolean excusesFailedReplay = true;
+
   Simulation(long seed) {
     scheduler = new Scheduler(seed);
     boolean isAdopted = scheduler.drawChance(0.3);
@@ -65,6 +68,10 @@ final class Simulation {
           if (node != null && node.database.server != null && hasPrimary) {
             node.database.server.repairTable();
           } else if (node != null && machines.stream().allMatch(Simulation::mayLackChanges)) {
+            scheduler.checkInvariant(
+                Invariant.ONLY_DISK_LOSS_NEEDS_OPERATOR,
+                history.hasLostHazardSource || (excusesFailedReplay && history.hasFailedReplay),
+                machines);
             node.forcePromote();
           }
           scheduleRepair();

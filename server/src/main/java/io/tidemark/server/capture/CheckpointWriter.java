@@ -1,0 +1,60 @@
+package io.tidemark.server.capture;
+
+import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
+import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.mysql.protocol.BinlogOffset;
+import io.tidemark.mysql.protocol.ExecutedGtidReader;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Writes a {@link PrepareCheckpoint} for the transactions that need one. Not thread-safe. */
+final class CheckpointWriter {
+  private final PrepareCheckpoint checkpoint;
+  private final Connection connection;
+  private final ExecutedGtidReader gtidReader;
+  private final TransactionRewriter rewriter = new TransactionRewriter();
+
+  CheckpointWriter(PrepareCheckpoint checkpoint, Connection connection) throws SQLException {
+    this.checkpoint = checkpoint;
+    this.connection = connection;
+    gtidReader = new ExecutedGtidReader(connection);
+  }
+
+  /** Writes a checkpoint if a transaction of {@code batch} can quarantine a table. */
+  void recordBatch(List<BinlogTransaction> batch, BinlogOffset end, Catalog catalog)
+      throws IOException, SQLException {
+    if (batch.stream().anyMatch(transaction -> canQuarantine(transaction, catalog))) {
+      recordTransaction(batch.get(batch.size() - 1).info(), end);
+    }
+  }
+
+  /** Makes all transactions durable up to {@code last}, which ends at {@code end}. */
+  void recordTransaction(TransactionInfo last, BinlogOffset end) throws IOException, SQLException {
+    GtidSet committed = gtidReader.readExecuted();
+    BackgroundSession.executeSql(connection, "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS");
+    checkpoint.writeCheckpoint(end.fileName(), committed, last.gtid());
+  }
+
+  /** The causes of DDL and XA transactions also depend on later log entries. */
+  private boolean canQuarantine(BinlogTransaction transaction, Catalog catalog) {
+    TransactionInfo info = transaction.info();
+    if (info.kind() != TransactionKind.ROWS || info.attributes().divergenceRisk() != null) {
+      return true;
+    }
+    try {
+      TransactionAnalysis analysis =
+          rewriter.analyzeTransaction(BinlogEventReader.of(transaction.bytes()), catalog);
+      return !analysis.quarantineCauses().isEmpty();
+    } catch (RuntimeException e) {
+      return true; // Each feed fails in the same way, and quarantines the tables.
+    }
+  }
+}
