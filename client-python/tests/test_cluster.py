@@ -104,6 +104,18 @@ class ClusterTest(unittest.TestCase):
         events = collect_events(self.client.subscribe([self.table], start="earliest"), 2)
         self.assertEqual(self.client.read_rows(events), [event.after for event in events])
 
+    def test_returns_no_other_row_after_key_replacement(self) -> None:
+        self.execute_sql(
+            0,
+            f"CREATE TABLE {self.table} (id INT PRIMARY KEY, n INT NOT NULL)",
+            f"INSERT {self.table} VALUES (1, 2), (2, 1)",
+            f"ALTER TABLE {self.table} DROP PRIMARY KEY, ADD PRIMARY KEY (n)",
+            f"ALTER TABLE {self.table} RENAME COLUMN id TO n, RENAME COLUMN n TO id",
+            f"INSERT {self.table} VALUES (3, 3)",
+        )
+        events = collect_events(self.client.subscribe([self.table], start="earliest"), 3)
+        self.assertEqual(self.client.read_rows(events), [event.after for event in events])
+
     def test_reads_related_rows(self) -> None:
         items = f"{self.table}_items"
         self.execute_sql(

@@ -145,10 +145,14 @@ class Client:
         """Read back `events`, which have the same shard, table and key columns."""
         try:
             rows = self._read_keys(events, max(event.token for event in events))
-            absent = [event for event, row in zip(events, rows) if row is None and event.op != "d"]
-            if absent and len(events) > 1:
-                # Only a token before the DDL reveals that it has converted a key.
-                self._read_keys(absent, min(event.token for event in absent))
+            # Only a token before the DDL reveals that it has converted or replaced a key.
+            earliest = min(events, key=lambda event: event.token)
+            unverified = [
+                event for event, row in zip(events, rows)
+                if event is earliest or (row is None and event.op != "d")
+            ]
+            if len(events) > 1:
+                self._read_keys(unverified, earliest.token)
             return rows
         except TidemarkError as error:
             is_divisible = error.code in ("INVALID_REQUEST", "KEY_MISMATCH", "REQUEST_TOO_LARGE")

@@ -124,15 +124,6 @@ class KnownIssuesIT {
 
   @Test
   @ExpectedToFail(
-      value = "Without a row event, the conversion of numeric ENUM labels gives a false null",
-      withExceptions = AssertionError.class)
-  void detectsTheConversionOfAnEnumKeyAfterASnapshot() throws Exception {
-    assertReadOfConvertedKey(
-        "shop.sizes", "ENUM('5', '7')", "'7'", "ALTER TABLE shop.sizes MODIFY id INT");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "A cursor has the whole value of a prefix key, and exceeds the HTTP request line",
       withExceptions = AssertionError.class)
   void resumesASnapshotInsideLongKeysOverHttp() throws Exception {
@@ -225,28 +216,6 @@ class KnownIssuesIT {
         runSetup(() -> readColumn(waitForCommitToken(), table, event.get("key"), "share"));
 
     assertThat(actual).isEqualTo(event.at("/after/share").asText());
-  }
-
-  /** Asserts that a snapshot's key gives its row or KEY_MISMATCH after {@code statements}. */
-  private static void assertReadOfConvertedKey(
-      String table, String keyType, String keyLiteral, String... statements) throws Exception {
-    String actual =
-        runSetup(
-            () -> {
-              cluster.executeSql(
-                  0,
-                  "CREATE TABLE %s (id %s PRIMARY KEY, n INT)".formatted(table, keyType),
-                  "INSERT INTO %s VALUES (%s, 1)".formatted(table, keyLiteral),
-                  // The snapshot's token is then not that of a row event of the table.
-                  "CREATE TABLE %s_other (id INT)".formatted(table));
-              waitForCommitToken();
-              JsonNode event = readFirstEvent(table, "snapshot");
-              cluster.executeSql(0, statements);
-              waitForCommitToken();
-              return readColumn(event.get("token").asText(), table, event.get("key"), "n");
-            });
-
-    assertThat(actual).isIn("1", "KEY_MISMATCH");
   }
 
   /** Returns a token that covers every commit so far, once the replica has applied them. */

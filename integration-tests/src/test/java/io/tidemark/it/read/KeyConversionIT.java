@@ -15,6 +15,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -25,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads keys that are converted to their columns' types, or by DDL, on every interface. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -146,35 +146,89 @@ class KeyConversionIT {
       textBlock =
           """
           VARBINARY(9) | 'abc'                     | ALTER TABLE %s MODIFY id VARCHAR(9)
+          ENUM('5','7') | '7'                      | ALTER TABLE %s MODIFY id INT
+          DECIMAL(4,2) | 1.5                       | ALTER TABLE %s MODIFY id DOUBLE;ALTER TABLE %<s MODIFY id VARCHAR(9)
+          VARCHAR(9)   | 'abcde'                   | CREATE TABLE %s_new (id VARCHAR(3) PRIMARY KEY, n INT);INSERT IGNORE INTO %<s_new SELECT * FROM %<s;DROP TABLE %<s;RENAME TABLE %<s_new TO %<s
           TIMESTAMP    | '2026-01-02 03:04:05'     | SET time_zone = '+05:00';ALTER TABLE %s MODIFY id VARCHAR(30)
           VARCHAR(9)   | 'abcd'                    | CREATE TABLE %s_new (id VARBINARY(9) PRIMARY KEY, n INT) SELECT * FROM %<s;RENAME TABLE %<s TO %<s_old, %<s_new TO %<s
           DATETIME(3)  | '2026-01-02 03:04:05.123' | CREATE TABLE %s_new (id DATETIME PRIMARY KEY, n INT) SELECT * FROM %<s;RENAME TABLE %<s TO %<s_old, %<s_new TO %<s
           """)
   void refusesASnapshotKeyOfATableWithoutEvents(String type, String value, String statements)
       throws Exception {
-    interfaces.executeSql(
-        "CREATE TABLE %s (id %s PRIMARY KEY, n INT)".formatted(table, type),
-        "INSERT INTO %s VALUES (%s, 1)".formatted(table, value),
-        "CREATE TABLE %s_other (id INT)".formatted(table));
-    JsonNode event = interfaces.takeJsonEvents("s0-b", table, "snapshot", Operation.READ, 1).get(0);
+    assertThat(readSnapshotKey(type, value, statements)).isEqualTo(MISMATCH);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          VARCHAR(9) | 'k500'                | RENAME TABLE %s TO %<s_old, %<s_old TO %<s
+          VARCHAR(9) | 'k500'                | ALTER TABLE %s RENAME %<s_old;RENAME TABLE %<s_old TO %<s
+          VARCHAR(9) | 'k500'                | ALTER TABLE %s MODIFY id VARCHAR(20)
+          CHAR(30)   | '2026-01-02 03:04:05' | ALTER TABLE %s MODIFY id VARCHAR(40)
+          SMALLINT   | 7                     | ALTER TABLE %s MODIFY id INT;ALTER TABLE %<s MODIFY id BIGINT
+          BINARY(4)  | 'abcd'                | CREATE TABLE %s_new LIKE %<s;RENAME TABLE %<s TO %<s_old, %<s_new TO %<s
+          BINARY(4)  | 'abcd'                | DROP TABLE %s;CREATE TABLE %<s (id BINARY(4) PRIMARY KEY)
+          INT        | 7                     | CREATE TABLE %s_new (id BIGINT UNSIGNED PRIMARY KEY);RENAME TABLE %<s TO %<s_old, %<s_new TO %<s
+          """)
+  void givesNullForADeletedSnapshotRowIfValuesWereKept(String type, String value, String statements)
+      throws Exception {
+    assertThat(readSnapshotKey(type, value, "TRUNCATE %1$s;" + statements)).isEqualTo("null");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          CONCAT('p-', price) | ALTER TABLE %s MODIFY price DECIMAL(8,3)
+          CONCAT('p-', label) | ALTER TABLE %s MODIFY price DECIMAL(8,3)
+          CONCAT('t-', paid)  | SET time_zone = '+05:00';ALTER TABLE %s FORCE, ALGORITHM = COPY
+          CONCAT('p-', price) | CREATE TABLE %s_new LIKE %<s;ALTER TABLE %<s_new MODIFY price DECIMAL(8,3);INSERT INTO %<s_new (price, n) SELECT price, n FROM %<s;RENAME TABLE %<s TO %<s_old, %<s_new TO %<s
+          """)
+  void refusesAGeneratedKeyThatWasRecomputed(String expression, String statements)
+      throws Exception {
+    createGeneratedKey(expression);
     interfaces.executeSql(statements.formatted(table).split(";", -1));
 
-    assertThat(readOverHttp("s0-b", event.get("token").asText(), event.get("key").toString()))
-        .isEqualTo(MISMATCH);
+    assertThat(readBack(0)).containsOnly(MISMATCH);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the columns on which a generated key depends are ignored",
-      withExceptions = AssertionError.class)
-  void givesTheRowOrKeyMismatchAfterAGeneratedKeyIsRecomputed() throws Exception {
+  void givesNullForADeletedGeneratedKeyWhoseInputsAreUnchanged() throws Exception {
+    createGeneratedKey("CONCAT('p-', price)");
     interfaces.executeSql(
-        "CREATE TABLE %s (price DECIMAL(6,2), id VARCHAR(20) AS (CONCAT('p-', price)) STORED PRIMARY KEY, n INT)"
-            .formatted(table),
-        "INSERT INTO %s (price, n) VALUES (1.5, 1)".formatted(table),
-        "ALTER TABLE %s MODIFY price DECIMAL(8,3)".formatted(table));
+        "DELETE FROM " + table, "ALTER TABLE %s MODIFY n BIGINT".formatted(table));
 
-    assertThat(readBack(0)).isSubsetOf("1", MISMATCH);
+    assertThat(readBack(0)).containsOnly("null");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          INT           | 2                  | 1                  | ALTER TABLE %s DROP PRIMARY KEY, ADD PRIMARY KEY (n);ALTER TABLE %<s RENAME COLUMN id TO n, RENAME COLUMN n TO id
+          INT           | 2                  | 1                  | ALTER TABLE %s DROP PRIMARY KEY
+          INT           | 2                  | 1                  | RENAME TABLE %s TO %<s_v2;CREATE VIEW %<s AS TABLE %<s_v2
+          ENUM('2','1') | '2'                | '1'                | ALTER TABLE %s MODIFY id INT
+          DATETIME      | '2026-01-02 01:00' | '2026-01-02 03:00' | SET time_zone = '+02:00';ALTER TABLE %s MODIFY id TIMESTAMP
+          """)
+  void refusesAKeyThatIsDroppedOrNamesAnotherRow(
+      String type, String value, String otherValue, String statements) throws Exception {
+    interfaces.executeSql(
+        "CREATE TABLE %s (id %s PRIMARY KEY, n INT)".formatted(table, type),
+        "INSERT INTO %s VALUES (%s, 1), (%s, 2)".formatted(table, value, otherValue),
+        "ALTER TABLE %s MODIFY n BIGINT".formatted(table));
+    assertThat(readBack(0)).containsOnly("1");
+
+    interfaces.executeSql(statements.formatted(table).split(";", -1));
+
+    assertThat(readBack(0)).containsOnly(MISMATCH);
   }
 
   @Test
@@ -230,7 +284,8 @@ class KeyConversionIT {
                             .formatted(table, name))
                 .toArray(String[]::new));
 
-    for (int count = 0; !alteration.isDone(); count++) {
+    int answerCount = 0;
+    for (int count = 0; !alteration.isDone() || answerCount == 0; count++) {
       int number = count % rowCount + 1;
       String body =
           "{\"token\": \"%s\", \"table\": \"%s\", \"where\": {\"n\": %d}}"
@@ -239,6 +294,7 @@ class KeyConversionIT {
           Json.MAPPER.readTree(interfaces.cluster.postJson("s0-b", "/v1/read", body).body());
       if (!reply.at("/error/retryable").asBoolean()) {
         assertThat(reply.at("/rows/0/id").asText()).as("%s", reply).isEqualTo("José" + number);
+        answerCount++;
       }
     }
     alteration.get();
@@ -252,11 +308,36 @@ class KeyConversionIT {
             "ALTER TABLE %s MODIFY id BIGINT".formatted(table),
             "INSERT INTO %s VALUES (0, 0)".formatted(table));
 
-    for (int number = 1; !alteration.isDone(); number++) {
-      assertThat(readEverywhere(token, Key.of("" + number), "{\"id\": \"" + number + "\"}"))
-          .isSubsetOf("" + number, "retryable");
+    int answerCount = 0;
+    for (int number = 1; !alteration.isDone() || answerCount == 0; number++) {
+      List<String> outcomes =
+          readEverywhere(token, Key.of("" + number), "{\"id\": \"" + number + "\"}");
+      assertThat(outcomes).isSubsetOf("" + number, "retryable");
+      answerCount += Collections.frequency(outcomes, "" + number);
     }
     alteration.get();
+  }
+
+  /** Reads a snapshot's row after {@code statements}, with a token that no row event has. */
+  private String readSnapshotKey(String type, String value, String statements) throws Exception {
+    interfaces.executeSql(
+        "CREATE TABLE %s (id %s PRIMARY KEY, n INT)".formatted(table, type),
+        "INSERT INTO %s VALUES (%s, 1)".formatted(table, value),
+        "CREATE TABLE %s_other (id INT)".formatted(table));
+    JsonNode event = interfaces.takeJsonEvents("s0-b", table, "snapshot", Operation.READ, 1).get(0);
+    interfaces.executeSql(statements.formatted(table).split(";", -1));
+
+    return readOverHttp("s0-b", event.get("token").asText(), event.get("key").toString());
+  }
+
+  private void createGeneratedKey(String expression) throws Exception {
+    interfaces.executeSql(
+        """
+        CREATE TABLE %s (price DECIMAL(6,2), paid TIMESTAMP, label CHAR(9) AS (CONCAT(price)) STORED,
+          id VARCHAR(30) AS (%s) STORED PRIMARY KEY, n INT)
+        """
+            .formatted(table, expression),
+        "INSERT INTO %s (price, paid, n) VALUES (1.5, '2026-01-02', 1)".formatted(table));
   }
 
   private Token createRows(String idExpression, int rowCount, String charset) throws Exception {

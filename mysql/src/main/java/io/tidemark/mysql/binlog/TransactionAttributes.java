@@ -1,5 +1,6 @@
 package io.tidemark.mysql.binlog;
 
+import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.protocol.row.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *     the server's default
  * @param divergenceRisk why the copies of {@code tables} must be compared, or null
  * @param awaitsCorrection whether a later log entry replaces its generated {@code CREATE TABLE}
+ * @param conversions what DDL does to the values of existing columns, or null if unknown
  */
 public record TransactionAttributes(
     @Nullable List<TableName> tables,
     @Nullable String timeZone,
     @Nullable DivergenceRisk divergenceRisk,
-    boolean awaitsCorrection) {
+    boolean awaitsCorrection,
+    @Nullable List<ColumnConversion> conversions) {
 
   /** The attributes of a transaction in log format 1. */
   public static final TransactionAttributes NONE =
@@ -26,5 +29,15 @@ public record TransactionAttributes(
 
   public TransactionAttributes {
     tables = tables == null ? null : List.copyOf(tables);
+    conversions = conversions == null ? null : List.copyOf(conversions);
+  }
+
+  /** Creates attributes without conversions. */
+  public TransactionAttributes(
+      @Nullable List<TableName> tables,
+      @Nullable String timeZone,
+      @Nullable DivergenceRisk divergenceRisk,
+      boolean awaitsCorrection) {
+    this(tables, timeZone, divergenceRisk, awaitsCorrection, null);
   }
 }

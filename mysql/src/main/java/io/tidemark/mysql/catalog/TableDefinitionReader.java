@@ -90,7 +90,13 @@ final class TableDefinitionReader {
         });
   }
 
-  private void readRows(TableSelection selection) throws SQLException {
+  /** Reads the expressions of the generated columns of {@code table}, by column name. */
+  Map<String, String> readExpressions(TableName table) throws SQLException {
+    readGeneratedColumns(TableSelection.of(table));
+    return rowsByTable.getOrDefault(table, new TableRows()).expressionsByColumn;
+  }
+
+  private void readGeneratedColumns(TableSelection selection) throws SQLException {
     executeQuery(
         GENERATED_COLUMNS_SQL,
         selection,
@@ -98,6 +104,10 @@ final class TableDefinitionReader {
             getTableRows(row)
                 .expressionsByColumn
                 .put(row.getString(3), decodeExpression(row.getString(4))));
+  }
+
+  private void readRows(TableSelection selection) throws SQLException {
+    readGeneratedColumns(selection);
     executeQuery(KEY_PARTS_SQL, selection, this::addKeyPart);
     if (rowsByTable.values().stream().anyMatch(TableRows::hasExpressions)) {
       executeQuery(TRIGGERS_SQL, selection, row -> getTableRows(row).hasTrigger = true);

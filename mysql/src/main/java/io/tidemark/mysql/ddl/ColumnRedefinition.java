@@ -1,26 +1,32 @@
 package io.tidemark.mysql.ddl;
 
+import static io.tidemark.mysql.catalog.ColumnConversion.ALL_COLUMNS;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.mysql.binlog.QueryEvent;
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.ColumnConversion;
+import io.tidemark.mysql.catalog.ColumnConversion.Effect;
+import io.tidemark.mysql.catalog.ColumnSignature;
+import io.tidemark.mysql.catalog.TableSignature;
+import io.tidemark.mysql.decode.StatementDecoder;
 import io.tidemark.mysql.sql.SqlTokenizer;
-import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.TableName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** What the text of a statement shows about the stored values of existing columns. Immutable. */
+/** Derives the {@link ColumnConversion}s of a statement. Immutable. */
 public final class ColumnRedefinition {
-  /** What a statement can do to the values under one column name, in ascending severity. */
-  public enum Effect {
-    NONE,
-    /** Another table, which can define the column differently, has the table's name. */
-    TABLE_REPLACED,
-    /** The character set changes, and the statement fails if a character would be lost. */
-    TRANSCODED,
-    /** The type changes, and the statement fails if a value is too long or out of range. */
-    CONVERTED,
-    /** The values can be truncated, computed or those of another column. */
-    REPLACED
-  }
-
   /** STRICT_TRANS_TABLES and STRICT_ALL_TABLES. */
   private static final long STRICT_MODES = 3L << 21;
 
@@ -29,50 +35,163 @@ public final class ColumnRedefinition {
 
   private final Set<String> convertedColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final Set<String> replacedColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private final List<ColumnConversion> recomputations = new ArrayList<>();
   private final boolean isStrict;
-  private boolean createsTable;
-  private boolean renamesTable;
+  private final Catalog catalog;
+  private final List<TableName> tables;
+
+  /** For each name that the statement moves a table from or to, that table's former name. */
+  private final Map<TableName, Optional<TableName>> sourcesByName = new LinkedHashMap<>();
+
+  private boolean dropsTables;
   private boolean transcodesText;
   private boolean convertsTextToBytes;
 
-  /** Analyzes {@code query}, which may be any statement. */
-  public ColumnRedefinition(QueryEvent query) {
+  /** Analyzes {@code query}, which may be any DDL statement that follows {@code catalog}. */
+  public ColumnRedefinition(QueryEvent query, Catalog catalog) {
+    this.catalog = catalog;
     isStrict = (query.getSqlMode() & STRICT_MODES) != 0;
+    tables = StatementDecoder.findTables(query, catalog);
+    if (tables.isEmpty()) {
+      return;
+    }
     SqlTokenizer tokens = query.createTokenizer();
     switch (tokens.readKeyword() + " " + tokens.readKeyword()) {
       case "ALTER TABLE" -> parseClauses(tokens);
-      case "CREATE TABLE" -> createsTable = true;
-      case "RENAME TABLE", "RENAME TABLES" -> renamesTable = true;
+      case "RENAME TABLE", "RENAME TABLES" -> parseRenames(tokens, query.getDatabase());
+      case "DROP TABLE", "DROP TABLES" -> {
+        dropsTables = true;
+        tables.forEach(table -> sourcesByName.put(table, Optional.empty()));
+      }
       default -> {}
     }
+    sourcesByName.entrySet().removeIf(move -> move.getValue().equals(Optional.of(move.getKey())));
+    if (new TableAlteration(query.createTokenizer()).canComputeRows()) {
+      for (TableName table : tables) {
+        addColumns(
+            table,
+            catalog.getTableDefinition(table).sessionDependentColumns(),
+            Effect.REPLACED,
+            recomputations);
+      }
+    }
   }
 
-  /** Returns false if {@link #getEffect} is {@link Effect#NONE} for every column. */
-  public boolean hasEffect() {
-    return createsTable
-        || renamesTable
-        || transcodesText
-        || !convertedColumns.isEmpty()
-        || !replacedColumns.isEmpty();
+  /** Returns the tables whose definitions {@link #listConversions} needs. */
+  public Set<TableName> getRedefinedTables() {
+    Set<TableName> redefinedTables = new LinkedHashSet<>(sourcesByName.keySet());
+    if (altersColumns()) {
+      redefinedTables.add(tables.get(0));
+    }
+    return redefinedTables;
   }
 
-  /** Returns whether the statement can give a table with existing rows another name. */
-  public boolean renamesTable() {
-    return renamesTable;
+  /** Returns the conversions, given the {@code signatures} from before the statement. */
+  public List<ColumnConversion> listConversions(Map<TableName, TableSignature> signatures) {
+    List<ColumnConversion> conversions = new ArrayList<>(recomputations);
+    sourcesByName.forEach(
+        (table, source) ->
+            addMove(
+                table,
+                requireNonNull(signatures.get(table)).getColumns(),
+                source.map(signatures::get).map(TableSignature::getColumns).orElse(Map.of()),
+                conversions));
+    if (altersColumns()) {
+      TableSignature signature = requireNonNull(signatures.get(tables.get(0)));
+      Map<String, Effect> effects = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      signature
+          .getColumns()
+          .forEach((name, column) -> effects.compute(name, (key, none) -> findEffect(key, column)));
+      TableName table = tables.get(sourcesByName.isEmpty() ? 0 : tables.size() - 1);
+      for (Map.Entry<String, ColumnSignature> column : signature.getColumns().entrySet()) {
+        String name = column.getKey();
+        boolean isRecomputed = signature.getInputs(name).stream().anyMatch(effects::containsKey);
+        Effect effect = isRecomputed ? Effect.REPLACED : effects.get(name);
+        if (effect != null) {
+          conversions.add(new ColumnConversion(table, name, effect, column.getValue(), null));
+        }
+      }
+    }
+    return conversions;
   }
 
-  /** Returns the effect on the column that has the name and the later type of {@code column}. */
-  public Effect getEffect(Column column) {
-    if (replacedColumns.contains(column.name())) {
+  /** Returns the conversions that the statement's text allows if the definitions are unknown. */
+  public List<ColumnConversion> listPossibleConversions() {
+    List<ColumnConversion> conversions = new ArrayList<>(recomputations);
+    if (!dropsTables) {
+      sourcesByName
+          .keySet()
+          .forEach(table -> addColumns(table, Set.of(ALL_COLUMNS), Effect.TRUNCATED, conversions));
+    }
+    if (altersColumns()) {
+      TableName table = tables.get(0);
+      boolean affectsAll = transcodesText || catalog.getTableDefinition(table).hasExpressions();
+      addColumns(
+          table,
+          affectsAll ? Set.of(ALL_COLUMNS) : convertedColumns,
+          Effect.TRUNCATED,
+          conversions);
+      addColumns(table, replacedColumns, Effect.REPLACED, conversions);
+    }
+    return conversions;
+  }
+
+  private boolean altersColumns() {
+    return transcodesText || !convertedColumns.isEmpty() || !replacedColumns.isEmpty();
+  }
+
+  private static void addColumns(
+      TableName table,
+      Collection<String> columns,
+      Effect effect,
+      List<ColumnConversion> conversions) {
+    columns.forEach(name -> conversions.add(new ColumnConversion(table, name, effect, null, null)));
+  }
+
+  /** Adds the differences between the columns under the name {@code table}. */
+  private static void addMove(
+      TableName table,
+      Map<String, ColumnSignature> formerColumns,
+      Map<String, ColumnSignature> newColumns,
+      List<ColumnConversion> conversions) {
+    for (String name : (formerColumns.isEmpty() ? newColumns : formerColumns).keySet()) {
+      ColumnSignature before = formerColumns.get(name);
+      ColumnSignature after = newColumns.get(name);
+      Effect removal = newColumns.isEmpty() ? Effect.TABLE_REMOVED : Effect.REPLACED;
+      if (!Objects.equals(before, after)) {
+        conversions.add(
+            new ColumnConversion(
+                table, name, after == null ? removal : Effect.TABLE_REPLACED, before, after));
+      }
+    }
+  }
+
+  private @Nullable Effect findEffect(String name, ColumnSignature column) {
+    if (replacedColumns.contains(name)) {
       return Effect.REPLACED;
     }
-    if (convertedColumns.contains(column.name()) || convertsTextToBytes) {
-      return isStrict ? Effect.CONVERTED : Effect.REPLACED;
+    boolean isTranscoded = transcodesText && !column.characterSet().equals("binary");
+    if (convertedColumns.contains(name) || (isTranscoded && convertsTextToBytes)) {
+      return isStrict ? Effect.CONVERTED : Effect.TRUNCATED;
     }
-    if (transcodesText && column.type().isCollated()) {
-      return isStrict ? Effect.TRANSCODED : Effect.REPLACED;
+    if (isTranscoded) {
+      return isStrict ? Effect.TRANSCODED : Effect.TRUNCATED;
     }
-    return createsTable || renamesTable ? Effect.TABLE_REPLACED : Effect.NONE;
+    return null;
+  }
+
+  private void parseRenames(SqlTokenizer tokens, String database) {
+    do {
+      TableName formerName = catalog.normalizeName(tokens.readQualifiedName(database));
+      tokens.skipToken(); // TO.
+      moveTable(formerName, catalog.normalizeName(tokens.readQualifiedName(database)));
+    } while (tokens.acceptKeyword(","));
+  }
+
+  private void moveTable(TableName formerName, TableName newName) {
+    Optional<TableName> source = sourcesByName.getOrDefault(formerName, Optional.of(formerName));
+    sourcesByName.put(formerName, Optional.empty());
+    sourcesByName.put(newName, source);
   }
 
   /** The words that start these clauses are reserved, except MODIFY, which a name can equal. */
@@ -94,8 +213,8 @@ public final class ColumnRedefinition {
         case "DROP", "RENAME" -> {
           if (namesColumn || (isColumn && action.equals("DROP"))) {
             replacedColumns.add(name);
-          } else {
-            renamesTable |= isColumn;
+          } else if (isColumn && sourcesByName.isEmpty()) {
+            moveTable(tables.get(0), tables.get(tables.size() - 1));
           }
         }
         case "CONVERT" -> {

@@ -89,7 +89,6 @@ public final class RowJson {
    * answer a read.
    */
   public static Key readKey(JsonParser parser, TableSchema schema) throws IOException {
-    schema.checkPrimaryKey();
     Map<String, @Nullable Object> fields =
         readFields(parser, schema, schema.getPrimaryKeyColumns());
     List<String> names = List.copyOf(fields.keySet());

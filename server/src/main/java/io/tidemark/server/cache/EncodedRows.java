@@ -49,6 +49,16 @@ public interface EncodedRows {
     return getRowCount() == 0 && !keyColumns.isEmpty();
   }
 
+  /** Returns false for a read that only fetches the schema. */
+  default boolean dependsOnKeys(List<String> keyColumns) {
+    return getRowCount() > 0 || !keyColumns.isEmpty();
+  }
+
+  /** Returns the columns by which a read that names {@code keyColumns} has selected the rows. */
+  default List<String> resolveKeyNames(List<String> keyColumns) {
+    return keyColumns.isEmpty() ? schema().getPrimaryKeyNames() : keyColumns;
+  }
+
   /** Returns the total encoded size of the rows. */
   default long countBytes() {
     long byteCount = 0;

@@ -5,7 +5,9 @@ import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.binlog.TransactionAttributes;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.TableDefinition;
+import io.tidemark.mysql.ddl.ColumnRedefinition;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.row.TableName;
@@ -153,10 +155,13 @@ final class TransactionAnnotator {
         corrections.put(gtid, correction);
       }
     }
+    List<ColumnConversion> conversions =
+        inspector.listConversions(
+            new ColumnRedefinition(statement.getQuery(), catalogTracker.getCatalog()));
     catalogTracker.addStatement(gtid, statement);
     failedStatements.addStatement(statement);
     return new TransactionAttributes(
-        limitTables(tables), null, risk, corrections.containsKey(gtid));
+        limitTables(tables), null, risk, corrections.containsKey(gtid), conversions);
   }
 
   private static @Nullable List<TableName> limitTables(Collection<TableName> tables) {

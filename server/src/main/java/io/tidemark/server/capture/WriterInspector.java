@@ -1,9 +1,12 @@
 package io.tidemark.server.capture;
 
 import io.tidemark.mysql.binlog.DivergenceRisk;
+import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.catalog.SystemDatabases;
+import io.tidemark.mysql.catalog.TableSignature;
 import io.tidemark.mysql.control.MysqlVersion;
+import io.tidemark.mysql.ddl.ColumnRedefinition;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.ddl.TableAlteration;
 import io.tidemark.protocol.row.TableName;
@@ -35,6 +38,11 @@ final class WriterInspector {
 
   /** Only an unacknowledged account statement blocks a lookup for longer. */
   private static final Duration LOCK_WAIT_TIMEOUT = Duration.ofMillis(100);
+
+  /** Commits wait while the definitions are read. */
+  private static final int MAX_REDEFINED_TABLE_COUNT = 64;
+
+  private static final int MAX_CONVERSION_COUNT = 4_096;
 
   private static final String VARIABLES_SQL =
       "SELECT VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema.variables_by_thread"
@@ -148,6 +156,25 @@ final class WriterInspector {
             || ((hasExpressions || alteration.hasExpression()) && !hasDefaultVariables(writerId))
         ? DivergenceRisk.UNLOGGED_STATE
         : null;
+  }
+
+  /**
+   * Returns the conversions of the unacknowledged {@code statement}, or null if they are too many
+   * to be logged.
+   */
+  @Nullable List<ColumnConversion> listConversions(ColumnRedefinition statement)
+      throws SQLException {
+    Set<TableName> tables = statement.getRedefinedTables();
+    Map<TableName, TableSignature> signatures =
+        tables.isEmpty() || tables.size() > MAX_REDEFINED_TABLE_COUNT
+            ? null
+            : tryQuery(connection -> TableSignature.readTables(connection, tables));
+    List<ColumnConversion> conversions =
+        signatures == null ? null : statement.listConversions(signatures);
+    if (conversions == null || conversions.size() > MAX_CONVERSION_COUNT) {
+      conversions = statement.listPossibleConversions();
+    }
+    return conversions.size() > MAX_CONVERSION_COUNT ? null : conversions;
   }
 
   private boolean usesOldAlterTable(String writerId) throws SQLException {

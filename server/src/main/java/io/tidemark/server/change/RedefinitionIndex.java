@@ -3,18 +3,19 @@ package io.tidemark.server.change;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.ddl.ColumnRedefinition;
-import io.tidemark.mysql.decode.StatementDecoder;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ public final class RedefinitionIndex {
   private static final int MAX_PART_LENGTH = 8_192;
 
   private final CommittedLog log;
-  private final Map<TableName, NavigableMap<Long, ColumnRedefinition>> statementsByTable =
+  private final Map<TableName, NavigableMap<Long, List<ColumnConversion>>> statementsByTable =
       new HashMap<>();
 
   /** The last position of each indexed range, by its {@code afterPosition}. No two are adjacent. */
@@ -37,20 +38,22 @@ public final class RedefinitionIndex {
     this.log = log;
   }
 
-  /** Returns the statements of {@code table} by position, or null if the range is not indexed. */
-  public synchronized @Nullable NavigableMap<Long, ColumnRedefinition> findStatements(
+  /** Returns the conversions of {@code table} in log order, or null if the range is not indexed. */
+  public synchronized @Nullable List<ColumnConversion> findConversions(
       TableName table, long afterPosition, long lastPosition) {
     if (findIndexedEnd(afterPosition) < lastPosition) {
       return null;
     }
-    NavigableMap<Long, ColumnRedefinition> statements = statementsByTable.get(table);
+    NavigableMap<Long, List<ColumnConversion>> statements = statementsByTable.get(table);
     return statements == null || afterPosition >= lastPosition
-        ? Collections.emptyNavigableMap()
-        : new TreeMap<>(statements.subMap(afterPosition, false, lastPosition, true));
+        ? List.of()
+        : statements.subMap(afterPosition, false, lastPosition, true).values().stream()
+            .flatMap(List::stream)
+            .toList();
   }
 
-  /** Indexes a bounded part of a committed range, and returns whether it is complete. Blocking. */
-  public boolean indexNextPart(long afterPosition, long lastPosition) {
+  /** Indexes a bounded part of a committed range. Blocking. */
+  public void indexNextPart(long afterPosition, long lastPosition) {
     long partStart = findIndexedEnd(afterPosition);
     long partEnd = Math.min(lastPosition, partStart + MAX_PART_LENGTH);
     if (partStart < partEnd) {
@@ -62,7 +65,6 @@ public final class RedefinitionIndex {
       }
       addRange(partStart, partEnd);
     }
-    return partEnd == lastPosition;
   }
 
   /** Returns the position through which the log after {@code afterPosition} needs no indexing. */
@@ -73,6 +75,22 @@ public final class RedefinitionIndex {
   }
 
   private void addStatement(LoggedTransaction transaction) {
+    Map<TableName, List<ColumnConversion>> conversionsByTable =
+        Objects.requireNonNullElseGet(
+                transaction.getInfo().attributes().conversions(),
+                () -> parseConversions(transaction))
+            .stream()
+            .collect(Collectors.groupingBy(ColumnConversion::table));
+    synchronized (this) {
+      conversionsByTable.forEach(
+          (table, conversions) ->
+              statementsByTable
+                  .computeIfAbsent(table, name -> new TreeMap<>())
+                  .put(transaction.getPosition(), conversions));
+    }
+  }
+
+  private static List<ColumnConversion> parseConversions(LoggedTransaction transaction) {
     QueryEvent query;
     try (BinlogEventReader events = transaction.openEvents()) {
       query = QueryEvent.parse(events.readNextQuery());
@@ -80,16 +98,7 @@ public final class RedefinitionIndex {
         query = QueryEvent.parse(events.readNextQuery()); // BEGIN precedes CREATE TABLE ... SELECT.
       }
     }
-    var statement = new ColumnRedefinition(query);
-    if (statement.hasEffect()) {
-      for (TableName table : StatementDecoder.findTables(query, transaction.getCatalog())) {
-        synchronized (this) {
-          statementsByTable
-              .computeIfAbsent(table, name -> new TreeMap<>())
-              .put(transaction.getPosition(), statement);
-        }
-      }
-    }
+    return new ColumnRedefinition(query, transaction.getCatalog()).listPossibleConversions();
   }
 
   private synchronized void addRange(long afterPosition, long lastPosition) {

@@ -30,6 +30,7 @@ import io.tidemark.server.stream.SubscriptionRequest;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   private final StreamMetrics streamMetrics;
   private final Watermarks watermarks = new Watermarks();
   private final TransactionAssembler assembler;
+  private volatile StableKeyRanges stableKeys = new StableKeyRanges();
   private final ShardReader reader;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile long historyId;
@@ -155,6 +157,9 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
       // First, so that no token of a new history finds the rows of the old one.
       assembler.reset();
     }
+    if (historyId != batch.resumeToken().historyId()) {
+      stableKeys = new StableKeyRanges();
+    }
     historyId = batch.resumeToken().historyId();
     lastBatchTimeNs = System.nanoTime();
     if (hasGap) {
@@ -177,11 +182,38 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     return readUpstream(requests, Math.max(minPosition, assembler.getLastPosition()), policies);
   }
 
-  /** Only a node has the log, so it repeats the read with the read's own position. */
+  @Override
+  public boolean hasStableKeys(
+      TableName table, List<String> keyColumns, long position, long lastPosition) {
+    return stableKeys.containsRange(table, keyColumns, position, lastPosition);
+  }
+
+  /**
+   * Only a node has the log. It refuses key columns without keys after any conversion of them, and
+   * then repeats the whole read with the read's own position.
+   */
   @Override
   public CompletableFuture<List<RowSet>> verifyAbsences(
       List<ReadRequest> requests, List<RowSet> results, long position, long lastPosition) {
-    return readUpstream(requests, position, Map.of());
+    StableKeyRanges ranges = stableKeys;
+    List<ReadRequest> probes = new ArrayList<>();
+    for (int index = 0; index < requests.size(); index++) {
+      ReadRequest request = requests.get(index);
+      List<String> columns = results.get(index).resolveKeyNames(request.keyColumns());
+      probes.add(new ReadRequest(request.table(), columns, List.of(), false));
+    }
+    return readUpstream(probes, position, Map.of())
+        .handle((schemas, failure) -> failure == null && schemas.get(0).position() >= lastPosition)
+        .thenCompose(
+            isStable -> {
+              if (!isStable) {
+                return readUpstream(requests, position, Map.of());
+              }
+              probes.forEach(
+                  probe ->
+                      ranges.addRange(probe.table(), probe.keyColumns(), position, lastPosition));
+              return CompletableFuture.completedFuture(results);
+            });
   }
 
   private CompletableFuture<List<RowSet>> readUpstream(

@@ -94,6 +94,11 @@ final class AppliedLog implements CommittedLog {
   }
 
   @Override
+  public ConversionSummary getConversions() {
+    return state.conversions();
+  }
+
+  @Override
   public long getLastPosition() {
     return state.getPosition();
   }

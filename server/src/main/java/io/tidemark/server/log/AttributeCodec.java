@@ -3,8 +3,10 @@ package io.tidemark.server.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.binlog.TransactionAttributes;
+import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.protocol.row.TableName;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ final class AttributeCodec {
   private static final int TIME_ZONE_TAG = 2;
   private static final int DIVERGENCE_RISK_TAG = 3;
   private static final int AWAITS_CORRECTION_TAG = 4;
+  private static final int CONVERSIONS_TAG = 5;
 
   private AttributeCodec() {}
 
@@ -45,6 +48,10 @@ final class AttributeCodec {
     if (attributes.awaitsCorrection()) {
       output.writeByte(AWAITS_CORRECTION_TAG).writeInt(0);
     }
+    if (attributes.conversions() != null) {
+      FieldCodec.writeBytes(
+          output.writeByte(CONVERSIONS_TAG), ColumnConversion.encodeList(attributes.conversions()));
+    }
     output.writeByte(END_TAG);
   }
 
@@ -53,6 +60,7 @@ final class AttributeCodec {
     String timeZone = null;
     DivergenceRisk risk = null;
     boolean awaitsCorrection = false;
+    List<ColumnConversion> conversions = null;
     for (int tag = input.readUnsignedByte(); tag != END_TAG; tag = input.readUnsignedByte()) {
       ByteBuf value = input.readSlice(input.readInt());
       switch (tag) {
@@ -60,10 +68,12 @@ final class AttributeCodec {
         case TIME_ZONE_TAG -> timeZone = value.toString(UTF_8);
         case DIVERGENCE_RISK_TAG -> risk = DivergenceRisk.values()[value.readByte()];
         case AWAITS_CORRECTION_TAG -> awaitsCorrection = true;
+        case CONVERSIONS_TAG ->
+            conversions = ColumnConversion.decodeList(ByteBufUtil.getBytes(value));
         default -> {}
       }
     }
-    return new TransactionAttributes(tables, timeZone, risk, awaitsCorrection);
+    return new TransactionAttributes(tables, timeZone, risk, awaitsCorrection, conversions);
   }
 
   private static List<TableName> readTables(ByteBuf value) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.server.log.store.EntryId;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -11,11 +12,12 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Encodes checkpoints. All checkpoints that one instance decodes share their equal catalogs. Not
- * thread-safe.
+ * Encodes checkpoints. All checkpoints that one instance decodes share their equal catalogs and
+ * conversions. Not thread-safe.
  */
 final class CheckpointCodec {
   private final Map<ByteBuffer, Catalog> catalogsByEncoding = new HashMap<>();
+  private final Map<ColumnConversion, ColumnConversion> internedConversions = new HashMap<>();
 
   static byte[] encodeCheckpoint(Checkpoint checkpoint) {
     LogState state = checkpoint.state();
@@ -41,25 +43,31 @@ final class CheckpointCodec {
       FieldCodec.writeName(output, snapshot.getKey());
       FieldCodec.writeBytes(output, snapshot.getValue());
     }
+    state.conversions().writeTo(output);
     return ByteBufUtil.getBytes(output);
   }
 
   Checkpoint decodeCheckpoint(ByteBuffer content) {
     ByteBuf input = Unpooled.wrappedBuffer(content);
     long creationTimeMillis = input.readLong();
-    LogState state =
-        new LogState(
-            new EntryId(input.readLong(), input.readLong()),
-            input.readLong(),
-            FieldCodec.readGenesis(input, this::decodeCatalog),
-            decodeCatalog(FieldCodec.readBytes(input)),
-            new PrefixSummary(input.readLong(), FieldCodec.readGtidSet(input), input.readLong()),
-            0,
-            readPrepared(input));
+    EntryId lastId = new EntryId(input.readLong(), input.readLong());
+    long nextSequence = input.readLong();
+    Genesis genesis = FieldCodec.readGenesis(input, this::decodeCatalog);
+    Catalog catalog = decodeCatalog(FieldCodec.readBytes(input));
+    PrefixSummary prefix =
+        new PrefixSummary(input.readLong(), FieldCodec.readGtidSet(input), input.readLong());
+    Map<String, TransactionLocation> prepared = readPrepared(input);
     Map<String, byte[]> snapshots = new HashMap<>();
     for (int count = input.readInt(); count > 0; count--) {
       snapshots.put(FieldCodec.readName(input), FieldCodec.readBytes(input));
     }
+    // A checkpoint of release 0.1.0 ends here.
+    ConversionSummary conversions =
+        input.isReadable()
+            ? ConversionSummary.readFrom(input, internedConversions)
+            : ConversionSummary.createUnknown(prefix.position());
+    LogState state =
+        new LogState(lastId, nextSequence, genesis, catalog, prefix, 0, prepared, conversions);
     return new Checkpoint(state, creationTimeMillis, snapshots);
   }
 

@@ -42,6 +42,11 @@ public interface CommittedLog {
    */
   long getFirstPosition();
 
+  /** Returns the conversions through at least an earlier result of {@link #getLastPosition()}. */
+  default ConversionSummary getConversions() {
+    return ConversionSummary.createUnknown(Long.MAX_VALUE);
+  }
+
   /** Returns the position of the last committed transaction, or 0 if there is none. */
   long getLastPosition();
 

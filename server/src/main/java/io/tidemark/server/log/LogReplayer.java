@@ -25,6 +25,7 @@ final class LogReplayer {
   private Catalog catalog;
   private PrefixSummary prefix;
   private long firstChunkIndex;
+  private ConversionSummary conversions;
 
   LogReplayer(LogState state, EntryReader entryReader) {
     this.entryReader = entryReader;
@@ -35,6 +36,7 @@ final class LogReplayer {
     catalog = state.catalog();
     prefix = state.prefix();
     firstChunkIndex = state.firstChunkIndex();
+    conversions = state.conversions();
   }
 
   LogState getState() {
@@ -42,7 +44,7 @@ final class LogReplayer {
       preparedCopy = Map.copyOf(prepared);
     }
     return new LogState(
-        lastId, nextSequence, genesis, catalog, prefix, firstChunkIndex, preparedCopy);
+        lastId, nextSequence, genesis, catalog, prefix, firstChunkIndex, preparedCopy, conversions);
   }
 
   long getNextIndex() {
@@ -115,6 +117,9 @@ final class LogReplayer {
       TransactionInfo info, long firstIndex, int payloadOffset, byte @Nullable [] payload) {
     firstChunkIndex = 0;
     prefix = prefix.extendBy(info);
+    if (info.kind() == TransactionKind.DDL) {
+      conversions = conversions.extendBy(prefix.position(), info.attributes().conversions());
+    }
     TransactionLocation location =
         new TransactionLocation(prefix.position(), info, catalog, firstIndex, payloadOffset);
     TransactionLocation preparedLocation = trackXaTransaction(location);

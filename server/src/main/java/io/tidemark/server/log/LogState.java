@@ -20,7 +20,8 @@ record LogState(
     Catalog catalog,
     PrefixSummary prefix,
     long firstChunkIndex,
-    Map<String, TransactionLocation> prepared) {
+    Map<String, TransactionLocation> prepared,
+    ConversionSummary conversions) {
   static final LogState INITIAL =
       new LogState(
           EntryId.NONE,
@@ -29,7 +30,8 @@ record LogState(
           Catalog.EMPTY,
           new PrefixSummary(0, GtidSet.EMPTY, 0),
           0,
-          Map.of());
+          Map.of(),
+          ConversionSummary.EMPTY);
 
   long getIndex() {
     return lastId.index();

@@ -1,13 +1,6 @@
 package io.tidemark.server.read;
 
-import io.tidemark.mysql.ddl.ColumnRedefinition;
-import io.tidemark.mysql.ddl.ColumnRedefinition.Effect;
-import io.tidemark.mysql.decode.Change;
-import io.tidemark.mysql.decode.ChangeReader;
-import io.tidemark.mysql.decode.RowTooLargeException;
-import io.tidemark.mysql.decode.TransactionDecoder;
-import io.tidemark.protocol.HeapLimit;
-import io.tidemark.protocol.Operation;
+import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Key;
@@ -16,33 +9,24 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
-import io.tidemark.server.change.CommittedChanges;
 import io.tidemark.server.change.RedefinitionIndex;
 import io.tidemark.server.log.CommittedLog;
-import io.tidemark.server.log.LogCursor;
-import io.tidemark.server.log.LoggedTransaction;
+import io.tidemark.server.log.ConversionSummary;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a result in which a row may be absent only because DDL after the read's token has
- * converted its key. Thread-safe; no method blocks.
+ * Refuses a result in which a row may be absent, or another one, because DDL after the read's token
+ * has converted its key. Thread-safe; no method blocks.
  */
 final class AbsenceVerifier {
-  /** Bounds the search for a row event that shows a table's former columns. */
-  private static final int MAX_SEARCHED_TRANSACTION_COUNT = 1_024;
-
   private final CommittedLog log;
   private final Executor executor;
   private final RedefinitionIndex index;
-  // Confined to the executor.
-  private final TransactionDecoder decoder = new TransactionDecoder();
 
   /** Creates a verifier that reads the log on {@code executor}, which must have one thread. */
   AbsenceVerifier(CommittedLog log, Executor executor) {
@@ -52,9 +36,39 @@ final class AbsenceVerifier {
   }
 
   /** Implements {@link RowLoader#hasStableKeys}. */
-  boolean hasStableKeys(TableName table, long position, long lastPosition) {
-    Map<Long, ColumnRedefinition> statements = index.findStatements(table, position, lastPosition);
-    return statements != null && statements.isEmpty();
+  boolean hasStableKeys(
+      TableName table, List<String> keyColumns, long position, long lastPosition) {
+    List<ColumnConversion> conversions = findConversions(table, position, lastPosition);
+    if (conversions == null || hasLostConversions(position)) {
+      return false;
+    }
+    return conversions.isEmpty()
+        || conversions.stream()
+            .noneMatch(next -> keyColumns.stream().anyMatch(next::affectsColumn));
+  }
+
+  /** Returns the conversions in log order, or null if the log must be indexed first. */
+  private @Nullable List<ColumnConversion> findConversions(
+      TableName table, long position, long lastPosition) {
+    boolean isCommitted = lastPosition <= log.getLastPosition();
+    ConversionSummary summary = log.getConversions();
+    if (isCommitted && summary.isCompleteAfter(position)) {
+      return summary.listConversions(table, position, lastPosition);
+    }
+    long expiredPosition = log.getFirstPosition() - 1;
+    List<ColumnConversion> retained =
+        index.findConversions(table, Math.max(position, expiredPosition), lastPosition);
+    if (retained == null || expiredPosition != log.getFirstPosition() - 1) {
+      return null;
+    }
+    return position >= expiredPosition
+        ? retained
+        : Stream.concat(
+                summary
+                    .listConversions(table, position, Math.min(expiredPosition, lastPosition))
+                    .stream(),
+                retained.stream())
+            .toList();
   }
 
   /** Implements {@link RowLoader#verifyAbsences}. */
@@ -79,14 +93,17 @@ final class AbsenceVerifier {
               if (future.isCancelled()) {
                 return;
               }
-              if (!index.indexNextPart(position, lastPosition)) {
-                submitStep(requests, results, position, lastPosition, future);
-                return;
-              }
               for (int readIndex = 0; readIndex < requests.size(); readIndex++) {
-                if (results.get(readIndex).hasAbsence(requests.get(readIndex).keyColumns())) {
-                  checkResult(
-                      requests.get(readIndex), results.get(readIndex), position, lastPosition);
+                ReadRequest request = requests.get(readIndex);
+                List<ColumnConversion> conversions =
+                    findConversions(request.table(), position, lastPosition);
+                if (conversions == null) {
+                  index.indexNextPart(position, lastPosition);
+                  submitStep(requests, results, position, lastPosition, future);
+                  return;
+                }
+                if (results.get(readIndex).dependsOnKeys(request.keyColumns())) {
+                  checkResult(request, results.get(readIndex), conversions, position);
                 }
               }
               future.complete(results);
@@ -100,9 +117,8 @@ final class AbsenceVerifier {
             });
   }
 
-  private void checkResult(ReadRequest request, RowSet rows, long position, long lastPosition) {
-    NavigableMap<Long, ColumnRedefinition> statements =
-        Objects.requireNonNull(index.findStatements(request.table(), position, lastPosition));
+  private void checkResult(
+      ReadRequest request, RowSet rows, List<ColumnConversion> conversions, long position) {
     TableSchema schema = rows.schema();
     List<Key> absentKeys = new ArrayList<>();
     List<Key> keys = KeyLists.normalizeRequest(schema, request).keys();
@@ -120,8 +136,11 @@ final class AbsenceVerifier {
         values.add(key.getValues().get(valueIndex));
       }
       if (columnIndex >= 0
-          && mayChangeValue(
-              statements, request.table(), schema.getColumn(columnIndex), values, position)) {
+          && mayHaveOtherKey(
+              conversions,
+              schema.getColumn(columnIndex),
+              rows.hasAbsence(request.keyColumns()) ? values : null,
+              position)) {
         throw TidemarkException.ofInvalidArgument(
             new KeyMismatchException(
                 schema,
@@ -132,56 +151,26 @@ final class AbsenceVerifier {
     }
   }
 
-  private boolean mayChangeValue(
-      NavigableMap<Long, ColumnRedefinition> statements,
-      TableName table,
+  /** Judges one key column; {@code absentValues} is null if every key has a row. */
+  private boolean mayHaveOtherKey(
+      List<ColumnConversion> tableConversions,
       Column column,
-      List<@Nullable Object> values,
+      @Nullable List<@Nullable Object> absentValues,
       long position) {
-    for (Map.Entry<Long, ColumnRedefinition> entry : statements.entrySet()) {
-      if (entry.getValue().getEffect(column) != Effect.NONE) {
-        TableSchema former = findLoggedSchema(table, position, entry.getKey());
-        int formerIndex = former == null ? -1 : former.findColumnIndex(column.name());
-        return KeyConversions.mayChangeValue(
-            statements.values(),
-            former == null || formerIndex < 0 ? null : former.getColumn(formerIndex),
-            column,
-            values);
-      }
-    }
-    return false;
+    List<ColumnConversion> conversions =
+        tableConversions.stream().filter(next -> next.affectsColumn(column.name())).toList();
+    return hasLostConversions(position)
+        || KeyConversions.mayReassignValue(conversions, column)
+        || (absentValues != null
+            && KeyConversions.mayChangeValue(
+                conversions, isRetained(position), column, absentValues));
   }
 
-  /** Returns the schema of a row event from {@code position} to before {@code endPosition}. */
-  private @Nullable TableSchema findLoggedSchema(TableName table, long position, long endPosition) {
-    long firstPosition = Math.max(position, log.getFirstPosition());
-    long lastPosition = Math.min(endPosition - 1, firstPosition + MAX_SEARCHED_TRANSACTION_COUNT);
-    for (LogCursor cursor = log.openCursor(firstPosition - 1);
-        cursor.getPosition() < lastPosition; ) {
-      LoggedTransaction transaction = Objects.requireNonNull(cursor.poll());
-      List<TableName> tables = transaction.getTables();
-      TableSchema schema =
-          tables == null || tables.contains(table) ? findLoggedSchema(table, transaction) : null;
-      if (schema != null) {
-        return schema;
-      }
-    }
-    return null;
+  private boolean isRetained(long position) {
+    return position >= log.getFirstPosition() - 1;
   }
 
-  private @Nullable TableSchema findLoggedSchema(TableName table, LoggedTransaction transaction) {
-    try (ChangeReader changes = CommittedChanges.openChanges(transaction, decoder)) {
-      changes.setMaxRowBytes(HeapLimit.LARGE_BUFFER_BYTES);
-      for (Change change = changes.next(); change != null; change = changes.next()) {
-        if (change.table().equals(table)
-            && change.operation() != Operation.CASCADE
-            && change.schema().getColumnCount() > 0) {
-          return change.schema();
-        }
-      }
-      return null;
-    } catch (RowTooLargeException e) {
-      return null;
-    }
+  private boolean hasLostConversions(long position) {
+    return log.getConversions().hasEvictionAfter(position) && !isRetained(position);
   }
 }

@@ -1,10 +1,10 @@
 package io.tidemark.server.read;
 
-import io.tidemark.mysql.ddl.ColumnRedefinition;
-import io.tidemark.mysql.ddl.ColumnRedefinition.Effect;
+import io.tidemark.mysql.catalog.ColumnConversion;
+import io.tidemark.mysql.catalog.ColumnConversion.Effect;
+import io.tidemark.mysql.catalog.ColumnSignature;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
-import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -26,60 +26,99 @@ final class KeyConversions {
   /** MySQL removes trailing white space in any mode, and an escape depends on the character set. */
   private static final Pattern UNSTABLE_TEXT = Pattern.compile("\\s\\z|[\\x{10FDFF}-\\x{10FEFF}]");
 
-  private static final Pattern BASE64_TEXT = Pattern.compile("[A-Za-z0-9+/]*={0,2}");
-
-  /** The text of a TIMESTAMP depends on the time zone of the session that converted it. */
-  private static final Pattern TIMESTAMP_TEXT =
-      Pattern.compile("\\d{4}-\\d\\d-\\d\\d[ T][\\d:.]+Z?");
-
   /** MySQL takes such text as an ENUM's index if no label equals it. */
   private static final Pattern INDEX_TEXT = Pattern.compile("\\s*\\+?\\d+");
 
   private KeyConversions() {}
 
+  /** Returns whether one row can have the value that another had before {@code conversions}. */
+  static boolean mayReassignValue(List<ColumnConversion> conversions, Column current) {
+    ColumnType type = current.type();
+    for (int index = conversions.size() - 1; index >= 0; index--) {
+      ColumnConversion conversion = conversions.get(index);
+      if (conversion.canReassignValues(type)) {
+        return true;
+      }
+      type = conversion.before() == null ? type : conversion.before().type();
+    }
+    return false;
+  }
+
   /**
-   * Returns false only if a row that had one of {@code values} before {@code statements} still has
+   * Returns false only if a row that had one of {@code values} before {@code conversions} still has
    * it.
    *
-   * @param former the column before the statements, or null if the log does not show it
+   * @param conversions those of one column, in log order
+   * @param isComplete false if the removal of a table can be missing before the first of them
    * @param values the values in the form of {@code current}; empty if they do not fit it
    */
   static boolean mayChangeValue(
-      Collection<ColumnRedefinition> statements,
-      @Nullable Column former,
+      List<ColumnConversion> conversions,
+      boolean isComplete,
       Column current,
       List<@Nullable Object> values) {
-    List<Effect> effects =
-        statements.stream().map(statement -> statement.getEffect(current)).toList();
-    Effect effect = effects.stream().max(Effect::compareTo).orElse(Effect.NONE);
-    if (effect == Effect.NONE) {
+    // Each conversion's result is the column that the next one starts from.
+    ColumnType type = current.type();
+    int scale = current.scale();
+    ColumnSignature replacement = null;
+    for (int index = conversions.size() - 1; index >= 0; index--) {
+      ColumnConversion conversion = conversions.get(index);
+      if (conversion.after() != null) {
+        replacement = conversion.after();
+      }
+      ColumnSignature before = conversion.before();
+      if (conversion.effect() == Effect.REPLACED || conversion.effect() == Effect.TRUNCATED) {
+        return true;
+      }
+      if (before != null) {
+        boolean keepsValues =
+            replacement == null
+                ? keepsValues(conversion.effect(), before, type, scale, values)
+                : keepsCopiedValues(before, replacement, values);
+        if (!keepsValues) {
+          return true;
+        }
+        type = before.type();
+        scale = before.scale();
+        replacement = null;
+      }
+    }
+    return replacement != null && !isComplete;
+  }
+
+  private static boolean keepsValues(
+      Effect effect,
+      ColumnSignature before,
+      ColumnType type,
+      int scale,
+      List<@Nullable Object> values) {
+    if (effect == Effect.TABLE_REMOVED) {
+      // CREATE TABLE has reused the name, so each row has an event of its own.
+      return (before.type() == type && before.scale() == scale) || isLossless(before, type, scale);
+    }
+    if (values.isEmpty() || values.stream().anyMatch(KeyConversions::isUnstable)) {
       return false;
     }
-    if (effect == Effect.TABLE_REPLACED
-        && statements.stream().noneMatch(ColumnRedefinition::renamesTable)) {
-      return former != null && !former.equals(current) && !keepsValues(former, current);
-    }
-    // After two conversions, the type between them is unknown.
-    if (effect == Effect.REPLACED
-        || effects.indexOf(Effect.CONVERTED) != effects.lastIndexOf(Effect.CONVERTED)
-        || values.isEmpty()
-        || values.stream().anyMatch(KeyConversions::isUnstable)) {
-      return true;
-    }
-    if (effect == Effect.TRANSCODED && !effects.contains(Effect.TABLE_REPLACED)) {
-      return false;
-    }
-    if (former != null) {
-      return !keepsValues(former, current)
-          || (current.type() == ColumnType.ENUM
-              && values.stream().map(String::valueOf).anyMatch(INDEX_TEXT.asMatchPredicate()));
-    }
-    // Assumes that an integer was an integer, and that text was text unless another type gives it.
-    return !INTEGER_TYPES.contains(current.type())
-        && (!TEXT_TYPES.contains(current.type())
-            || values.stream()
-                .map(String::valueOf)
-                .anyMatch(TIMESTAMP_TEXT.asMatchPredicate().or(KeyConversions::isBase64)));
+    return effect == Effect.TRANSCODED
+        || (isLossless(before, type, scale)
+            && (type != ColumnType.ENUM
+                || values.stream().map(String::valueOf).noneMatch(INDEX_TEXT.asMatchPredicate())));
+  }
+
+  /** The log does not show whether the statements that filled a table could truncate values. */
+  private static boolean keepsCopiedValues(
+      ColumnSignature before, ColumnSignature after, List<@Nullable Object> values) {
+    boolean keepsRange =
+        after.isUnsigned()
+            ? after.capacity() >= before.capacity()
+                && values.stream().noneMatch(value -> String.valueOf(value).startsWith("-"))
+            : after.capacity() >= before.capacity() + (before.isUnsigned() ? 1 : 0);
+    return before.equals(after)
+        || (keepsRange
+            && !after.isGenerated()
+            && after.type() != ColumnType.ENUM
+            && List.of(before.characterSet(), "utf8mb4").contains(after.characterSet())
+            && keepsValues(Effect.CONVERTED, before, after.type(), after.scale(), values));
   }
 
   /** AUTO_INCREMENT replaces 0. */
@@ -89,24 +128,20 @@ final class KeyConversions {
         : value instanceof Long number && number == 0;
   }
 
-  private static boolean isBase64(String text) {
-    return text.length() % 4 == 0 && BASE64_TEXT.matcher(text).matches();
-  }
-
   /** Returns whether a conversion that fails on overflow keeps each value and its JSON form. */
-  private static boolean keepsValues(Column former, Column current) {
+  private static boolean isLossless(ColumnSignature former, ColumnType type, int scale) {
     if (INTEGER_TYPES.contains(former.type())) {
-      return INTEGER_TYPES.contains(current.type()) || current.type() == ColumnType.DECIMAL;
+      return INTEGER_TYPES.contains(type) || type == ColumnType.DECIMAL;
     }
     if (TEXT_TYPES.contains(former.type()) || former.type() == ColumnType.ENUM) {
-      return TEXT_TYPES.contains(current.type())
-          || (former.type() == ColumnType.ENUM && current.type() == ColumnType.ENUM);
+      return TEXT_TYPES.contains(type)
+          || (former.type() == ColumnType.ENUM && type == ColumnType.ENUM);
     }
-    if (UNPADDED_BINARY_TYPES.contains(current.type())) {
+    if (UNPADDED_BINARY_TYPES.contains(type)) {
       return UNPADDED_BINARY_TYPES.contains(former.type()) || former.type() == ColumnType.BINARY;
     }
-    return former.type() == current.type()
-        && former.scale() <= current.scale()
-        && !PARTLY_DESCRIBED_TYPES.contains(current.type());
+    return former.type() == type
+        && former.scale() <= scale
+        && !PARTLY_DESCRIBED_TYPES.contains(type);
   }
 }

@@ -25,16 +25,17 @@ public interface RowLoader {
 
   /**
    * Returns true if it is known, without reading the log, that no DDL after {@code position} and
-   * through {@code lastPosition} has converted a column of {@code table}.
+   * through {@code lastPosition} has converted one of {@code keyColumns}.
    */
-  default boolean hasStableKeys(TableName table, long position, long lastPosition) {
-    return false;
+  default boolean hasStableKeys(
+      TableName table, List<String> keyColumns, long position, long lastPosition) {
+    return true;
   }
 
   /**
    * Returns {@code results} or newer ones, without blocking. The future fails with {@code
-   * KEY_MISMATCH} if a row may be absent only because DDL after {@code position} and through {@code
-   * lastPosition} has converted its key. The caller may cancel it.
+   * KEY_MISMATCH} if a row may be absent, or another one, because DDL after {@code position} and
+   * through {@code lastPosition} has converted its key. The caller may cancel it.
    */
   default CompletableFuture<List<RowSet>> verifyAbsences(
       List<ReadRequest> requests, List<RowSet> results, long position, long lastPosition) {

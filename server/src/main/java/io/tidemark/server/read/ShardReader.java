@@ -198,12 +198,13 @@ public final class ShardReader {
   }
 
   boolean hasUnverifiedAbsence(long position, List<String> keyColumns, EncodedRows rows) {
-    if (!rows.hasAbsence(keyColumns)) {
+    if (!rows.dependsOnKeys(keyColumns)) {
       return false;
     }
     long ddlPosition = getLastDdlPosition(rows);
     return position < ddlPosition
-        && !loader.hasStableKeys(rows.schema().getTable(), position, ddlPosition);
+        && !loader.hasStableKeys(
+            rows.schema().getTable(), rows.resolveKeyNames(keyColumns), position, ddlPosition);
   }
 
   /** Like {@link RowLoader#verifyAbsences}, for the results of a read at {@code position}. */

@@ -79,8 +79,9 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
   }
 
   @Override
-  public boolean hasStableKeys(TableName table, long position, long lastPosition) {
-    return absences.hasStableKeys(table, position, lastPosition);
+  public boolean hasStableKeys(
+      TableName table, List<String> keyColumns, long position, long lastPosition) {
+    return absences.hasStableKeys(table, keyColumns, position, lastPosition);
   }
 
   @Override

@@ -1,0 +1,87 @@
+package io.tidemark.mysql.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
+import io.tidemark.protocol.row.RowWriter;
+import io.tidemark.protocol.row.ValueReader;
+import java.util.UUID;
+
+/**
+ * The parts of a column's definition that decide which values it stores. Immutable.
+ *
+ * @param capacity the maximum length of a string or the integer digit count of a number; else 0
+ * @param fingerprint a hash of the whole type, and of a generated column's expression and inputs
+ */
+public record ColumnSignature(
+    ColumnType type,
+    int scale,
+    int capacity,
+    boolean isUnsigned,
+    String characterSet,
+    boolean isGenerated,
+    String fingerprint) {
+
+  /** Returns the signature of a column whose {@code generationText} is empty unless generated. */
+  static ColumnSignature of(ColumnDefinition definition, String generationText) {
+    String characterSet = definition.collation().replaceFirst("_.*", "");
+    String text =
+        String.join(
+            " ",
+            definition.sqlType(),
+            characterSet,
+            String.valueOf(definition.isAutoIncrement()),
+            generationText);
+    return new ColumnSignature(
+        definition.column().type(),
+        definition.column().scale(),
+        computeCapacity(definition.column(), definition.sqlType()),
+        definition.sqlType().contains(" unsigned"),
+        characterSet,
+        !generationText.isEmpty(),
+        UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString());
+  }
+
+  static ColumnSignature readFrom(ValueReader reader) {
+    return new ColumnSignature(
+        ColumnType.valueOf(reader.readString()),
+        reader.readInt(),
+        reader.readInt(),
+        reader.readBoolean(),
+        reader.readString(),
+        reader.readBoolean(),
+        reader.readString());
+  }
+
+  void writeTo(RowWriter writer) {
+    writer.writeString(type.name());
+    writer.writeLong(scale);
+    writer.writeLong(capacity);
+    writer.writeBoolean(isUnsigned);
+    writer.writeString(characterSet);
+    writer.writeBoolean(isGenerated);
+    writer.writeString(fingerprint);
+  }
+
+  private static int computeCapacity(Column column, String sqlType) {
+    return switch (column.type()) {
+      case TINYINT -> 3;
+      case SMALLINT -> 5;
+      case MEDIUMINT -> 8;
+      case INT -> 10;
+      case BIGINT -> 20;
+      case DECIMAL, BIT -> column.precision() - column.scale();
+      case CHAR, VARCHAR, BINARY, VARBINARY ->
+          Integer.parseInt(sqlType.substring(sqlType.indexOf('(') + 1, sqlType.indexOf(')')));
+      case TEXT, BLOB ->
+          switch (sqlType.replaceFirst("text|blob", "")) {
+            case "tiny" -> 0xFF;
+            case "medium" -> 0xFF_FFFF;
+            case "long" -> Integer.MAX_VALUE;
+            default -> 0xFFFF;
+          };
+      default -> 0;
+    };
+  }
+}

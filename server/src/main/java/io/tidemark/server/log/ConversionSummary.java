@@ -1,0 +1,126 @@
+package io.tidemark.server.log;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.mysql.catalog.ColumnConversion;
+import io.tidemark.mysql.catalog.ColumnConversion.Effect;
+import io.tidemark.protocol.row.TableName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The column conversions in a prefix of the log. Checkpoints store it, so they remain after
+ * retention has deleted their statements. Immutable.
+ */
+public final class ConversionSummary {
+  /** The summary of a prefix without DDL. */
+  public static final ConversionSummary EMPTY = createUnknown(0);
+
+  static final int MAX_ENTRY_COUNT = 4_096;
+
+  private record Entry(long position, ColumnConversion conversion) {}
+
+  private final long evictedPosition;
+
+  /** An upper bound of the positions of all conversions that {@link #entries} lacks. */
+  private final long omittedPosition;
+
+  private final List<Entry> entries;
+  private final Map<TableName, List<Entry>> entriesByTable = new HashMap<>();
+
+  private ConversionSummary(long evictedPosition, long omittedPosition, List<Entry> entries) {
+    this.evictedPosition = evictedPosition;
+    this.omittedPosition = Math.max(evictedPosition, omittedPosition);
+    this.entries = List.copyOf(entries);
+    for (Entry entry : entries) {
+      entriesByTable
+          .computeIfAbsent(entry.conversion.table(), table -> new ArrayList<>())
+          .add(entry);
+    }
+  }
+
+  /** Returns the summary of unknown transactions through {@code lastPosition}. */
+  static ConversionSummary createUnknown(long lastPosition) {
+    return new ConversionSummary(0, lastPosition, List.of());
+  }
+
+  /** Returns whether {@link #listConversions} omits nothing after {@code position}. */
+  public boolean isCompleteAfter(long position) {
+    return omittedPosition <= position;
+  }
+
+  /** Returns whether the size limit has evicted a conversion after {@code position}. */
+  public boolean hasEvictionAfter(long position) {
+    return evictedPosition > position;
+  }
+
+  /**
+   * Returns the conversions of {@code table} after {@code afterPosition} and through {@code
+   * lastPosition}.
+   */
+  public List<ColumnConversion> listConversions(
+      TableName table, long afterPosition, long lastPosition) {
+    List<Entry> tableEntries = entriesByTable.get(table);
+    return tableEntries == null
+            || tableEntries.get(tableEntries.size() - 1).position <= afterPosition
+        ? List.of()
+        : tableEntries.stream()
+            .filter(entry -> entry.position > afterPosition && entry.position <= lastPosition)
+            .map(Entry::conversion)
+            .toList();
+  }
+
+  /** Returns this summary with the DDL at {@code position}, whose conversions can be unknown. */
+  ConversionSummary extendBy(long position, @Nullable List<ColumnConversion> conversions) {
+    if (conversions == null) {
+      return new ConversionSummary(evictedPosition, position, entries);
+    }
+    if (conversions.isEmpty()) {
+      return this;
+    }
+    // Dropped scratch tables would evict everything else, and their rows are truly absent.
+    List<Entry> extended = new ArrayList<>(entries);
+    conversions.stream()
+        .filter(conversion -> conversion.effect() != Effect.TABLE_REMOVED)
+        .forEach(conversion -> extended.add(new Entry(position, conversion)));
+    int evictedCount = Math.max(0, extended.size() - MAX_ENTRY_COUNT);
+    return new ConversionSummary(
+        evictedCount == 0 ? evictedPosition : extended.get(evictedCount - 1).position,
+        extended.size() == entries.size() + conversions.size() ? omittedPosition : position,
+        extended.subList(evictedCount, extended.size()));
+  }
+
+  void writeTo(ByteBuf output) {
+    output.writeLong(evictedPosition).writeLong(omittedPosition);
+    FieldCodec.writeBytes(
+        output, ColumnConversion.encodeList(entries.stream().map(Entry::conversion).toList()));
+    entries.forEach(entry -> output.writeLong(entry.position));
+  }
+
+  /** Decodes a summary whose conversions are the instances in {@code interned}. */
+  static ConversionSummary readFrom(
+      ByteBuf input, Map<ColumnConversion, ColumnConversion> interned) {
+    long evictedPosition = input.readLong();
+    long omittedPosition = input.readLong();
+    List<Entry> entries = new ArrayList<>();
+    for (ColumnConversion conversion : ColumnConversion.decodeList(FieldCodec.readBytes(input))) {
+      entries.add(new Entry(input.readLong(), interned.computeIfAbsent(conversion, key -> key)));
+    }
+    return new ConversionSummary(evictedPosition, omittedPosition, entries);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ConversionSummary summary
+        && evictedPosition == summary.evictedPosition
+        && omittedPosition == summary.omittedPosition
+        && entries.equals(summary.entries);
+  }
+
+  @Override
+  public int hashCode() {
+    return entries.hashCode();
+  }
+}
