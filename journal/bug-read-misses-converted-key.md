@@ -5,7 +5,7 @@ A table of conversions then showed a false null, or `INVALID_REQUEST`, for 33 of
 
 **Cause.** A key was looked up in the newest definition, whatever DDL had done to the stored values since the token.
 
-**Fix.** If a row is absent and the token precedes any DDL, `AbsenceVerifier` searches the log between the token and the answer for statements that
+**First fix.** If a row is absent and the token precedes any DDL, `AbsenceVerifier` searches the log between the token and the answer for statements that
 redefine the key's columns. It takes the former type from a row event at or after the token, and answers `KEY_MISMATCH` unless `KeyConversions` knows
 that the value was kept. A gateway repeats such a read on a node. Java's read-ahead does not cross DDL, and Python repeats absent keys with their earliest token.
 For a JSON key that no longer fits, a read of the key columns without keys asks the same question, so a key of a wrong type stays `INVALID_REQUEST`.
@@ -23,15 +23,21 @@ DDL before the retained log stays unknown, so such an old token is answered by t
 The independent tester of this fix found more false nulls. These now give `KEY_MISMATCH`: a table replaced by `RENAME`, which is judged like a `MODIFY`, also
 without a row event; numeric `ENUM` labels; trailing white space other than spaces; and `TIMESTAMP` to text without a row event.
 
-**Still open.** A test that is expected to fail shows each, in `KeyConversionIT` and `KnownIssuesIT` respectively. No fix of them was attempted.
+That was a guess from the value, and the independent record check caught it: after `RENAME TABLE tags TO x, x TO tags`, the absent key `k500` looked like
+base64, and gave `KEY_MISMATCH`. Three false nulls also remained: a recomputed generated key, `ENUM` to `INT` with a snapshot's token, and DDL before the retained log.
 
-| Trigger of a false null | What a fix needs |
+**Second fix.** Nothing is guessed. While a statement waits for its acknowledgment, the primary's dictionary still has the former definitions. The leader reads them, and logs
+one `ColumnConversion` per affected column as an attribute. `ConversionSummary` keeps the last 4,096 in the log's state and checkpoints. The search for row events and
+the patterns of base64 and timestamps are deleted.
+
+| Rejected option | Why |
 | --- | --- |
-| A stored generated key is recomputed, because DDL converts a column on which it depends | The generation expression, which neither the statement nor a row event has |
-| No row event shows the former type, as for a snapshot row's token, and a key that is now an integer or text had another type: `ENUM('10','20')` to `INT` | The former type. Refusing all such reads would fail deleted rows after `INT` to `BIGINT` |
+| Refuse every absence for a token before the retained log | Tokens never expire for reads |
+| A replicated state for the summary | An earlier release cannot install a checkpoint with an unknown state, but ignores trailing bytes |
 
-**Tests.** `KeyConversionIT`, and `test_reports_converted_key_among_later_events` for Python.
+**Tests.** `KeyConversionIT`, `ExpiredConversionIT`, `ConversionSummaryTest`, and `test_finds_row_of_converted_key_among_later_events` for Python.
 
-**Cost.** The first absent row for a token before the node's start or the last DDL waits for one pass over the log's metadata from that token. On a gateway,
-each such read goes to a node. A deleted row gives `KEY_MISMATCH` after a conversion that cannot be shown to keep values,
-which includes any replacement by `RENAME` of a table with a `BINARY`, `SET` or floating-point key, or with a key other than an integer or text if no row event shows its former type. No format changed.
+**Cost.** Commits wait for one dictionary lookup per table that a statement redefines, renames or drops. The log has a new attribute and checkpoints a new section; earlier releases
+skip both. A deleted row gives `KEY_MISMATCH` after a conversion that cannot be shown to keep values, which includes any `MODIFY` of the key or `RENAME` that an earlier release logged.
+
+**Limits.** DDL that an earlier release logged is unknown once it has expired. A table that is converted and converted back while it has another name counts as unchanged.
