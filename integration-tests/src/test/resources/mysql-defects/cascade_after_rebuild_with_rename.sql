@@ -1,9 +1,7 @@
--- After an ALTER TABLE that both rebuilds and renames a parent, InnoDB ignores its foreign keys until that server restarts.
+-- After an ALTER TABLE that both rebuilds and renames a parent, InnoDB ignores its foreign keys until the node reloads them.
 -- Restart: one replica before the last statement
--- Difference: required
 -- Mirror: skipped
 -- Query: SELECT id FROM items
--- Row: 10
 CREATE DATABASE cascade_after_rebuild_with_rename;
 USE cascade_after_rebuild_with_rename;
 CREATE TABLE purchases (id INT PRIMARY KEY, total INT);

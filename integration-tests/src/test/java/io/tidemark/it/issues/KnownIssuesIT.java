@@ -108,9 +108,9 @@ class KnownIssuesIT {
 
   @Test
   @ExpectedToFail(
-      value = "A replica computes an indexed column without the writer's div_precision_increment",
+      value = "A writer uses the div_precision_increment of the session that opened the table",
       withExceptions = AssertionError.class)
-  void readsTheWritersValueOfAnIndexedColumn() throws Exception {
+  void readsAnIndexedColumnOfATableOpenedWithAnotherPrecision() throws Exception {
     assertReadOfGeneratedColumn("shop.indexed_shares", "STORED, INDEX (share)");
   }
 
@@ -206,9 +206,10 @@ class KnownIssuesIT {
               cluster.executeSql(
                   0,
                   "SET div_precision_increment = 15",
+                  "SELECT * FROM " + table,
+                  "SET div_precision_increment = DEFAULT",
                   "INSERT INTO %s (id) VALUES (1)".formatted(table),
                   // DDL evicts the event's row from the row cache.
-                  "SET div_precision_increment = DEFAULT",
                   "ALTER TABLE %s COMMENT 'uncached'".formatted(table));
               return readFirstEvent(table, start);
             });

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +30,12 @@ class DefectQuarantineIT {
       "CREATE TEMPORARY TABLE IF NOT EXISTS staging (n INT)";
   private static final String ORDER_TRIGGER =
       "CREATE TRIGGER on_order AFTER INSERT ON orders FOR EACH ROW ";
+  private static final String CREATE_ITEMS =
+      """
+      INSERT INTO orders VALUES (1, 0), (2, 0);
+      CREATE TABLE items (id INT PRIMARY KEY, order_id INT,
+        FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE ON UPDATE CASCADE)
+      """;
 
   private static TestCluster cluster;
   private static RepairCluster shard;
@@ -124,6 +131,79 @@ class DefectQuarantineIT {
     executeScript(writer, "DO 1;".repeat(100) + "INSERT INTO orders SET id = 2");
     executeScript(writer, "INSERT INTO orders SET id = 3; INSERT INTO orders SET id = 4");
     assertThat(countQuarantines()).isEqualTo(quarantineCount + 1);
+  }
+
+  @Test
+  void restoresTheCascadesOfAParentThatOneStatementRebuiltAndRenamed() throws Exception {
+    executeScript(
+        writer,
+        CREATE_ITEMS
+            + """
+            ; INSERT INTO items VALUES (10, 1), (20, 2);
+            ALTER TABLE orders MODIFY total BIGINT, RENAME TO purchases
+            """);
+    Awaitility.await("the primary runs the cascade")
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> {
+              executeScript(writer, "BEGIN; DELETE FROM purchases WHERE id = 1");
+              try (Statement statement = writer.createStatement()) {
+                return !statement.executeQuery("SELECT 1 FROM items WHERE id = 10").next();
+              } finally {
+                executeStatement(writer, "ROLLBACK");
+              }
+            });
+    double quarantineCount = countQuarantines();
+
+    executeStatement(writer, "DELETE FROM purchases WHERE id = 1");
+
+    assertThat(countQuarantines()).isEqualTo(quarantineCount);
+    cluster.assertAllCopiesReturn("SELECT id FROM shop.items", "20");
+  }
+
+  @Test
+  void readsAnUncheckedRowThatAConcurrentCascadeMissed() throws Exception {
+    executeScript(writer, CREATE_ITEMS + "; SET transaction_isolation = 'READ-COMMITTED'");
+    double quarantineCount = countQuarantines();
+    commitAfterUncheckedInsert("UPDATE orders SET total = 5 WHERE id = 2", "(20, 2)");
+    assertThat(countQuarantines()).as("without a cascade").isEqualTo(quarantineCount);
+
+    commitAfterUncheckedInsert("DELETE FROM orders WHERE id = 1", "(10, 1)");
+
+    assertReads("items", 10, "{\"id\":10,\"order_id\":1}");
+    assertRepairedRows("SELECT id FROM shop.items ORDER BY id", "10", "20");
+  }
+
+  @Test
+  void readsTheWritersValueOfAnIndexedColumn() throws Exception {
+    double quarantineCount = countQuarantines();
+    executeScript(
+        writer,
+        """
+        CREATE TABLE shares (id INT KEY, share DECIMAL(20, 15) AS (id / 3) STORED, INDEX (share));
+        SET lc_time_names = 'de_DE'; INSERT INTO shares SET id = 3;
+        RENAME TABLE shares TO closed, closed TO shares
+        """);
+    assertThat(countQuarantines()).as("with an unrelated variable").isEqualTo(quarantineCount);
+
+    executeScript(writer, "SET div_precision_increment = 15; INSERT INTO shares SET id = 1");
+
+    assertThat(countQuarantines()).isEqualTo(quarantineCount + 1);
+    assertReads(
+        "shares",
+        1,
+        "{\"id\":1,\"share\":\"%s\"}"
+            .formatted(
+                cluster
+                    .queryRows(
+                        cluster.waitForPrimary(0), "SELECT share FROM shop.shares WHERE id = 1")
+                    .get(0)));
+  }
+
+  private void commitAfterUncheckedInsert(String sql, String itemRow) throws Exception {
+    executeScript(writer, "BEGIN; " + sql);
+    cluster.executeSql(0, "SET foreign_key_checks = 0", "INSERT INTO shop.items VALUES " + itemRow);
+    executeStatement(writer, "COMMIT");
   }
 
   /** Creates {@code add_orders}, which ignores the duplicate key error of its insert. */

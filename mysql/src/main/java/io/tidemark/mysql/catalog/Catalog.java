@@ -130,7 +130,8 @@ public final class Catalog {
 
   /**
    * Returns the tables that one statement may have both rebuilt and renamed. Each server ignores
-   * the foreign keys that reference them until it restarts. Format version 1 has none.
+   * the foreign keys that reference them until it restarts or alters their children. Format version
+   * 1 has none.
    */
   public Set<TableName> getInexactParents() {
     return inexactParents;

@@ -5,10 +5,12 @@ import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -58,12 +60,25 @@ public final class SessionDependencies {
   /** Further functions of DEFAULT expressions whose inputs the binlog has. */
   private static final Set<String> LOGGED_FUNCTIONS = Set.of("NOW", "JSON_ARRAY", "JSON_OBJECT");
 
+  private static final Map<String, String> UNLOGGED_VARIABLES_BY_KEYWORD =
+      Map.of(
+          "/", "div_precision_increment",
+          "WEEK", "default_week_format",
+          "DAYNAME", "lc_time_names",
+          "MONTHNAME", "lc_time_names",
+          "AES_ENCRYPT", "block_encryption_mode",
+          "AES_DECRYPT", "block_encryption_mode");
+
+  /** The specifiers of a date format that print the name of a day or month. */
+  private static final Pattern LOCALIZED_FORMAT = Pattern.compile("%[abMW]");
+
   private static final Pattern UNSIGNED_OPERATION = Pattern.compile("unsigned|crc32|[&|^~]|<<|>>");
 
   private final Map<String, Column> columnsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Set<Column> dependentColumns = new LinkedHashSet<>();
   private final Set<Column> zoneDependentColumns = new HashSet<>();
   private final Set<Column> virtualColumnsWithTrigger = new HashSet<>();
+  private final Map<Column, Set<String>> unloggedVariablesByColumn = new HashMap<>();
 
   SessionDependencies(List<Column> columns) {
     columns.forEach(column -> columnsByName.put(column.name(), column));
@@ -102,6 +117,7 @@ public final class SessionDependencies {
     if (target == null) {
       return dependsOnTimeZone(columns, keywords);
     }
+    unloggedVariablesByColumn.put(target, findUnloggedVariables(sql, columns, keywords));
     boolean canSubtractUnsigned = keywords.contains("-") && hasUnsignedOperand(sql, columns);
     boolean hasPaddedOperand = hasType(columns, Set.of(ColumnType.CHAR));
     boolean hasAdjustedOperand =
@@ -120,6 +136,25 @@ public final class SessionDependencies {
       zoneDependentColumns.add(target);
     }
     return zoneDependentColumns.contains(target);
+  }
+
+  /** Returns the variables that can affect the analyzed {@code column}, and that the log lacks. */
+  Set<String> getUnloggedVariables(Column column) {
+    return unloggedVariablesByColumn.getOrDefault(column, Set.of());
+  }
+
+  private Set<String> findUnloggedVariables(
+      String sql, List<Column> operands, Set<String> keywords) {
+    Set<String> variables = new HashSet<>();
+    keywords.stream()
+        .map(UNLOGGED_VARIABLES_BY_KEYWORD::get)
+        .filter(Objects::nonNull)
+        .forEach(variables::add);
+    operands.forEach(operand -> variables.addAll(getUnloggedVariables(operand)));
+    if (LOCALIZED_FORMAT.matcher(sql).find()) {
+      variables.add("lc_time_names");
+    }
+    return variables;
   }
 
   private boolean dependsOnTimeZone(List<Column> columns, Set<String> keywords) {

@@ -15,6 +15,8 @@ import java.util.List;
  *     the variables of the session that computes it
  * @param needsTimeZone whether an applier evaluates an expression that can depend on the time zone
  * @param hasExpressions whether it has a generated column, an index expression or a constraint
+ * @param unloggedVariables the variables that the log lacks, and that can affect a stored column
+ *     which the applier computes again
  */
 public record TableDefinition(
     boolean hasUniqueIndex,
@@ -22,20 +24,22 @@ public record TableDefinition(
     List<String> unindexedStoredColumns,
     List<String> sessionDependentColumns,
     boolean needsTimeZone,
-    boolean hasExpressions) {
+    boolean hasExpressions,
+    List<String> unloggedVariables) {
 
   /** The definition of an ordinary table, which a catalog does not store. */
   public static final TableDefinition DEFAULT =
-      new TableDefinition(false, List.of(), List.of(), List.of(), false, false);
+      new TableDefinition(false, List.of(), List.of(), List.of(), false, false, List.of());
 
   /** What is assumed of each table under a catalog of format version 1. */
   static final TableDefinition UNKNOWN =
-      new TableDefinition(true, List.of(), List.of(), List.of(), false, false);
+      new TableDefinition(true, List.of(), List.of(), List.of(), false, false, List.of());
 
   public TableDefinition {
     uniqueColumns = List.copyOf(uniqueColumns);
     unindexedStoredColumns = List.copyOf(unindexedStoredColumns);
     sessionDependentColumns = List.copyOf(sessionDependentColumns);
+    unloggedVariables = List.copyOf(unloggedVariables);
   }
 
   /** Returns whether a rebuild, which computes generated columns again, can change its rows. */
@@ -47,13 +51,14 @@ public record TableDefinition(
   byte[] toByteArray() {
     RowWriter writer = new RowWriter();
     writer.writeBoolean(hasUniqueIndex);
-    for (List<String> names :
-        List.of(uniqueColumns, unindexedStoredColumns, sessionDependentColumns)) {
-      writer.writeLong(names.size());
-      names.forEach(writer::writeString);
-    }
+    writeNames(writer, uniqueColumns);
+    writeNames(writer, unindexedStoredColumns);
+    writeNames(writer, sessionDependentColumns);
     writer.writeBoolean(needsTimeZone);
     writer.writeBoolean(hasExpressions);
+    if (!unloggedVariables.isEmpty()) {
+      writeNames(writer, unloggedVariables);
+    }
     return writer.toByteArray();
   }
 
@@ -65,7 +70,13 @@ public record TableDefinition(
         readNames(reader),
         readNames(reader),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.hasNext() ? readNames(reader) : List.of());
+  }
+
+  private static void writeNames(RowWriter writer, List<String> names) {
+    writer.writeLong(names.size());
+    names.forEach(writer::writeString);
   }
 
   private static List<String> readNames(ValueReader reader) {

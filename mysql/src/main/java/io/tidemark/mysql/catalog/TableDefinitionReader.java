@@ -174,6 +174,7 @@ final class TableDefinitionReader {
     SessionDependencies dependencies =
         new SessionDependencies(columns.stream().map(ColumnDefinition::column).toList());
     List<String> unindexedStoredColumns = new ArrayList<>();
+    Set<String> unloggedVariables = new TreeSet<>();
     boolean needsTimeZone = false;
     for (ColumnDefinition column : columns) {
       String name = column.column().name();
@@ -188,6 +189,9 @@ final class TableDefinitionReader {
       if (column.isStoredGenerated() && !isIndexed) {
         unindexedStoredColumns.add(name);
       }
+      if (column.isStoredGenerated() && (isIndexed || !rows.uniqueIndexes.contains("PRIMARY"))) {
+        unloggedVariables.addAll(dependencies.getUnloggedVariables(column.column()));
+      }
     }
     for (String expression : rows.otherExpressions) {
       needsTimeZone |= dependencies.analyzeExpression(expression, null);
@@ -200,7 +204,8 @@ final class TableDefinitionReader {
         unindexedStoredColumns,
         dependencies.listDependentColumns(),
         needsTimeZone,
-        rows.hasExpressions());
+        rows.hasExpressions(),
+        List.copyOf(unloggedVariables));
   }
 
   /**

@@ -61,6 +61,7 @@ public final class BinlogCapture extends ReplicationTask {
   private final CatalogTracker catalogTracker;
   private final TransactionAnnotator annotator;
   private final CheckpointWriter checkpointWriter;
+  private final ForeignKeyReloader foreignKeyReloader;
   private final Timer acknowledgmentTimer;
   private final Counter capturedBytes;
   private final AtomicLong inFlightBytes = new AtomicLong();
@@ -104,6 +105,7 @@ public final class BinlogCapture extends ReplicationTask {
               addResource(sessions.get()), MysqlVersion.readServerVersion(connection));
       StatementCorrector corrector = addResource(new StatementCorrector(sessions));
       catalogTracker = new CatalogTracker(connection, addResource(sessions.get()), loggedCatalog);
+      foreignKeyReloader = new ForeignKeyReloader(addResource(sessions.get()));
       var failedStatements = new FailedStatementDetector(addResource(sessions.get()), inspector);
       annotator = new TransactionAnnotator(catalogTracker, inspector, corrector, failedStatements);
       dump =
@@ -256,6 +258,7 @@ public final class BinlogCapture extends ReplicationTask {
   private void refreshCatalog(boolean awaitsLock) throws IOException, SQLException {
     catalogTracker.refreshCatalog(awaitsLock);
     proposeCatalog();
+    foreignKeyReloader.reloadChildren(catalogTracker.findChildrenToReload());
   }
 
   /** Logs the tracker's catalog if it has changed, or if format version 2 has become available. */

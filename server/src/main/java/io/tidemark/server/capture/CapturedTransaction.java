@@ -17,8 +17,10 @@ import io.tidemark.mysql.protocol.PreparedXaTransactions;
 import io.tidemark.protocol.row.TableName;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -31,6 +33,8 @@ final class CapturedTransaction implements RowEventListener {
   private boolean hasUnknownTables;
   private final RecentTableMaps recentMaps;
   private final Set<Long> unmappedIds = new LinkedHashSet<>();
+  private final Set<Long> uncheckedIds = new HashSet<>(0);
+  private long startSeconds = Long.MAX_VALUE;
   private boolean hasUnresolvedId;
   private boolean isStatementEnded;
   private @Nullable QueryEvent begin;
@@ -50,6 +54,10 @@ final class CapturedTransaction implements RowEventListener {
     boolean isTableMap = prefix.getType() == EventType.TABLE_MAP;
     isStatementEnded =
         !isTableMap && (body.get(TableMap.ID_BYTES) & RowCursor.STATEMENT_END_FLAG) != 0;
+    startSeconds = Math.min(startSeconds, prefix.getStatementStartSeconds());
+    if (!isTableMap && (body.get(TableMap.ID_BYTES) & RowCursor.NO_FOREIGN_KEY_CHECKS_FLAG) != 0) {
+      uncheckedIds.add(tableId);
+    }
     if (tablesById.containsKey(tableId)) {
       return;
     }
@@ -87,6 +95,18 @@ final class CapturedTransaction implements RowEventListener {
   /** Returns the tables that its events name. */
   Collection<TableName> getTables() {
     return statement == null ? tablesById.values() : statement.getTables();
+  }
+
+  /** Returns the tables that it writes with {@code foreign_key_checks} off. */
+  List<TableName> getUncheckedTables() {
+    return uncheckedIds.isEmpty()
+        ? List.of()
+        : uncheckedIds.stream().map(tablesById::get).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the start of its first logged statement, in seconds since the epoch. */
+  long getStartSeconds() {
+    return startSeconds;
   }
 
   /** Returns whether it can change a table beyond {@link #getTables()} and their cascades. */

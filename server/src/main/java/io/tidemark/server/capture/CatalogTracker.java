@@ -2,6 +2,7 @@ package io.tidemark.server.capture;
 
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
+import io.tidemark.mysql.catalog.ForeignKey;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -14,9 +15,11 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +63,9 @@ final class CatalogTracker {
 
   /** Whether a pending statement has committed, and the lock for reading its effect is missing. */
   private boolean isStale;
+
+  /** The tables whose foreign keys were reloaded since the last parent became inexact. */
+  private final Set<TableName> reloadedChildren = new HashSet<>();
 
   private @Nullable Gtid lastAccountGtid;
   private CompletableFuture<?> lock = CompletableFuture.completedFuture(true);
@@ -115,11 +121,32 @@ final class CatalogTracker {
 
   /** A mark follows later renames. The catalog read after the statement drops the former names. */
   private void markInexactParents(DdlStatement statement) {
+    if (ForeignKeyReloader.isReload(statement)) {
+      reloadedChildren.addAll(statement.getTables());
+    } else if (statement.mayRebuildAndRename()) {
+      reloadedChildren.clear();
+    }
     Set<TableName> tables = new HashSet<>(catalog.getInexactParents());
     if (statement.mayRebuildAndRename() || !Collections.disjoint(tables, statement.getTables())) {
       tables.addAll(statement.getTables());
       catalog = catalog.withInexactParents(tables);
     }
+  }
+
+  /** Returns the children of inexact parents that need a reload, or none while DDL is pending. */
+  Set<TableName> findChildrenToReload() {
+    return catalog.getInexactParents().isEmpty() || hasPendingDdl()
+        ? Set.of()
+        : catalog.getInexactParents().stream()
+            .flatMap(parent -> listUnreloadedChildren(catalog, parent).stream())
+            .collect(Collectors.toSet());
+  }
+
+  private List<TableName> listUnreloadedChildren(Catalog source, TableName parent) {
+    return source.getReferencingKeys(parent).stream()
+        .map(ForeignKey::getChildTable)
+        .filter(child -> !reloadedChildren.contains(child))
+        .toList();
   }
 
   boolean hasPendingDdl() {
@@ -168,7 +195,7 @@ final class CatalogTracker {
     Catalog current = readConsistentCatalog();
     Set<TableName> inexactParents = new HashSet<>(catalog.getInexactParents());
     inexactParents.removeIf(
-        table -> pendingDdl.isEmpty() && current.getReferencingKeys(table).isEmpty());
+        table -> pendingDdl.isEmpty() && listUnreloadedChildren(current, table).isEmpty());
     catalog = current.withInexactParents(inexactParents);
     if (pendingDdl.isEmpty()) {
       catalogReader.clearChanges();

@@ -14,6 +14,7 @@ import io.tidemark.protocol.row.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class TransactionAnnotator {
   private final WriterInspector inspector;
   private final StatementCorrector corrector;
   private final FailedStatementDetector failedStatements;
+  private final InexactCascadeDetector inexactCascades;
   private final Map<Gtid, CompletableFuture<byte[]>> corrections = new LinkedHashMap<>();
 
   TransactionAnnotator(
@@ -42,6 +44,7 @@ final class TransactionAnnotator {
     this.catalogTracker = catalogTracker;
     this.inspector = inspector;
     this.corrector = corrector;
+    inexactCascades = new InexactCascadeDetector(inspector);
   }
 
   /**
@@ -111,6 +114,9 @@ final class TransactionAnnotator {
     }
     boolean isUncertain =
         !captured.getUnmappedIds().isEmpty() || catalogTracker.isStaleFor(captured.getTables());
+    isUncertain |=
+        inexactCascades.addTransaction(captured, catalog)
+            || mayUseUnloggedVariables(captured, catalog);
     String timeZone = null;
     if (captured.lacksTimeZone(catalog)) {
       isUncertain |= timeZones == null;
@@ -118,7 +124,7 @@ final class TransactionAnnotator {
     }
     Collection<TableName> tables = captured.hasUnknownTables() ? null : captured.getTables();
     if (captured.hasUnnamedTables()) {
-      tables = inspector.listLockedTables(captured.getConnectionId());
+      tables = inspector.listLockedTables(captured.getTransaction().info().gtid());
     } else if (misloggedTables != null) {
       tables = misloggedTables;
       isUncertain = true;
@@ -128,6 +134,18 @@ final class TransactionAnnotator {
         timeZone,
         isUncertain ? DivergenceRisk.UNLOGGED_STATE : null,
         false);
+  }
+
+  /** Returns whether an applier lacks a variable with which the writer computed stored columns. */
+  private boolean mayUseUnloggedVariables(CapturedTransaction captured, Catalog catalog)
+      throws SQLException {
+    Set<String> variables = new HashSet<>();
+    for (TableName table : captured.getTables()) {
+      variables.addAll(catalog.getTableDefinition(table).unloggedVariables());
+    }
+    return !variables.isEmpty()
+        && captured.hasWriter()
+        && inspector.mayHaveChangedVariables(captured.getConnectionId(), variables);
   }
 
   private TransactionAttributes describeDdl(Gtid gtid, DdlStatement statement, Catalog catalog)

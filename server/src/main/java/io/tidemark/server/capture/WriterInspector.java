@@ -9,6 +9,7 @@ import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.ddl.ColumnRedefinition;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.ddl.TableAlteration;
+import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -24,6 +25,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,10 +102,49 @@ final class WriterInspector {
         });
   }
 
-  /** Returns the user tables that a writer has locked for writing, or null. */
-  @Nullable Set<TableName> listLockedTables(long connectionId) throws SQLException {
+  /**
+   * Returns the user tables that the writer of {@code gtid} has locked for writing, or null. Its
+   * transaction can lack the BEGIN that names its connection.
+   */
+  @Nullable Set<TableName> listLockedTables(Gtid gtid) throws SQLException {
+    String owners =
+        tryQuery(
+            connection ->
+                queryVariables(connection, "SELECT 'owners', @@global.gtid_owned")
+                    .getOrDefault("owners", ""));
+    Matcher owner =
+        Pattern.compile(":" + gtid.number() + "#(\\d+)")
+            .matcher(Objects.requireNonNullElse(owners, ""));
+    if (!owner.find()) {
+      return null;
+    }
+    long connectionId = Long.parseLong(owner.group(1));
     MetadataLocks locks = readLocks(List.of(connectionId)).get(connectionId);
     return locks == null || locks.writtenTables().isEmpty() ? null : locks.writtenTables();
+  }
+
+  /**
+   * Returns whether a writer has changed one of the variables {@code names}, or the lookup is
+   * blocked or fails. MySQL lists no variables for a scheduled event.
+   */
+  boolean mayHaveChangedVariables(long connectionId, Set<String> names) throws SQLException {
+    String namesSql = names.stream().collect(Collectors.joining("', '", "'", "'"));
+    return !isKnownTrue(
+        connection ->
+            readVariables(connection, "CONNECTION_ID()", namesSql)
+                .entrySet()
+                .containsAll(
+                    readVariables(connection, Long.toString(connectionId), namesSql).entrySet()));
+  }
+
+  /** Returns whether a writer's session is known to have an isolation level with gap locks. */
+  boolean usesGapLocks(long connectionId) throws SQLException {
+    return isKnownTrue(
+        connection ->
+            readVariables(connection, Long.toString(connectionId), "'transaction_isolation'")
+                .values()
+                .stream()
+                .anyMatch(level -> !level.startsWith("READ-")));
   }
 
   /** Returns the locks by connection id, or no entry if the lookup is blocked or fails. */

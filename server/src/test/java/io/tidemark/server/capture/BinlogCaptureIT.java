@@ -9,6 +9,7 @@ import static io.tidemark.server.capture.ReplicatedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.decode.ChangeReader;
 import io.tidemark.mysql.decode.TransactionDecoder;
@@ -160,26 +161,48 @@ class BinlogCaptureIT extends ReplicationFixture {
   }
 
   @Test
-  void cascadesOfAParentThatOneStatementRebuiltAndRenamedAreInexact() throws Exception {
+  void cascadesOfAParentThatOneStatementRebuiltAndRenamedAreInexactUntilTheirReload()
+      throws Exception {
     write(
         "USE shop",
         "CREATE TABLE carts (id INT PRIMARY KEY, total INT)",
         "CREATE TABLE cart_items (id INT KEY, FOREIGN KEY (id) REFERENCES carts (id) ON DELETE CASCADE)",
         "INSERT INTO carts VALUES (1, 0), (2, 0), (3, 0)");
     assertThat(hasExactCascade("ALTER TABLE carts RENAME TO baskets", "baskets")).isTrue();
-    assertThat(hasExactCascade("ALTER TABLE baskets MODIFY total BIGINT, RENAME TO bags", "bags"))
+    // The table's lock delays the reload.
+    assertThat(
+            hasExactCascade(
+                "LOCK TABLES baskets WRITE, cart_items WRITE; ALTER TABLE baskets MODIFY total BIGINT,"
+                    + " RENAME TO bags; RENAME TABLE bags TO carts",
+                "carts"))
         .isFalse();
-    assertThat(hasExactCascade("RENAME TABLE bags TO carts", "carts")).isFalse();
+    waitUntil(
+        () -> {
+          write("INSERT INTO shop.carts VALUES (9, 0) ON DUPLICATE KEY UPDATE total = total + 1");
+          return readLogAfter(getLastPosition() - 1)
+              .get(0)
+              .getCatalog()
+              .getInexactParents()
+              .isEmpty();
+        });
+    assertThat(hasExactCascade("DO 0", "carts")).isTrue();
   }
 
-  private boolean hasExactCascade(String ddl, String parent) throws Exception {
-    write("USE shop", ddl, "DELETE FROM " + parent + " ORDER BY id LIMIT 1");
-    LoggedTransaction deletion = readLogAfter(getLastPosition() - 1).get(0);
+  private boolean hasExactCascade(String script, String parent) throws Exception {
+    long position = getLastPosition();
+    write("USE shop; %s; DELETE FROM %s ORDER BY id LIMIT 1".formatted(script, parent).split(";"));
+    LoggedTransaction deletion =
+        readLogAfter(position).stream()
+            .filter(logged -> logged.getKind() == TransactionKind.ROWS)
+            .findFirst()
+            .orElseThrow();
     Catalog catalog = Catalog.fromByteArray(deletion.getCatalog().toByteArray());
     assertThat(catalog.getInexactParents()).isSubsetOf(new TableName("shop", parent));
     try (ChangeReader changes =
         new TransactionDecoder().openChanges(deletion.openEvents(), catalog)) {
-      return changes.readAll().get(1).exactParent() != null;
+      boolean isExact = changes.readAll().get(1).exactParent() != null;
+      assertThat(deletion.getInfo().attributes().divergenceRisk() == null).isEqualTo(isExact);
+      return isExact;
     }
   }
 

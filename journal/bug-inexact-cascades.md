@@ -1,0 +1,32 @@
+# A cascade reaches other rows on a replica
+
+**Found by** the earlier random tests of plain MySQL; admitted as X7 and X8.
+
+## A parent that one statement rebuilt and renamed
+
+InnoDB ignored its foreign keys until that server restarted, so deletes left orphans, and on only some copies after a restart.
+
+| Tried afterwards on plain 9.3.0 | The cascade runs |
+| --- | --- |
+| `FLUSH TABLES`; `ANALYZE`, `FORCE`, a comment, an index or a rename of the parent | No |
+| `ALTER TABLE child ALGORITHM = INPLACE` | No |
+| A comment, an index or a rename of the child | Yes |
+| `ALTER TABLE child INSERT_METHOD = NO, ALGORITHM = INPLACE` | Yes, without a rebuild; also on 8.4.2 |
+
+**Fix.** `ForeignKeyReloader` runs the last statement on the primary, and the log takes it to every copy. Until then, such a cascade quarantines its tables.
+A quarantine alone was rejected, because it would recur for as long as the table exists.
+
+**Test.** `DefectQuarantineIT.restoresTheCascadesOfAParentThatOneStatementRebuiltAndRenamed`, and `BinlogCaptureIT` for the interval before the reload.
+
+**Cost.** One `ddl` event per child. While a long transaction holds the child, each attempt blocks it for 1 s, every 10 s. A foreign key without a cascading action is not reloaded.
+
+## An unchecked write beside a cascade
+
+Under `READ COMMITTED`, a session inserted a child with `foreign_key_checks=0` between another's cascade and its commit. The replicas' cascade deleted that confirmed row, and their reads missed it.
+
+**Fix.** `InexactCascadeDetector` marks a transaction that cascades into a table which another connection wrote unchecked since the transaction's start, unless its session has gap locks.
+Ignoring the isolation level was rejected: a bulk load beside ordinary deletes would be quarantined throughout.
+
+**Test.** `DefectQuarantineIT.readsAnUncheckedRowThatAConcurrentCascadeMissed`.
+
+**Open,** by reading: MySQL does not show the level of `SET TRANSACTION` without `SESSION`, and `SET timestamp` falsifies the start. The `cascade` event covers the row, whose `create` the repair sends again.
