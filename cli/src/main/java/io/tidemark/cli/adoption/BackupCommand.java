@@ -1,5 +1,6 @@
 package io.tidemark.cli.adoption;
 
+import io.tidemark.cli.operator.QuarantineCheck;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
@@ -118,6 +119,10 @@ public final class BackupCommand extends BaseCommand {
           "node %s has the quarantined tables %s; back up another node, or pass --allow-stale"
               .formatted(nodeId, status.quarantinedTables()));
     }
+    if (!allowsStale && QuarantineCheck.needsClone(status)) {
+      throw new CommandException(
+          "node " + nodeId + " needs a clone; back up another node, or pass --allow-stale");
+    }
     return status;
   }
 
@@ -159,7 +164,8 @@ public final class BackupCommand extends BaseCommand {
     }
     NodeStatus status = fetchServingStatus(client);
     boolean wasQuarantined =
-        !status.quarantinedTables().isEmpty()
+        QuarantineCheck.needsClone(status)
+            || !status.quarantinedTables().isEmpty()
             || !Objects.equals(status.quarantineReleaseCount(), previous.quarantineReleaseCount());
     if (wasQuarantined && !allowsStale) {
       throw new CommandException(

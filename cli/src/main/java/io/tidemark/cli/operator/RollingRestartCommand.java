@@ -162,7 +162,7 @@ public final class RollingRestartCommand extends BaseCommand {
       throw new CommandException(
           "stopped before the restart of "
               + primary.id()
-              + ", because both replicas have quarantined tables:\n"
+              + ", because both replicas have quarantined tables or need a clone:\n"
               + StatusReport.formatTable(client.fetchStatuses(primary.shard())));
     }
   }

@@ -31,7 +31,7 @@ final class QuarantineGate {
    * Throws if this copy's MySQL must not be offered for SQL. Call it after reading {@code visible}.
    */
   void checkWait() {
-    if (!quarantine.isEmpty() && !isPrimary()) {
+    if ((!quarantine.isEmpty() || quarantine.getState().cloneReason() != null) && !isPrimary()) {
       // The API key need not allow the table, so the error does not name it.
       throw QuarantinedException.createError("a table");
     }

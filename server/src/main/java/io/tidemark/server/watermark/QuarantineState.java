@@ -28,6 +28,12 @@ public record QuarantineState(Map<TableName, QuarantineMark> marks, @Nullable St
    */
   public static final TableName ALL_TABLES = new TableName("", "*");
 
+  /**
+   * Precedes the reason of a needed clone in a status line. Commands search for it, in every
+   * release.
+   */
+  public static final String CLONE_LABEL = "; needs a clone: ";
+
   private static final int FORMAT_VERSION = 1;
 
   public QuarantineState {
@@ -56,7 +62,7 @@ public record QuarantineState(Map<TableName, QuarantineMark> marks, @Nullable St
     List<String> names = listTableNames();
     return (names.isEmpty() ? "" : "; quarantined: " + names.get(0))
         + (names.size() > 1 ? " and " + (names.size() - 1) + " more" : "")
-        + (cloneReason == null ? "" : "; needs a clone: " + cloneReason);
+        + (cloneReason == null ? "" : CLONE_LABEL + cloneReason);
   }
 
   /** Returns the versioned binary form. It omits the positions, which change with every cause. */
