@@ -146,6 +146,43 @@ class QuarantineIT {
   }
 
   @Test
+  void inexactXaTransactionIsPreparedAgainOnlyAtAnOperatorsCommand() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.carts (id INT PRIMARY KEY)",
+        "CREATE TABLE shop.entries (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES carts (id) ON DELETE CASCADE)",
+        "INSERT INTO shop.carts VALUES (1), (2), (3)");
+    prepareCascade(1);
+    copies.runCommand("switchover", "--shard=0").assertSuccess();
+    cluster.executeSql(0, "SET foreign_key_checks = 0", "INSERT INTO shop.entries VALUES (1)");
+
+    String error = copies.runCommand("switchover", "--shard=0").stderr();
+
+    cluster.executeSql(0, "XA COMMIT 'x'");
+    waitUntilRepaired();
+    cluster.assertAllCopiesReturn("SELECT * FROM shop.entries", "1");
+    assertThat(error).contains("commit or roll back");
+
+    prepareCascade(2);
+    cluster.executeSql(0, "SET foreign_key_checks = 0", "INSERT INTO shop.entries VALUES (2)");
+    cluster.killNode(copies.getPrimaryId());
+    forcePromotion();
+    cluster.executeSql(0, "XA ROLLBACK 'x'");
+    cluster.start();
+    cluster.assertAllCopiesReturn("SELECT * FROM shop.entries", "1", "2");
+  }
+
+  private static void prepareCascade(int id) throws Exception {
+    cluster.executeSql(
+        0,
+        "SET transaction_isolation = 'READ-COMMITTED'",
+        "XA START 'x'",
+        "DELETE FROM shop.carts WHERE id = " + id,
+        "XA END 'x'",
+        "XA PREPARE 'x'");
+  }
+
+  @Test
   void applierErrorAmongOtherWritesQuarantinesOnlyItsTable() throws Exception {
     cluster.executeSql(
         0,
@@ -223,6 +260,32 @@ class QuarantineIT {
           .content()
           .containsPattern("Quarantined .*shop.assets");
     }
+  }
+
+  @Test
+  void writeToAQuarantinedTableWithAnExplicitFtsDocIdCausesNoClone() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.texts (id INT PRIMARY KEY, total INT, body TEXT, FULLTEXT (body),"
+            + " FTS_DOC_ID BIGINT UNSIGNED NOT NULL, UNIQUE FTS_DOC_ID_INDEX (FTS_DOC_ID))",
+        "CREATE TABLE shop.links (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES texts (id) ON DELETE CASCADE)",
+        "INSERT INTO shop.texts VALUES (1, 0, 'first', 1), (2, 0, 'second', 2), (3, 0, 'third', 3)",
+        "INSERT INTO shop.links VALUES (1), (2)");
+    changeReplicas("DELETE FROM shop.links WHERE id = 1");
+    List<String> processes = cluster.describeNodes();
+
+    cluster.executeSql(
+        0,
+        "BEGIN",
+        "DELETE FROM shop.links WHERE id = 1",
+        "UPDATE shop.texts SET total = 1 WHERE id = 1",
+        "DELETE FROM shop.texts WHERE id = 2",
+        "INSERT INTO shop.texts VALUES (4, 0, 'fourth', 4)",
+        "COMMIT");
+
+    cluster.assertAllCopiesReturn("SELECT id, total FROM shop.texts", "1 1", "3 0", "4 0");
+    waitUntilNothingIsQuarantined();
+    assertThat(cluster.describeNodes()).isEqualTo(processes);
   }
 
   @Test

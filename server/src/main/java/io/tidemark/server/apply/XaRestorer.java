@@ -4,6 +4,7 @@ import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.protocol.RejectedEventException;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.change.QuarantineCauseFinder;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.watermark.QuarantineReason;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps an XA transaction that MySQL cannot prepare again from failing every promotion. A failure
  * quarantines its tables, so that a peer becomes primary instead. If an operator promotes this copy
- * nevertheless, its rows become upserts, and after a second failure it is omitted. Thread-safe.
+ * nevertheless, its rows become upserts, and after a second failure it is omitted. A transaction
+ * whose repetition can change other rows quarantines its tables too. Thread-safe.
  */
 public final class XaRestorer {
   private static final Logger LOGGER = LoggerFactory.getLogger(XaRestorer.class);
@@ -94,6 +96,14 @@ public final class XaRestorer {
 
   private @Nullable Set<TableName> startTransaction(LoggedTransaction transaction) {
     currentTransaction.set(transaction);
+    if (!quarantine.getState().mayLackChanges()
+        && QuarantineCauseFinder.isInexactWhenRepeated(log, transaction, Long.MAX_VALUE)) {
+      endAttempt(/* hasFailed= */ false);
+      failedTransaction.set(transaction);
+      throw new IllegalArgumentException(
+          "the log does not determine the rows of the prepared XA transaction "
+              + getXid(transaction));
+    }
     int failureCount = failureCountsByXid.getOrDefault(getXid(transaction), 0);
     // Only an operator promotes a copy that may lack changes.
     if (failureCount >= MAX_ATTEMPT_COUNT && quarantine.getState().mayLackChanges()) {

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the quarantine causes of a transaction, including the one that spans transactions: an
@@ -47,8 +48,34 @@ public final class QuarantineCauseFinder {
     }
     lastPosition = transaction.getPosition();
     Map<TableName, QuarantineCause> causes =
+        findCommitCauses(transaction, transaction.getPreparedTransaction(), analysis);
+    recordWrites(analysis, lastPosition);
+    return causes;
+  }
+
+  /**
+   * Returns whether preparing {@code prepared} again at the log's end can change other rows than
+   * its writer did. If it cascades, this reads the later log, or returns true if that has more than
+   * {@code maxReadCount} transactions.
+   */
+  public static boolean isInexactWhenRepeated(
+      CommittedLog log, LoggedTransaction prepared, long maxReadCount) {
+    QuarantineCauseFinder finder = new QuarantineCauseFinder(log);
+    finder.startPosition = log.getLastPosition();
+    TransactionAnalysis analysis =
+        finder.rewriter.analyzeTransaction(prepared.openEvents(), prepared.getCatalog());
+    return prepared.getInfo().attributes().divergenceRisk() != null
+        || (!analysis.cascadeTables().isEmpty()
+            && finder.startPosition - prepared.getPosition() > maxReadCount)
+        || !finder.findCommitCauses(prepared, prepared, analysis).isEmpty();
+  }
+
+  private Map<TableName, QuarantineCause> findCommitCauses(
+      LoggedTransaction transaction,
+      @Nullable LoggedTransaction prepared,
+      TransactionAnalysis analysis) {
+    Map<TableName, QuarantineCause> causes =
         resolveUnknownTable(transaction, analysis.quarantineCauses());
-    LoggedTransaction prepared = transaction.getPreparedTransaction();
     if (prepared != null && !analysis.cascadeTables().isEmpty()) {
       causes = new HashMap<>(causes);
       boolean isComplete = loadWritesAfter(prepared.getPosition());
@@ -58,7 +85,6 @@ public final class QuarantineCauseFinder {
         }
       }
     }
-    recordWrites(analysis, lastPosition);
     return causes;
   }
 

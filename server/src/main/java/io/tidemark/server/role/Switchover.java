@@ -4,7 +4,9 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.change.QuarantineCauseFinder;
 import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.log.CommittedLog;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +25,9 @@ final class Switchover {
 
   /** The limit doubles up to this, which exceeds the lag that flow control maintains. */
   private static final Duration MAX_LAG_LIMIT = Duration.ofSeconds(1);
+
+  /** Limits the transactions that the role thread reads for one prepared XA transaction. */
+  private static final long MAX_XA_READ_COUNT = 20_000;
 
   /** What happens while the target has more quarantined tables than the primary. */
   enum Mode {
@@ -51,6 +56,7 @@ final class Switchover {
   private long awaitedPosition;
 
   private boolean hasTransferred;
+  private boolean awaitsXaTransaction;
 
   Switchover(RoleContext context, @Nullable String requestedId, Mode mode) {
     this(context, requestedId, mode, Set.of());
@@ -122,8 +128,15 @@ final class Switchover {
     } else if (needsRepair(target.get())) {
       awaitRepair(target.get());
     } else if (deadline.hasPassed()) {
-      fail("replica " + target.get().nodeId() + " is too far behind");
+      fail(
+          awaitsXaTransaction
+              ? "a new primary may not reproduce a prepared XA transaction; commit or roll back those that XA RECOVER lists"
+              : "replica " + target.get().nodeId() + " is too far behind");
     } else if (isCurrent(target.get())) {
+      awaitsXaTransaction = hasInexactXaTransaction();
+      if (awaitsXaTransaction) {
+        return state;
+      }
       hasTransferred = true;
       transferDeadline = context.startDeadline(TIMEOUT);
       if (mode == Mode.FORCED) {
@@ -163,6 +176,17 @@ final class Switchover {
               || (isComparisonPending && !repairDeadline.hasPassed());
       case FORCED -> false;
     };
+  }
+
+  /**
+   * Only this primary has the exact result of such a transaction, and its demotion discards that.
+   */
+  private boolean hasInexactXaTransaction() {
+    CommittedLog log = context.getLog();
+    return log.listPreparedTransactions().stream()
+        .anyMatch(
+            prepared ->
+                QuarantineCauseFinder.isInexactWhenRepeated(log, prepared, MAX_XA_READ_COUNT));
   }
 
   private void awaitRepair(PeerStatus target) throws DatabaseException {

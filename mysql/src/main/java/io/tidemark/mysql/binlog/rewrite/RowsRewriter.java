@@ -112,7 +112,8 @@ final class RowsRewriter implements AutoCloseable {
     if (role == RepairTables.Role.KEYS) {
       writer.deleteUnchecked(Objects.requireNonNull(rows.getAfterImage()));
       return;
-    } else if (role == RepairTables.Role.ROWS || (isQuarantined && hasKey && !isSuspect)) {
+    } else if (role == RepairTables.Role.ROWS
+        || (isQuarantined && hasKey && !isSuspect && !hasDocumentId(rows))) {
       overwriteRow(rows, canCascade, writer);
     } else if (!hasKey && rows.getType() == EventType.UPDATE_ROWS && !isSuspect && !canCascade) {
       writer.replaceKeylessRow();
@@ -124,6 +125,13 @@ final class RowsRewriter implements AutoCloseable {
     if (hasKey || !options.hasHashScanBug() || writer.hasDistinctHash()) {
       writer.forceStoredColumns();
     }
+  }
+
+  /**
+   * InnoDB rejects the insert of a used {@code FTS_DOC_ID}, and so the upsert of an existing row.
+   */
+  private static boolean hasDocumentId(RowCursor rows) {
+    return rows.getTableMap().schema().findColumnIndex("FTS_DOC_ID") >= 0;
   }
 
   /** Gives a keyed row its logged state, whatever state the copy has. */
