@@ -4,10 +4,10 @@ copies.
 Trigger: the replicas differ from the primary for a reason that the log does not show, `check`
 finds that, and both quarantine the table with an undecided key. The primary's disk is lost, and
 its node is restarted with an empty one. Any difference of X1's kind will do; the script uses a
-default.
+partial JSON update that MySQL fails to roll back.
 
 Failure: without `force-promote`, the empty node becomes primary, and answers the earlier token
-with a value that no writer stored.
+with another value than the primary had.
 
 With --control, the primary keeps its disk.
 """
@@ -24,9 +24,12 @@ def check_reads(cluster):
     cluster.run_sql(
         primary,
         (
-            "CREATE TABLE bars.orders (id INT PRIMARY KEY);"
-            "INSERT INTO bars.orders VALUES (1); ALTER TABLE bars.orders "
-            "ADD COLUMN origin BIGINT DEFAULT (PS_CURRENT_THREAD_ID())"
+            "CREATE TABLE bars.orders (id INT PRIMARY KEY, document JSON,"
+            " origin BIGINT AS (document->'$.origin'));"
+            "INSERT INTO bars.orders (id, document)"
+            " VALUES (2, JSON_OBJECT('origin', 1, 'scan', REPEAT('x', 20000)));"
+            "UPDATE bars.orders SET id = 1; BEGIN;"
+            "UPDATE bars.orders SET document = JSON_SET(document, '$.origin', 2); ROLLBACK"
         ),
     )
     [[value, gtid_set]] = cluster.run_sql(
@@ -60,7 +63,7 @@ def check_reads(cluster):
                     False,
                     (
                         f"the acknowledged value is {int(value)}, but {node['id']} "
-                        f"answers {reply}: {describe_nodes(cluster)}"
+                        f"answers {reply['rows'][0]['origin']}: {describe_nodes(cluster)}"
                     ),
                 )
     return f"no read returned another value: {describe_nodes(cluster)}"

@@ -3,10 +3,15 @@ package io.tidemark.it.schema;
 import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.NodeStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,16 +41,16 @@ class KnownRepairIssuesIT {
 
   @Test
   @ExpectedToFail(
-      value = "Saved rows have JSON as text, so a date inside a document becomes a string",
+      value = "A large JSON document is saved as text, so a date inside it becomes a string",
       withExceptions = AssertionError.class)
-  void savedRowsKeepTheTypesInsideJson() throws Exception {
+  void savedRowsKeepTheTypesInsideLargeJson() throws Exception {
     List<String> types =
         runSetup(
             () -> {
               cluster.executeSql(
                   0,
                   "CREATE TABLE shop.invoices (id INT PRIMARY KEY, details JSON)",
-                  "INSERT INTO shop.invoices VALUES (1, JSON_OBJECT('due', DATE '2027-01-02'))");
+                  "INSERT INTO shop.invoices VALUES (1, JSON_OBJECT('due', DATE '2027-01-02', 'scan', REPEAT('a', 2e6)))");
               shard.damagePrimary("UPDATE shop.invoices SET details = NULL");
               shard.repairTable("shop.invoices", shard.getPrimaryId());
               shard.waitUntilEqual();
@@ -87,6 +92,38 @@ class KnownRepairIssuesIT {
             });
 
     assertThat(nodesAfterUpdate).as("no node is cloned").isEqualTo(nodes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A repair's event has the damaged replica's row as its old row",
+      withExceptions = AssertionError.class)
+  void repairSendsNoRowThatWasNeverSaved() throws Exception {
+    List<Integer> oldTotals =
+        runSetup(
+            () -> {
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.orders (id INT PRIMARY KEY, total INT)",
+                  "INSERT INTO shop.orders VALUES (1, 10)");
+              SubscriptionRequest request =
+                  SubscriptionRequest.builder().from(shard.getToken()).build();
+              shard.damageCopy(
+                  cluster.getReplicas(0).get(0).id(), "UPDATE shop.orders SET total = 99");
+              cluster.waitUntilHealthy();
+              shard.repairTable("shop.orders", shard.getPrimaryId());
+              cluster.executeSql(0, "UPDATE shop.orders SET total = 11");
+              try (TidemarkClient client = cluster.connectClient();
+                  Subscription subscription = client.subscribe(request)) {
+                return subscription.poll(TestCluster.TIMEOUT).stream()
+                    .map(ChangeEvent::before)
+                    .filter(Objects::nonNull)
+                    .map(row -> row.getInt("total"))
+                    .toList();
+              }
+            });
+
+    assertThat(oldTotals).doesNotContain(99);
   }
 
   private boolean hasUpdatedNote(NodeStatus node) {

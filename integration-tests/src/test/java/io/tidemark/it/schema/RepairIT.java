@@ -20,11 +20,13 @@ import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.repair.CheckReport;
 import io.tidemark.server.repair.RepairRoutes;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,7 +94,8 @@ class RepairIT {
   void repairsRandomTablesAndSavesTheirRows(long seed) throws Exception {
     RandomValues random = new RandomValues(seed);
     RandomTable table = new RandomTable(new TableName("shop", "t `'%s"), (int) (seed % 4), random);
-    // A keyless row with a date inside a JSON document needs a clone, which has its own test.
+    // A keyless row whose JSON document no literal reproduces needs a clone, which has its own
+    // test.
     String createSql =
         seed % 4 == 0 ? table.getCreateSql().replace(" JSON", " LONGTEXT") : table.getCreateSql();
     cluster.executeSql(
@@ -326,13 +329,15 @@ class RepairIT {
     String primaryId = "s0-a";
     cluster.switchOver(primaryId);
     double cloneCount = shard.readMetric(primaryId, "tidemark_repair_clones_total");
-    shard.damageCopy("s0-c", "INSERT INTO shop.audit VALUES (JSON_ARRAY(DATE '2020-01-02'))");
+    shard.damageCopy(
+        "s0-c", "INSERT INTO shop.audit VALUES (JSON_ARRAY(DATE '2020-01-02', REPEAT('a', 2e6)))");
 
     shard.repairTable("shop.audit", primaryId);
 
     assertThat(shard.readMetric(primaryId, "tidemark_repair_clones_total"))
         .isEqualTo(cloneCount + 1);
-    assertThat(shard.takeSavedRows()).contains("2020-01-02");
+    assertThat(shard.takeSavedRows())
+        .contains(HexFormat.of().formatHex("2020-01-02".getBytes(StandardCharsets.UTF_8)));
     shard.assertEventsMatchCopies(start);
   }
 

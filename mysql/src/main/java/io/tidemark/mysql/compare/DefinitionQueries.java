@@ -37,12 +37,12 @@ public final class DefinitionQueries {
     public String formatQuery(@Nullable TableName scope) {
       List<String> names = List.of(columnNames.split(" ", -1));
       // Stored expressions have backticks only if the unlogged sql_quote_show_create was on.
+      String textFormat =
+          kind == Kind.PRINTED_TEXT ? "REPLACE(REPLACE(`%s`, '`', ''), '\"', '')" : "`%s`";
       String checksums =
           names.stream()
               .skip(2)
-              .map(
-                  column ->
-                      "IFNULL(CRC32(REPLACE(REPLACE(`" + column + "`, '`', ''), '\"', '')), '')")
+              .map(column -> "IFNULL(CRC32(" + textFormat.formatted(column) + "), '')")
               .collect(Collectors.joining(", "));
       return "SELECT %s, %s, COUNT(*), SUM(CRC32(CONCAT_WS(',', %s))) FROM information_schema.%s WHERE %s GROUP BY 1, 2"
           .formatted(

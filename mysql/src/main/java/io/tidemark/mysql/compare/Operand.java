@@ -8,6 +8,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.ValueKind;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +98,7 @@ public record Operand(ColumnDefinition definition, int prefixLength, @Nullable S
       return getType().isFloatingPoint() && !text.contains("e") ? text + "e0" : text;
     }
     return getType() == ColumnType.JSON && JsonLiteral.mayChangeWhenParsed(text)
-        ? JsonLiteral.formatDocument(value)
+        ? JsonLiteral.formatDocument(value, List.of())
         : formatString(getCharacterSetName(), value);
   }
 

@@ -22,13 +22,15 @@ import java.util.stream.Collectors;
  *
  * @param primaryKey the parts of {@code primaryIndex}; empty for a keyless table
  * @param uniqueKeys the parts of each other unique index that a query can search
+ * @param hasUnsearchableKey whether there is a further unique index
  */
 public record TableLayout(
     TableName table,
     List<Operand> columns,
     PrimaryIndex primaryIndex,
     List<Operand> primaryKey,
-    List<List<Operand>> uniqueKeys) {
+    List<List<Operand>> uniqueKeys,
+    boolean hasUnsearchableKey) {
   /** No query can select a multi-valued part, and the dictionary garbles text beyond ASCII. */
   private static final Pattern UNSEARCHABLE_EXPRESSION = Pattern.compile(" array\\)$|\\P{ASCII}");
 
@@ -50,12 +52,14 @@ public record TableLayout(
       PrimaryIndex primaryIndex = PrimaryIndex.readIndex(statement, table, columns);
       Map<String, List<Operand>> uniqueKeys = readUniqueKeys(connection, table, columns);
       List<Operand> primaryKey = uniqueKeys.remove(primaryIndex.name());
+      boolean hasUnsearchableKey = uniqueKeys.values().removeIf(List::isEmpty);
       return new TableLayout(
           table,
           columns.stream().map(column -> new Operand(column, 0)).toList(),
           primaryIndex,
           primaryKey == null ? List.of() : primaryKey,
-          List.copyOf(uniqueKeys.values()));
+          List.copyOf(uniqueKeys.values()),
+          hasUnsearchableKey);
     }
   }
 
@@ -85,6 +89,7 @@ public record TableLayout(
     return operands.stream().map(Operand::getQuotedName).collect(Collectors.joining(", "));
   }
 
+  /** Returns the parts of each unique index, or an empty list for one that no query can search. */
   private static Map<String, List<Operand>> readUniqueKeys(
       Connection connection, TableName table, List<ColumnDefinition> columns) throws SQLException {
     Map<String, List<Operand>> keys = new TreeMap<>();
@@ -110,7 +115,7 @@ public record TableLayout(
         }
       }
     }
-    keys.keySet().removeAll(unsearchableNames);
+    unsearchableNames.forEach(name -> keys.put(name, List.of()));
     return keys;
   }
 }

@@ -2,8 +2,11 @@ package io.tidemark.mysql.compare;
 
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -178,6 +181,26 @@ public final class TableQueries {
     return formatQuery(values + ", " + formatDigest(), condition)
         + " GROUP BY "
         + (layout.columns().size() + 1);
+  }
+
+  /** Selects the digest of each given row, and the types at its paths, separated by commas. */
+  public String formatJsonTypeQuery(
+      Operand column, Map<String, List<String>> pathsByDigest, String condition) {
+    StringJoiner types = new StringJoiner(" ", "CASE " + formatDigest() + " ", " END");
+    pathsByDigest.forEach(
+        (digest, paths) ->
+            types.add(
+                paths.stream()
+                    .map(
+                        path ->
+                            Operand.formatString("utf8mb4", path.getBytes(StandardCharsets.UTF_8)))
+                    .map(
+                        path ->
+                            "JSON_TYPE(JSON_EXTRACT(" + column.getQuotedName() + ", " + path + "))")
+                    .collect(
+                        Collectors.joining(
+                            ", ',', ", "WHEN '" + digest + "' THEN CONCAT_WS('', ", ")"))));
+    return formatQuery(formatDigest() + ", MAX(" + types + ")", condition) + " GROUP BY 1";
   }
 
   public String formatQuery(String selection, String condition) {

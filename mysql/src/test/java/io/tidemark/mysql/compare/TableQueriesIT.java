@@ -8,12 +8,15 @@ import io.tidemark.mysql.testing.RandomValues;
 import io.tidemark.mysql.testing.SharedMysqlServer;
 import io.tidemark.mysql.testing.TestMysqlServer;
 import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
@@ -120,6 +123,8 @@ class TableQueriesIT {
             "CREATE TABLE t (id INT PRIMARY KEY, a INT)",
             "ALTER TABLE t MODIFY a INT NOT NULL",
             "ALTER TABLE t ALTER a SET DEFAULT 1",
+            "ALTER TABLE t ADD size ENUM('5')",
+            "ALTER TABLE t MODIFY size ENUM('5\"')",
             "ALTER TABLE t ADD INDEX (a)",
             "ALTER TABLE t ALTER INDEX a INVISIBLE",
             "ALTER TABLE t ADD CHECK (a > 0)",
@@ -138,6 +143,44 @@ class TableQueriesIT {
       assertThat(readDefinitions()).as(ddl).isEqualTo(definitions);
       connection.openSnapshot();
       assertThat(readDefinitions()).as(ddl).isNotEqualTo(definitions);
+    }
+  }
+
+  @Test
+  void typedJsonExpressionsEqualTheirDocuments() throws SQLException, IOException {
+    server.execute("CREATE TABLE " + TABLE.toSql() + " (id INT PRIMARY KEY, document JSON)");
+    TableQueries queries = new TableQueries(connection.readLayout(TABLE));
+    Operand column = queries.getLayout().columns().get(1);
+    for (long seed = 0; seed < 300; seed++) {
+      String original = new RandomValues(seed).nextJson(2);
+      server.execute(
+          RandomTable.SESSION_SQL, "REPLACE " + TABLE.toSql() + " VALUES (1, " + original + ")");
+      RawRow row = connection.queryRows(queries.formatValueQuery("TRUE")).get(0);
+      byte[] text = Objects.requireNonNull(row.getBytes(1));
+      List<String> paths = JsonLiteral.listAmbiguousPaths(text);
+      String types =
+          paths.isEmpty()
+              ? ""
+              : connection
+                  .queryRows(
+                      queries.formatJsonTypeQuery(column, Map.of(row.getString(2), paths), "TRUE"))
+                  .get(0)
+                  .getString(1);
+
+      String expression = JsonLiteral.formatDocument(text, List.of(types.split(",", -1)));
+
+      RawRow result =
+          connection
+              .queryRows(
+                  queries.formatQuery(
+                      "CAST(" + expression + " AS BINARY), document = " + expression, "TRUE"))
+              .get(0);
+      assertThat(result.getString(0)).as(original).isEqualTo(row.getString(1));
+      boolean hasLongTime =
+          row.getString(1).matches("(?s).*\"-?(3[2-9]|[4-9]\\d|\\d{3}):\\d\\d:.*");
+      assertThat(result.getLong(1))
+          .as(original + " as " + expression)
+          .isEqualTo(hasLongTime ? 0 : 1);
     }
   }
 

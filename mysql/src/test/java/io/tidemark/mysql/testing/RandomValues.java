@@ -136,7 +136,7 @@ public final class RandomValues {
     return digits.isEmpty() ? "" : "." + digits;
   }
 
-  String nextJson(int maxDepth) {
+  public String nextJson(int maxDepth) {
     if (maxDepth == 0 || nextChance(5)) {
       return "JSON_EXTRACT(JSON_ARRAY(" + nextJsonScalar() + "), '$[0]')";
     }

@@ -5,6 +5,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.change.QuarantineCauseFinder;
 import io.tidemark.server.log.LoggedTransaction;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides in which form a replica receives each transaction. The feed calls it on its thread, in
@@ -24,6 +25,11 @@ public interface FeedPolicy {
   default boolean isSkipped(LoggedTransaction transaction) {
     return false;
   }
+
+  /**
+   * Announces the tables that a transaction's cascades can change. Precedes {@link #chooseMode}.
+   */
+  default void followCascades(LoggedTransaction transaction, Set<TableName> cascadeTables) {}
 
   /**
    * Returns the mode of a transaction that is not skipped.

@@ -142,6 +142,40 @@ public final class QuarantinePolicy implements FeedPolicy {
     return true;
   }
 
+  /**
+   * A cascade has no row events, so it can move a differing row to another key, and make that row's
+   * children differ. A known cause has marked all connected tables already.
+   */
+  @Override
+  public void followCascades(LoggedTransaction transaction, Set<TableName> cascadeTables) {
+    Catalog catalog = transaction.getCatalog();
+    for (TableName table : cascadeTables) {
+      QuarantineMark mark = findUnsettledMark(table);
+      if (mark == null) {
+        continue;
+      }
+      quarantine.widenMark(table, transaction.getPosition());
+      Set<TableName> targets = new HashSet<>(catalog.findCascadeTargets(Set.of(table)));
+      targets.retainAll(cascadeTables);
+      // The tables of a cycle would renew each other's marks for as long as cascades occur.
+      targets.removeIf(
+          target ->
+              findUnsettledMark(target) != null
+                  && catalog.findCascadeTargets(Set.of(target)).contains(table));
+      mark.reasons().stream()
+          .filter(reason -> !reason.includesConnectedTables())
+          .forEach(reason -> markTables(targets, reason, transaction.getPosition()));
+    }
+  }
+
+  /**
+   * Returns the mark of {@code table}, or null if it has none or was equal in its last comparison.
+   */
+  private @Nullable QuarantineMark findUnsettledMark(TableName table) {
+    QuarantineMark mark = quarantine.findMark(table);
+    return mark == null || mark.isStrict() ? null : mark;
+  }
+
   @Override
   public synchronized FeedMode chooseMode(
       LoggedTransaction transaction, Map<TableName, QuarantineCause> causes) {

@@ -89,6 +89,7 @@ final class TransactionSender {
         content == null
             ? TransactionAnalysis.EMPTY
             : rewriter.analyzeTransaction(content.openEvents(), content.getCatalog());
+    policy.followCascades(transaction, analysis.cascadeTables());
     FeedMode mode = policy.chooseMode(transaction, findCauses(transaction, analysis));
     if (analysis.needsStrict()
         && !isStrict(analysis, mode)

@@ -18,6 +18,8 @@ public enum Capability {
   PEER_SERVICES,
   /** Log entries with transaction attributes, table definitions and corrected statements. */
   LOG_FORMAT_2,
-  /** The quarantine reasons {@code IN_PLACE_REBUILD} and {@code ACCEPTED_LOSS}. */
+  /**
+   * The quarantine reasons {@code IN_PLACE_REBUILD}, {@code ACCEPTED_LOSS} and {@code UNDECIDED}.
+   */
   QUARANTINE_REASONS,
 }

@@ -16,24 +16,37 @@ import org.jspecify.annotations.Nullable;
  * @param overwritableIds the replicas against which the primary is known to be right
  * @param protectedIds the replicas that may have changes which are missing on the primary, which
  *     was a quarantined replica itself
+ * @param undecidedIds the replicas with {@link QuarantineReason#UNDECIDED}
  */
-record CopyTrust(List<String> replicaIds, Set<String> overwritableIds, Set<String> protectedIds) {
+record CopyTrust(
+    List<String> replicaIds,
+    Set<String> overwritableIds,
+    Set<String> protectedIds,
+    Set<String> undecidedIds) {
   /** Derives the trust. {@code isForced} means that the operator has chosen the primary. */
   static CopyTrust fromMarks(
       CopyGroup copies, Map<String, MarkRequest.Mark> marksByNode, boolean isForced) {
     MarkRequest.Mark primaryMark = marksByNode.get(copies.getPrimaryId());
     Set<String> overwritableIds = new HashSet<>();
     Set<String> protectedIds = new HashSet<>();
+    Set<String> undecidedIds = new HashSet<>();
     for (String replicaId : copies.getReplicaIds()) {
       MarkRequest.Mark mark = marksByNode.get(replicaId);
       boolean hasOnlyKnownCauses = mark != null && hasOnlyKnownCauses(mark);
       if (isForced || (hasOnlyKnownCauses && primaryMark == null)) {
         overwritableIds.add(replicaId);
-      } else if (hasKnownCause(primaryMark) || hasAcceptedLoss(mark)) {
+      } else if (hasKnownCause(primaryMark) || hasReason(mark, QuarantineReason.ACCEPTED_LOSS)) {
         protectedIds.add(replicaId);
+      } else if (hasReason(mark, QuarantineReason.UNDECIDED)) {
+        undecidedIds.add(replicaId);
       }
     }
-    return new CopyTrust(copies.getReplicaIds(), overwritableIds, protectedIds);
+    return new CopyTrust(copies.getReplicaIds(), overwritableIds, protectedIds, undecidedIds);
+  }
+
+  /** Returns the trust under which no key is repaired. */
+  CopyTrust protectAllReplicas() {
+    return new CopyTrust(replicaIds, Set.of(), Set.copyOf(replicaIds), Set.of());
   }
 
   /**
@@ -46,7 +59,8 @@ record CopyTrust(List<String> replicaIds, Set<String> overwritableIds, Set<Strin
     if (!Collections.disjoint(differingIds, protectedIds)) {
       return false;
     }
-    return !differingIds.containsAll(replicaIds)
+    return (!differingIds.containsAll(replicaIds)
+            && Collections.disjoint(differingIds, undecidedIds))
         || differingIds.stream().allMatch(losesNothing.or(overwritableIds::contains));
   }
 
@@ -59,7 +73,7 @@ record CopyTrust(List<String> replicaIds, Set<String> overwritableIds, Set<Strin
     return mark.reasons().stream().allMatch(QuarantineReason::isKnownCause);
   }
 
-  private static boolean hasAcceptedLoss(MarkRequest.@Nullable Mark mark) {
-    return mark != null && mark.reasons().contains(QuarantineReason.ACCEPTED_LOSS);
+  static boolean hasReason(MarkRequest.@Nullable Mark mark, QuarantineReason reason) {
+    return mark != null && mark.reasons().contains(reason);
   }
 }

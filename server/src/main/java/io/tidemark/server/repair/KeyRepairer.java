@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,8 +80,11 @@ final class KeyRepairer implements AutoCloseable {
   /**
    * Repairs those of {@code keys} that still differ and are {@link KeyDifference#isRepairable}. A
    * repair that {@code progress} shows to have had no effect is not repeated, nor are its events.
+   *
+   * @param defersUpserts whether to only save the replicas' rows of the keys that the primary has
    */
-  Result repairKeys(List<RowKey> keys, CopyTrust trust, RepairProgress progress)
+  Result repairKeys(
+      List<RowKey> keys, CopyTrust trust, RepairProgress progress, boolean defersUpserts)
       throws SQLException, IOException, InterruptedException {
     scratch.clearRows();
     try {
@@ -99,6 +103,9 @@ final class KeyRepairer implements AutoCloseable {
       undecided.addAll(blocked);
       hasRepairableKeys &= blocked.isEmpty() || !repaired.isEmpty();
       Set<Key> undecidedEventKeys = readEventKeys(undecided);
+      if (defersUpserts) {
+        saveAndRemoveUpserts(repaired);
+      }
       if (!repaired.isEmpty()) {
         commitRepair(repaired);
         progress.addRepaired(repaired);
@@ -170,6 +177,19 @@ final class KeyRepairer implements AutoCloseable {
             + queries.formatIdentityCondition(
                 differences.stream().map(KeyDifference::identity).toList())
         : condition;
+  }
+
+  private void saveAndRemoveUpserts(List<KeyDifference> differences)
+      throws SQLException, IOException, InterruptedException {
+    Predicate<KeyDifference> isUpsert = difference -> !difference.primaryRows().isEmpty();
+    new ReplicaRowCopier(copies, queries, savedRows, scratch)
+        .copyRows(
+            differences.stream()
+                .filter(isUpsert)
+                .flatMap(difference -> listSurplusRows(difference, false).stream())
+                .toList());
+    savedRows.retainRows();
+    differences.removeIf(isUpsert);
   }
 
   private void commitRepair(List<KeyDifference> differences)

@@ -38,7 +38,9 @@ record MarkRequest(
     LIFT,
     CLONE,
     /** See {@link DifferenceRecords#storeExemption}. An earlier release rejects it. */
-    EXEMPT
+    EXEMPT,
+    /** Adds {@link QuarantineReason#UNDECIDED}. An earlier release rejects it. */
+    MARK_UNDECIDED
   }
 
   /** A {@link QuarantineMark} without its keys. */
@@ -66,6 +68,7 @@ record MarkRequest(
     switch (type) {
       case READ -> {}
       case MARK -> markTables(quarantine);
+      case MARK_UNDECIDED -> quarantine.markTables(tables, QuarantineReason.UNDECIDED, position);
       case INVALIDATE -> quarantine.invalidateCachedRows();
       case NARROW ->
           quarantine.narrowToKeys(

@@ -3,6 +3,8 @@ package io.tidemark.server.repair;
 import io.tidemark.mysql.compare.RowKey;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.consensus.Capability;
+import io.tidemark.server.watermark.QuarantineReason;
 import java.io.IOException;
 import java.sql.DataTruncation;
 import java.sql.SQLDataException;
@@ -94,6 +96,7 @@ record RepairRound(
       if (!repair.getUndecidedNodeIds().isEmpty() && hasNewKnownCause(table, marksByNode)) {
         throw new SQLTransientException("the marks of " + table + " have changed");
       }
+      markUndecidedReplicas(table, repair);
     } catch (SQLException | IOException e) {
       recordFailure(table, e);
       if (isPermanent(e) && progress.recordOutcome(Objects.hashCode(e.getMessage()))) {
@@ -215,6 +218,23 @@ record RepairRound(
         .marks()
         .stream()
         .anyMatch(mark -> equalTables.contains(mark.table()));
+  }
+
+  private void markUndecidedReplicas(TableName table, TableRepair repair)
+      throws IOException, InterruptedException {
+    Set<String> nodeIds = repair.getUndecidedNodeIds();
+    if (nodeIds.size() < shard.context().listNodeIds().size() - 1
+        || !shard.context().consensus().isEnabled(Capability.QUARANTINE_REASONS)) {
+      return;
+    }
+    for (String nodeId : nodeIds) {
+      if (!CopyTrust.hasReason(
+          marks.getMarksByNode(table).get(nodeId), QuarantineReason.UNDECIDED)) {
+        shard.sendMarkRequest(
+            nodeId,
+            MarkRequest.of(MarkRequest.Type.MARK_UNDECIDED, List.of(table), repair.getPosition()));
+      }
+    }
   }
 
   private boolean hasNewKnownCause(TableName table, Map<String, MarkRequest.Mark> marksByNode)

@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 
 /**
  * Copies rows of a replica into the {@link SavedRows} and the {@link ScratchTables}, with a bounded
@@ -70,12 +71,24 @@ record ReplicaRowCopier(
     for (RawRow row : copies.queryNode(nodeId, queries.formatValueQuery(formatCondition(items)))) {
       rowsByDigest.put(row.getString(columns.size()), row);
     }
+    JsonTypeReader typeReader = new JsonTypeReader(copies, queries, nodeId, formatCondition(items));
+    List<Map<String, String>> typedValues = new ArrayList<>();
+    for (Operand column : columns) {
+      typedValues.add(typeReader.readExpressions(column, rowsByDigest, typedValues.size()));
+    }
     for (Item item : items) {
       RawRow row = rowsByDigest.get(item.row().digest());
       if (row == null) {
         throw createUnreadableError(item);
       }
-      writeRow(item, RowKey.readKey(columns, row).literals());
+      List<String> literals = RowKey.readKey(columns, row).literals();
+      writeRow(
+          item,
+          IntStream.range(0, columns.size())
+              .mapToObj(
+                  index ->
+                      typedValues.get(index).getOrDefault(item.row().digest(), literals.get(index)))
+              .toList());
     }
   }
 
@@ -86,9 +99,18 @@ record ReplicaRowCopier(
       values.add(
           column.isString() && length.getLong(0) > Short.MAX_VALUE
               ? copyLargeValue(item, column, length.getLong(0), "@value_" + values.size() + "_")
-              : column.formatLiteral(queryRow(item, column.formatSelection()).getBytes(0)));
+              : readValue(item, column));
     }
     writeRow(item, values);
+  }
+
+  private String readValue(Item item, Operand column)
+      throws SQLException, IOException, InterruptedException {
+    RawRow row = queryRow(item, column.formatSelection());
+    String digest = item.row().digest();
+    return new JsonTypeReader(copies, queries, item.nodeId(), formatCondition(List.of(item)))
+        .readExpressions(column, Map.of(digest, row), 0)
+        .getOrDefault(digest, column.formatLiteral(row.getBytes(0)));
   }
 
   /** Stores the value in user variables, and returns the expression that concatenates them. */

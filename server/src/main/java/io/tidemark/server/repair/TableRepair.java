@@ -49,6 +49,7 @@ final class TableRepair implements AutoCloseable {
   private final List<RowKey> exampleKeys = new ArrayList<>();
   private @Nullable Set<Key> undecidedKeys = new HashSet<>();
   private @Nullable KeyRepairer repairer;
+  private boolean hasUndecidedKey;
   private long position;
   private long keyFingerprint;
 
@@ -162,6 +163,27 @@ final class TableRepair implements AutoCloseable {
 
   private void compareRows() throws SQLException, IOException, InterruptedException {
     TableComparator comparator = new TableComparator(shard, copies, table, CHUNK_TIME);
+    if (comparator.getLayout().hasUnsearchableKey()) {
+      // An upsert can displace any differing row, so all must be decided and saved before the
+      // first.
+      runPass(comparator, trust.protectAllReplicas(), /* defersUpserts= */ false);
+      if (hasUndecidedKey || undecidedNodeIds.isEmpty()) {
+        return;
+      }
+      unsettledNodeIds.addAll(undecidedNodeIds);
+      undecidedNodeIds.clear();
+      comparator.restart();
+      runPass(comparator, trust, /* defersUpserts= */ true);
+      if (hasUndecidedKey) {
+        return;
+      }
+      comparator.restart();
+    }
+    runPass(comparator, trust, /* defersUpserts= */ false);
+  }
+
+  private void runPass(TableComparator comparator, CopyTrust passTrust, boolean defersUpserts)
+      throws SQLException, IOException, InterruptedException {
     TableLayout layout = comparator.getLayout();
     for (TableComparator.Chunk chunk = comparator.compareNextChunk(copies);
         chunk != null;
@@ -169,12 +191,20 @@ final class TableRepair implements AutoCloseable {
       Set<String> nodeIds = chunk.differingNodeIds();
       if (!nodeIds.isEmpty()) {
         reportDifference(nodeIds);
-        comparator.listKeys(copies, chunk, keys -> repairKeys(layout, List.copyOf(keys), nodeIds));
+        comparator.listKeys(
+            copies,
+            chunk,
+            keys -> repairKeys(layout, List.copyOf(keys), nodeIds, passTrust, defersUpserts));
       }
     }
   }
 
-  private boolean repairKeys(TableLayout layout, List<RowKey> keys, Set<String> nodeIds)
+  private boolean repairKeys(
+      TableLayout layout,
+      List<RowKey> keys,
+      Set<String> nodeIds,
+      CopyTrust passTrust,
+      boolean defersUpserts)
       throws SQLException, IOException, InterruptedException {
     if (repairer == null) {
       checkProtectedReplicas();
@@ -184,9 +214,10 @@ final class TableRepair implements AutoCloseable {
     for (int start = 0; start < keys.size(); start += batchSize) {
       List<RowKey> batch = keys.subList(start, Math.min(keys.size(), start + batchSize));
       batch.forEach(key -> keyFingerprint += new SplittableRandom(key.hashCode()).nextLong());
-      KeyRepairer.Result result = repairer.repairKeys(batch, trust, progress);
+      KeyRepairer.Result result = repairer.repairKeys(batch, passTrust, progress, defersUpserts);
       shard.metrics().countRepairedKeys(result.repairedKeyCount());
       addUndecidedKeys(result, layout);
+      hasUndecidedKey |= result.undecided().stream().anyMatch(key -> !key.isRepairable(trust));
       // A writer may have moved a differing row to another key since it was listed.
       if (result.hasDecidedKeys()) {
         unsettledNodeIds.addAll(nodeIds);

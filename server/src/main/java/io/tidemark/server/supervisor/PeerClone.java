@@ -43,7 +43,8 @@ record PeerClone(
     Path staging = directory.createStagingDirectory();
     Path copy = staging.resolve("clone");
     MysqlProcess recipient = launcher.startEmptyServer(config, staging);
-    QuarantineState earlierMarks = fetchMarks(donorId, recipient);
+    long startPosition = quarantineFile.getAppliedPosition(donorId);
+    QuarantineState earlierMarks = fetchMarks(donorId, Long.MAX_VALUE, recipient);
     while (!directory.hasSpaceForCopy()) {
       if (!mustPreserveData(mayHaveDiscardedWrites, earlierMarks)) {
         directory.delete();
@@ -57,14 +58,15 @@ record PeerClone(
       if (!recipient.isAlive()) {
         throw new IOException("the disk cannot hold a clone beside " + directory.getPath());
       }
-      earlierMarks = fetchMarks(donorId, recipient);
+      earlierMarks = fetchMarks(donorId, Long.MAX_VALUE, recipient);
     }
     obstacleListener.accept("");
     copyData(config, node.cluster().getNode(donorId).getMysqlAddress(), copy);
-    // The copy's position lies between the two states, so it needs the marks of both.
-    QuarantineState marks = earlierMarks.merge(fetchMarks(donorId, recipient));
+    QuarantineState marks = earlierMarks.merge(fetchMarks(donorId, Long.MAX_VALUE, recipient));
+    // The copy's position can also lie within a quarantine that began and ended meanwhile.
+    QuarantineState copyMarks = marks.merge(fetchMarks(donorId, startPosition, recipient));
     recipient.kill();
-    QuarantineFile.writeState(copy, marks);
+    QuarantineFile.writeState(copy, copyMarks);
     HistoryFile.writeVerification(copy, verification);
     if (mustPreserveData(mayHaveDiscardedWrites, marks)) {
       directory.preserveData();
@@ -91,11 +93,11 @@ record PeerClone(
   }
 
   /** Retries during a stall of the donor, until the role machine kills {@code recipient}. */
-  private QuarantineState fetchMarks(String donorId, MysqlProcess recipient)
+  private QuarantineState fetchMarks(String donorId, long sincePosition, MysqlProcess recipient)
       throws ExecutionException, InterruptedException {
     while (true) {
       try {
-        return quarantineFile.fetchState(donorId);
+        return quarantineFile.fetchStateSince(donorId, sincePosition);
       } catch (ExecutionException e) {
         if (!recipient.isAlive()) {
           throw e;

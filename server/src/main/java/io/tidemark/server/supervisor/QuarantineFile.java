@@ -52,7 +52,10 @@ final class QuarantineFile {
         (peerId, request) ->
             CompletableFuture.completedFuture(
                 quarantine
-                    .getState()
+                    .getStateSince(
+                        request.length == Long.BYTES
+                            ? ByteBuffer.wrap(request).getLong()
+                            : Long.MAX_VALUE)
                     .toPeerState(consensus.isEnabled(Capability.QUARANTINE_REASONS))
                     .toByteArray()));
   }
@@ -65,12 +68,37 @@ final class QuarantineFile {
 
   /** Returns the current state of {@code peerId}. Blocks. */
   QuarantineState fetchState(String peerId) throws ExecutionException, InterruptedException {
+    return fetchStateSince(peerId, Long.MAX_VALUE);
+  }
+
+  /** Returns a lower bound of the position that {@code peerId} has applied. */
+  long getAppliedPosition(String peerId) {
+    return consensus.getPeers().stream()
+        .filter(peer -> peer.nodeId().equals(peerId))
+        .mapToLong(PeerStatus::visiblePosition)
+        .findAny()
+        .orElse(0);
+  }
+
+  /**
+   * Returns {@link QuarantineSet#getStateSince} of {@code peerId}. An earlier release ignores
+   * {@code position}. Blocks.
+   */
+  QuarantineState fetchStateSince(String peerId, long position)
+      throws ExecutionException, InterruptedException {
     if (consensus.getPeers().stream()
         .noneMatch(peer -> peer.nodeId().equals(peerId) && QuarantineRank.isReportedBy(peer))) {
       return QuarantineState.EMPTY;
     }
     return QuarantineState.fromByteArray(
-        consensus.sendRequest(peerId, SERVICE_NAME, new byte[0], REQUEST_TIMEOUT).get(), 0);
+        consensus
+            .sendRequest(
+                peerId,
+                SERVICE_NAME,
+                ByteBuffer.allocate(Long.BYTES).putLong(position).array(),
+                REQUEST_TIMEOUT)
+            .get(),
+        0);
   }
 
   /**
@@ -111,7 +139,9 @@ final class QuarantineFile {
         || marks.values().stream()
             .anyMatch(
                 mark ->
-                    mark.keys() != null || mark.reasons().contains(QuarantineReason.ACCEPTED_LOSS));
+                    mark.keys() != null
+                        || mark.reasons().contains(QuarantineReason.UNDECIDED)
+                        || mark.reasons().contains(QuarantineReason.ACCEPTED_LOSS));
   }
 
   static void writeState(Path dataDirectory, QuarantineState state) throws IOException {

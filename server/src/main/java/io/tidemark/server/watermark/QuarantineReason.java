@@ -16,7 +16,9 @@ public enum QuarantineReason {
   /** This version of MySQL can lose rows in a rebuild, on any copy. No difference is known. */
   IN_PLACE_REBUILD,
   /** An operator has promoted a copy that may lack rows of this one. */
-  ACCEPTED_LOSS;
+  ACCEPTED_LOSS,
+  /** Both replicas had undecided keys, so one that now equals the primary may be its clone. */
+  UNDECIDED;
 
   /** Returns whether the copy failed to reproduce a change, as opposed to merely differing. */
   public boolean isKnownCause() {

@@ -4,9 +4,12 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,7 @@ public final class QuarantineSet {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(QuarantineSet.class);
+  private static final int MAX_LIFTED_MARK_COUNT = 10_000;
 
   private final List<Runnable> invalidationListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> changeListeners = new CopyOnWriteArrayList<>();
@@ -44,18 +48,38 @@ public final class QuarantineSet {
   private final AtomicLong releaseCount = new AtomicLong();
   private Store store = encodedState -> {};
 
+  /** The recently lifted marks, oldest first, each with the position of its last comparison. */
+  private final Deque<Map.Entry<TableName, QuarantineMark>> liftedMarks = new ArrayDeque<>();
+
+  /** The position of the last {@link #widenMark} of each marked table. */
+  private final Map<TableName, Long> widenedPositions = new HashMap<>();
+
   /**
    * Replaces the state by that of a data directory, and stores later changes in {@code newStore}.
    */
   public synchronized void restoreState(Loader loader, Store newStore) throws IOException {
     QuarantineState storedState = loader.read();
     store = newStore;
+    widenedPositions.clear();
     releaseCount.incrementAndGet();
     publishState(storedState);
   }
 
   public QuarantineState getState() {
     return state;
+  }
+
+  /** Returns the state with the marks that comparisons after {@code position} have lifted. */
+  public QuarantineState getStateSince(long position) {
+    // Read first, because a mark is listed as lifted before it leaves the state.
+    QuarantineState currentState = state;
+    Map<TableName, QuarantineMark> marks = new HashMap<>();
+    synchronized (liftedMarks) {
+      liftedMarks.stream()
+          .filter(entry -> entry.getValue().position() > position)
+          .forEach(entry -> marks.merge(entry.getKey(), entry.getValue(), QuarantineMark::merge));
+    }
+    return currentState.merge(new QuarantineState(marks, null));
   }
 
   public boolean isEmpty() {
@@ -99,9 +123,27 @@ public final class QuarantineSet {
   }
 
   /**
+   * Makes a mark of {@code table} cover all rows, because its differences can reach other keys at
+   * {@code position}. Unlike a new cause, this keeps an earlier equal comparison valid.
+   */
+  public synchronized void widenMark(TableName table, long position) {
+    QuarantineMark mark = state.marks().get(table);
+    if (mark == null) {
+      return;
+    }
+    widenedPositions.put(table, position);
+    if (mark.keys() != null) {
+      markTables(Set.of(table), Collections.min(mark.reasons()), mark.position());
+    }
+  }
+
+  /**
    * Limits the mark of {@code table} to the {@code keys} that differed at {@code comparedPosition}.
    */
-  public void narrowToKeys(TableName table, Set<Key> keys, long comparedPosition) {
+  public synchronized void narrowToKeys(TableName table, Set<Key> keys, long comparedPosition) {
+    if (widenedPositions.getOrDefault(table, 0L) > comparedPosition) {
+      return;
+    }
     QuarantineMark previous = findMark(table);
     updateComparedMarks(
         Set.of(table),
@@ -127,8 +169,10 @@ public final class QuarantineSet {
    */
   public synchronized void liftMarks(Collection<TableName> tables, long comparedPosition) {
     Set<TableName> liftedTables = new TreeSet<>(state.marks().keySet());
+    tables.forEach(table -> rememberLiftedMark(table, comparedPosition));
     updateComparedMarks(tables, comparedPosition, mark -> null);
     liftedTables.removeAll(state.marks().keySet());
+    widenedPositions.keySet().removeAll(liftedTables);
     if (!liftedTables.isEmpty()) {
       LOGGER.info("Lifted the quarantine of {} at position {}", liftedTables, comparedPosition);
     }
@@ -166,6 +210,20 @@ public final class QuarantineSet {
    */
   public void addChangeListener(Runnable listener) {
     changeListeners.add(listener);
+  }
+
+  private void rememberLiftedMark(TableName table, long comparedPosition) {
+    QuarantineMark mark = state.marks().get(table);
+    if (mark == null) {
+      return;
+    }
+    synchronized (liftedMarks) {
+      liftedMarks.add(
+          Map.entry(table, new QuarantineMark(mark.reasons(), comparedPosition, null, false)));
+      if (liftedMarks.size() > MAX_LIFTED_MARK_COUNT) {
+        liftedMarks.removeFirst();
+      }
+    }
   }
 
   private synchronized void updateComparedMarks(

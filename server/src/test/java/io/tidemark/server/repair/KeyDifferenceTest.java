@@ -68,7 +68,8 @@ class KeyDifferenceTest {
 
   private static CopyTrust createTrust(
       int replicaCount, Set<String> overwritableIds, Set<String> protectedIds) {
-    return new CopyTrust(List.of("0", "1").subList(0, replicaCount), overwritableIds, protectedIds);
+    return new CopyTrust(
+        List.of("0", "1").subList(0, replicaCount), overwritableIds, protectedIds, Set.of());
   }
 
   private static KeyDifference createDifference(String primary, String replicas) {
