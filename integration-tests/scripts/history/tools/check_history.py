@@ -249,10 +249,10 @@ class ShardChecker:
                     )
                 else:
                     self.expect(
-                        expected[count:count + 1] == [index],
+                        expected[count : count + 1] == [index],
                         "E2/J1",
                         "gap or duplicate",
-                        expected[count:count + 1],
+                        expected[count : count + 1],
                         index,
                         line,
                     )

@@ -37,11 +37,16 @@ final class AddShardCommand extends BaseCommand {
     checkUsage(
         hosts.size() == hostCount,
         "expected " + hostCount + " hosts for this cluster, found " + hosts);
-    List<NodeSpec> nodes =
-        parseArgument(
-            () -> directory.hasBundles() ? createRemoteNodes(config) : createLocalNodes(config));
-    ShardSpec shard = new ShardSpec(config.shards().size(), nodes.get(0).id(), nodes);
-    directory.addShard(shard);
+    ShardSpec shard = directory.findUnfinishedShard(hosts).orElse(null);
+    if (shard == null) {
+      List<NodeSpec> nodes =
+          parseArgument(
+              () -> directory.hasBundles() ? createRemoteNodes(config) : createLocalNodes(config));
+      shard = new ShardSpec(config.shards().size(), nodes.get(0).id(), nodes);
+      directory.addShard(shard);
+    } else {
+      directory.writeDerivedFiles();
+    }
     if (directory.hasBundles()) {
       NodeLayout.findPlacementWarning(shard).ifPresent(this::printProgress);
       printInstructions(directory, shard);

@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.support.CommandException;
+import io.tidemark.client.ClientConfig;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigValue;
 import io.tidemark.server.config.Credentials;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -95,10 +97,7 @@ public record ClusterDirectory(Path path) {
     }
     Path credentialsDirectory = path.resolve("credentials");
     Credentials.generate().save(credentialsDirectory);
-    CertificateAuthority authority = CertificateAuthority.create(credentialsDirectory);
-    for (NodeSpec node : nodes) {
-      authority.issueCertificate(node, CertificateAuthority.DEFAULT_NODE_VALIDITY);
-    }
+    issueCertificates(CertificateAuthority.create(credentialsDirectory), nodes);
     List<ShardSpec> shards = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index += ShardSpec.NODES_PER_SHARD) {
       List<NodeSpec> shardNodes = nodes.subList(index, index + ShardSpec.NODES_PER_SHARD);
@@ -128,7 +127,10 @@ public record ClusterDirectory(Path path) {
     }
     ClusterConfig config =
         loadConfig().mapNodes(node -> node.id().equals(replacement.id()) ? replacement : node);
-    saveConfig(config, List.of(replacement));
+    CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
+    // Peers would reject the new generation's certificate under the previous configuration.
+    saveConfig(config);
+    issueCertificates(authority, List.of(replacement));
   }
 
   /** Appends {@code shard} to the configuration, and issues the certificates of its nodes. */
@@ -139,17 +141,36 @@ public record ClusterDirectory(Path path) {
           if (config.shards().size() != shard.shard()) {
             throw new CommandException("a concurrent command has added shard " + shard.shard());
           }
+          issueCertificates(
+              CertificateAuthority.load(config.credentialsDirectory()), shard.nodes());
           saveConfig(
-              config.withShards(Stream.concat(config.shards().stream(), Stream.of(shard)).toList()),
-              shard.nodes());
+              config.withShards(
+                  Stream.concat(config.shards().stream(), Stream.of(shard)).toList()));
         });
   }
 
-  private void saveConfig(ClusterConfig config, List<NodeSpec> newNodes) throws IOException {
-    CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
+  /**
+   * Returns the last shard if an interrupted {@link #addShard} has left it out of {@code
+   * client.json}, and if it is on {@code hosts} or those are empty.
+   */
+  Optional<ShardSpec> findUnfinishedShard(List<String> hosts) throws IOException {
+    List<ShardSpec> shards = loadConfig().shards();
+    ShardSpec last = shards.get(shards.size() - 1);
+    boolean isUnfinished =
+        ClientConfig.load(getClientConfigFile()).shards().size() < shards.size()
+            && (hosts.isEmpty()
+                || hosts.equals(last.nodes().stream().map(NodeSpec::host).toList()));
+    return isUnfinished ? Optional.of(last) : Optional.empty();
+  }
+
+  private void saveConfig(ClusterConfig config) throws IOException {
     PrivateFiles.write(Path.of(getConfigFile() + ".previous"), Files.readString(getConfigFile()));
     config.save(getConfigFile());
-    for (NodeSpec node : newNodes) {
+  }
+
+  private static void issueCertificates(CertificateAuthority authority, List<NodeSpec> nodes)
+      throws IOException {
+    for (NodeSpec node : nodes) {
       authority.issueCertificate(node, CertificateAuthority.DEFAULT_NODE_VALIDITY);
     }
   }
@@ -180,12 +201,13 @@ public record ClusterDirectory(Path path) {
 
   private void writeClientConfigAndBundles() throws IOException {
     ClusterConfig config = loadConfig();
-    PrivateFiles.write(getClientConfigFile(), config.createClientConfig().toJson());
     if (hasBundles()) {
       for (NodeSpec node : config.getNodes()) {
         writeBundle(config, node.id());
       }
     }
+    // This is last, so that it tells whether the bundles are current.
+    PrivateFiles.write(getClientConfigFile(), config.createClientConfig().toJson());
   }
 
   /** A bundle holds neither the authority's key nor the key of another node. */

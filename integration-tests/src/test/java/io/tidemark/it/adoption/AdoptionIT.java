@@ -79,7 +79,7 @@ class AdoptionIT {
         "CREATE USER replicator, clerk IDENTIFIED BY 'clerk-password'",
         "GRANT REPLICATION SLAVE ON *.* TO replicator",
         "CREATE ROLE maintenance",
-        "GRANT OPTIMIZE_LOCAL_TABLE ON *.* TO maintenance",
+        "GRANT OPTIMIZE_LOCAL_TABLE, REPLICATION_APPLIER ON *.* TO maintenance",
         // An upgrade from MySQL 8.0 adds these grants.
         "GRANT OPTIMIZE_LOCAL_TABLE ON *.* TO 'mysql.sys'@localhost, 'mysql.infoschema'@localhost",
         "GRANT ALL ON `sh%`.* TO clerk",
@@ -125,7 +125,7 @@ class AdoptionIT {
         .contains(
             "ALTER TABLE `shop`.`orders` ENGINE = InnoDB",
             "REVOKE REPLICATION SLAVE ON *.* FROM `replicator`@`%`",
-            "REVOKE OPTIMIZE_LOCAL_TABLE ON *.* FROM `maintenance`@`%`",
+            "REVOKE OPTIMIZE_LOCAL_TABLE, REPLICATION_APPLIER ON *.* FROM `maintenance`@`%`",
             "Warning: function shop.undo runs ROLLBACK TO",
             "INSTALL PLUGIN clone",
             "default_time_zone: '+02:00'",

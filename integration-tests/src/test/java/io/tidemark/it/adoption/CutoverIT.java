@@ -81,6 +81,11 @@ class CutoverIT {
     }
 
     assertThat(source.queryValue("@@read_only")).isEqualTo("0");
+    assertThat(
+            source.queryValue(
+                "(SELECT COUNT(*) FROM performance_schema.persisted_variables"
+                    + " WHERE VARIABLE_NAME LIKE '%read_only')"))
+        .isEqualTo("0");
     CommandResult start = Launcher.runCommand("node", getConfigOption(), "--node-id", seed.id());
     assertThat(start.stdout() + start.stderr()).contains("was interrupted");
     assertThat(start.exitStatus()).isOne();

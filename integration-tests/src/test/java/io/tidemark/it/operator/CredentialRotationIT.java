@@ -10,6 +10,7 @@ import io.tidemark.client.JdbcOptions;
 import io.tidemark.it.support.Gateways;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.ChildProcesses;
+import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.testing.TestPorts;
@@ -139,6 +140,47 @@ class CredentialRotationIT {
                 new PasswordClient(client, Credentials.generate())
                     .addPasswords(primaryId, previous))
         .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void nodeThatReplaysARotationAcceptsBothPasswords() throws Exception {
+    Credentials previous = loadCredentials();
+    cluster.runCommand("passwords", "rotate", "--application-only").assertSuccess();
+    String nodeId = cluster.getReplicas(0).get(0).id();
+    cluster.stopNode(nodeId);
+    DurableFiles.deleteRecursively(cluster.getConfig().getNode(nodeId).dataDirectory());
+
+    cluster.start();
+
+    try {
+      assertAcceptedByAllNodes(previous, true);
+      assertAcceptedByAllNodes(loadCredentials(), true);
+    } finally {
+      cluster.runCommand("passwords", "discard-old").assertSuccess();
+    }
+  }
+
+  @Test
+  void restartedMysqlKeepsThePreviousCertificateBesideAnInvalidFile() throws Exception {
+    NodeStatus replica = cluster.getReplicas(0).get(0);
+    Path file =
+        CertificateFiles.of(cluster.getConfig().credentialsDirectory(), replica.id())
+            .identityFile();
+    String validPem = Files.readString(file);
+    PrivateFiles.write(file, validPem.substring(0, validPem.length() / 2));
+    try {
+      ProcessHandle.of(replica.mysqlPid()).orElseThrow().destroyForcibly();
+      cluster.waitUntil(
+          "MySQL serves again",
+          () -> {
+            NodeStatus status = cluster.getStatus(replica.id());
+            return status.role().isServing() && !replica.mysqlPid().equals(status.mysqlPid());
+          });
+
+      assertThat(isAccepted(createApplicationEndpoint(replica.id(), loadCredentials()))).isTrue();
+    } finally {
+      PrivateFiles.write(file, validPem);
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlLocator;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.protocol.NodeStatus;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -153,6 +154,27 @@ class MysqlUpgradeIT {
     cluster.assertAllCopiesReturn(SERIES_QUERY, NEW_SERIES);
   }
 
+  @Test
+  void refusedUpgradeKeepsTheData() throws Exception {
+    // The parameter's name is a reserved word of the new series.
+    cluster.executeSql(0, "CREATE FUNCTION shop.echo(library INT) RETURNS INT RETURN library");
+    cluster.assertAllCopiesReturn("SELECT shop.echo(7)", "7");
+    String nodeId = cluster.getReplicas(0).get(0).id();
+    cluster.stopNode(nodeId);
+    configureSeries(NEW_SERIES);
+
+    cluster.startNode(nodeId);
+
+    cluster.waitUntil(
+        "more starts have failed than bad data needs for a clone",
+        () -> readLog(nodeId).lines().filter(line -> line.contains("start failed")).count() > 3);
+    assertThat(readLog(nodeId)).doesNotContainIgnoringCase("cloning");
+    cluster.stopNode(nodeId);
+    clearConfiguredSeries();
+    cluster.start();
+    cluster.assertAllCopiesReturn("SELECT shop.echo(7)", "7");
+  }
+
   private void assertAppliesStatementThatCannotCopy() throws Exception {
     List<String> nodes = cluster.describeNodes();
     cluster.executeSql(
@@ -223,7 +245,7 @@ class MysqlUpgradeIT {
     DurableFiles.deleteRecursively(cluster.getConfig().getNode(nodeId).dataDirectory());
   }
 
-  private String readLog(String nodeId) throws Exception {
+  private String readLog(String nodeId) throws IOException {
     return Files.readString(cluster.getLogFile(nodeId));
   }
 }

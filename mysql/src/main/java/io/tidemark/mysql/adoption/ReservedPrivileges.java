@@ -25,7 +25,8 @@ final class ReservedPrivileges {
         UNION SELECT user, host, 'SHUTDOWN' FROM mysql.user WHERE Shutdown_priv = 'Y'
         UNION SELECT user, host, priv FROM mysql.global_grants WHERE priv IN (
           'BINLOG_ADMIN', 'CLONE_ADMIN', 'CONNECTION_ADMIN', 'GROUP_REPLICATION_ADMIN',
-          'REPLICATION_SLAVE_ADMIN', 'SESSION_VARIABLES_ADMIN', 'SYSTEM_VARIABLES_ADMIN')
+          'REPLICATION_APPLIER', 'REPLICATION_SLAVE_ADMIN', 'SESSION_VARIABLES_ADMIN',
+          'SYSTEM_VARIABLES_ADMIN')
         UNION SELECT user, host, priv FROM mysql.global_grants
           WHERE priv = 'OPTIMIZE_LOCAL_TABLE' AND user NOT IN ('mysql.infoschema', 'mysql.sys')
       ) AS grants (user, host, privilege)

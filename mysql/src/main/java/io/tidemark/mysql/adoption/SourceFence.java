@@ -1,6 +1,7 @@
 package io.tidemark.mysql.adoption;
 
 import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.AdminSession.ResultRow;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.XaFence;
 import io.tidemark.protocol.task.TaskGuard;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -23,7 +25,7 @@ final class SourceFence implements AutoCloseable {
   private final SqlRunner source;
   private final Path dataDirectory;
   private final Consumer<String> progress;
-  private final String revertSql;
+  private final List<String> revertStatements;
   private boolean isClosed;
 
   SourceFence(
@@ -33,9 +35,22 @@ final class SourceFence implements AutoCloseable {
     this.source = source;
     this.dataDirectory = dataDirectory;
     this.progress = progress;
-    revertSql =
-        "SET PERSIST super_read_only = %s, PERSIST read_only = %s"
-            .formatted(source.readVariable("super_read_only"), source.readVariable("read_only"));
+    List<ResultRow> persisted =
+        source.execute(
+            "SELECT VARIABLE_VALUE IN ('ON', '1') AS value FROM performance_schema.persisted_variables"
+                + " WHERE VARIABLE_NAME = 'super_read_only'");
+    revertStatements =
+        List.of(
+            persisted.isEmpty()
+                ? "RESET PERSIST IF EXISTS super_read_only"
+                : "SET PERSIST super_read_only = " + persisted.get(0).get("value"),
+            "SET GLOBAL super_read_only = %s, GLOBAL read_only = %s"
+                .formatted(
+                    source.readVariable("super_read_only"), source.readVariable("read_only")));
+  }
+
+  private String formatRevertSql() {
+    return String.join("; ", revertStatements);
   }
 
   /** Returns once no transaction of the source can commit a change. */
@@ -43,7 +58,8 @@ final class SourceFence implements AutoCloseable {
     synchronized (this) {
       Runtime.getRuntime()
           .addShutdownHook(TaskGuard.createThread("source-fence", this::closeAtExit));
-      progress.accept("Making the source read-only; to undo that after a kill: " + revertSql);
+      progress.accept(
+          "Making the source read-only; to undo that after a kill: " + formatRevertSql());
       source.execute("SET PERSIST super_read_only = ON");
     }
     XaFence xaFence = new XaFence(source.session(), TIMEOUT);
@@ -75,7 +91,9 @@ final class SourceFence implements AutoCloseable {
     progress.accept("Reverting the source's read-only setting ...");
     // At a signal, another thread may be using the first connection.
     try (AdminSession session = new AdminSession(endpoint)) {
-      session.execute(TIMEOUT, revertSql);
+      for (String sql : revertStatements) {
+        session.execute(TIMEOUT, sql);
+      }
     }
   }
 
@@ -83,7 +101,7 @@ final class SourceFence implements AutoCloseable {
     try {
       close();
     } catch (SQLException e) {
-      progress.accept("Cannot run " + revertSql + " on the source: " + e.getMessage());
+      progress.accept("Cannot run " + formatRevertSql() + " on the source: " + e.getMessage());
     }
   }
 }

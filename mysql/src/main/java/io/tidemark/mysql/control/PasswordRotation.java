@@ -34,11 +34,31 @@ public record PasswordRotation(MysqlEndpoint endpoint) {
               + " WHERE ATTRIBUTE ->> '$.tidemark_rotation' = ?";
       if (session.execute(TIMEOUT, appliedSql, rotationId.toString()).isEmpty()) {
         boolean includesNodeAccounts = !newAccounts.nodePassword().equals(endpoint.password());
+        logCurrentPasswords(session, newAccounts);
         session.execute(
             TIMEOUT,
             newAccounts.getRotationStatement(includesNodeAccounts) + " ATTRIBUTE ?",
             "{\"tidemark_rotation\": \"" + rotationId + "\"}");
       }
+    }
+  }
+
+  /**
+   * Sets each remote account's current hash again. A node that replays the whole log starts with
+   * the new passwords, and would otherwise retain those.
+   */
+  private static void logCurrentPasswords(AdminSession session, MysqlAccounts accounts)
+      throws SQLException {
+    String sql =
+        "SELECT user, plugin, HEX(authentication_string) AS hash FROM mysql.user"
+            + " WHERE user IN (?, ?) AND host = '%' AND authentication_string <> ''";
+    for (AdminSession.ResultRow row :
+        session.execute(TIMEOUT, sql, accounts.applicationUser(), MysqlAccounts.CLONE_USER)) {
+      session.execute(
+          TIMEOUT,
+          "ALTER USER ?@'%' IDENTIFIED WITH ? AS 0x" + row.get("hash"),
+          row.get("user"),
+          row.get("plugin"));
     }
   }
 

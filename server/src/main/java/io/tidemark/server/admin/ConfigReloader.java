@@ -9,11 +9,10 @@ import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
-import io.tidemark.server.config.PrivateFiles;
+import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -74,11 +73,8 @@ final class ConfigReloader implements AutoCloseable {
     if (!isMysqlReloadPending) {
       return;
     }
-    // A reload verifies the certificate with ssl_ca alone, without the chain in ssl_cert.
-    Path authorityFile = config.self().dataDirectory().resolve("mysql-ca.pem").toAbsolutePath();
-    PrivateFiles.write(authorityFile, tls.getAuthorityChainPem());
+    tls.writeCopies(CertificateFiles.forMysql(config));
     try (AdminSession session = new AdminSession(mysql)) {
-      session.execute(MYSQL_TIMEOUT, "SET GLOBAL ssl_ca = ?", authorityFile.toString());
       session.execute(MYSQL_TIMEOUT, "ALTER INSTANCE RELOAD TLS");
       isMysqlReloadPending = false;
     } catch (SQLException e) {

@@ -82,6 +82,7 @@ public final class Node implements AutoCloseable {
     this.config = config;
     settings = config.bindSettings(NodeSettings.class);
     tls = NodeTls.load(CertificateFiles.of(config));
+    tls.writeCopies(CertificateFiles.forMysql(config));
     admin = addComponent(new AdminServices(config, tls, registry));
     monitor = addComponent(new ShardMonitor(config.self(), admin::getClientConfig, registry));
   }

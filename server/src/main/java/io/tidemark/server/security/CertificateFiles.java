@@ -5,13 +5,13 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.TextFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import javax.security.auth.x500.X500Principal;
 
 /**
  * The PEM files of one node, in a format that MySQL also reads. Immutable.
@@ -31,6 +31,13 @@ public record CertificateFiles(Path authorityFile, Path identityFile) {
         credentialsDirectory.resolve("nodes").resolve(nodeId + ".pem"));
   }
 
+  /** Returns the copies that MySQL reads, which have only content that the node has accepted. */
+  public static CertificateFiles forMysql(NodeConfig config) {
+    Path directory = config.self().dataDirectory();
+    return new CertificateFiles(
+        directory.resolve("mysql-ca.pem"), directory.resolve("mysql-identity.pem"));
+  }
+
   /** Reads the node's certificate. */
   public X509Certificate readCertificate() throws IOException {
     return Pem.parseCertificates(TextFiles.readText(identityFile)).get(0);
@@ -43,17 +50,32 @@ public record CertificateFiles(Path authorityFile, Path identityFile) {
         Pem.parseCertificates(TextFiles.readText(authorityFile)));
   }
 
-  /** Of several certificates of the chain's authority, the one that expires last counts. */
+  /**
+   * Of several paths from the chain through {@code authorities}, the one that expires last counts.
+   */
   static Instant computeExpiryTime(List<X509Certificate> chain, List<X509Certificate> authorities) {
-    X500Principal issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
-    Optional<X509Certificate> authority =
-        authorities.stream()
-            .filter(candidate -> candidate.getSubjectX500Principal().equals(issuer))
-            .max(Comparator.comparing(X509Certificate::getNotAfter));
-    return Stream.concat(chain.stream(), authority.stream())
-        .map(certificate -> certificate.getNotAfter().toInstant())
+    X509Certificate last = chain.get(chain.size() - 1);
+    List<X509Certificate> others =
+        authorities.stream().filter(authority -> !authority.equals(last)).toList();
+    Optional<Instant> pathExpiryTime =
+        others.stream()
+            .filter(authority -> isIssuer(authority, last) && !isIssuer(last, last))
+            .map(authority -> computeExpiryTime(List.of(authority), others))
+            .max(Comparator.naturalOrder());
+    return Stream.concat(
+            chain.stream().map(certificate -> certificate.getNotAfter().toInstant()),
+            pathExpiryTime.stream())
         .min(Comparator.naturalOrder())
         .orElseThrow();
+  }
+
+  private static boolean isIssuer(X509Certificate issuer, X509Certificate certificate) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
   }
 
   public static Path getAuthorityFile(Path credentialsDirectory) {

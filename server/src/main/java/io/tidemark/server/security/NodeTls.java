@@ -1,13 +1,18 @@
 package io.tidemark.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.TextFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
@@ -18,6 +23,7 @@ import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -95,12 +101,22 @@ public final class NodeTls {
   }
 
   /**
-   * Returns {@link #getAuthorityPem} with the intermediate authorities of the certificate in use.
+   * Writes the certificate in use to {@code copies}. Their authorities include its intermediate
+   * ones, because MySQL's reload verifies {@code ssl_cert} with {@code ssl_ca} alone.
    */
-  public String getAuthorityChainPem() throws IOException {
+  public void writeCopies(CertificateFiles copies) throws IOException {
     Contexts current = contexts;
     List<X509Certificate> chain = Pem.parseCertificates(current.identityPem);
-    return Pem.format(chain.subList(1, chain.size())) + current.authorityPem;
+    writeIfChanged(
+        copies.authorityFile(), Pem.format(chain.subList(1, chain.size())) + current.authorityPem);
+    writeIfChanged(copies.identityFile(), current.identityPem);
+  }
+
+  /** A node must also start on a full disk. */
+  private static void writeIfChanged(Path file, String text) throws IOException {
+    if (Files.notExists(file) || !Arrays.equals(Files.readAllBytes(file), text.getBytes(UTF_8))) {
+      PrivateFiles.write(file, text);
+    }
   }
 
   /** Returns when the certificate in use, or one of its authorities, expires. */

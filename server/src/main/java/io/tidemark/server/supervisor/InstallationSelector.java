@@ -5,6 +5,7 @@ import io.tidemark.mysql.control.MysqlLocator;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.security.CertificateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -49,7 +50,7 @@ final class InstallationSelector {
     MysqlInstallation installation =
         version == null ? LOCATOR.locateDefault() : LOCATOR.locateForData(version);
     installation.logDefectWarning();
-    MysqlServerConfig selected = MysqlConfigs.createServerConfig(node, installation);
+    MysqlServerConfig selected = createConfig(installation);
     config = selected;
     return selected;
   }
@@ -58,7 +59,11 @@ final class InstallationSelector {
   MysqlServerConfig createRecipientConfig(MysqlVersion donorVersion) throws IOException {
     return getVersion().filter(donorVersion::hasSameSeries).isPresent()
         ? getConfig()
-        : MysqlConfigs.createServerConfig(node, LOCATOR.locateSeries(donorVersion));
+        : createConfig(LOCATOR.locateSeries(donorVersion));
+  }
+
+  private MysqlServerConfig createConfig(MysqlInstallation installation) {
+    return MysqlConfigs.createServerConfig(node, installation, CertificateFiles.forMysql(node));
   }
 
   /** Follows the series of a clone, unless a newer installation is configured. */

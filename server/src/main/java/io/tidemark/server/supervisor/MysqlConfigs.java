@@ -32,11 +32,14 @@ public final class MysqlConfigs {
     return createServerConfig(node, MysqlLocator.SYSTEM.locateForData(dataDirectory));
   }
 
-  /** Derives the configuration with which {@code node} runs {@code installation}. */
+  /** Derives the configuration with which a command runs {@code installation} for {@code node}. */
   public static MysqlServerConfig createServerConfig(
       NodeConfig node, MysqlInstallation installation) {
+    return createServerConfig(node, installation, CertificateFiles.of(node));
+  }
 
-    CertificateFiles files = CertificateFiles.of(node);
+  static MysqlServerConfig createServerConfig(
+      NodeConfig node, MysqlInstallation installation, CertificateFiles files) {
     Map<String, String> options = new LinkedHashMap<>();
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();

@@ -3,6 +3,7 @@ package io.tidemark.server.supervisor;
 import io.tidemark.mysql.control.MysqlProcess;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.MysqlStartup;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.server.role.DatabaseException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,6 +60,12 @@ final class MysqlLauncher {
     }
     if (failed.hasLoggedPageCorruption()) {
       return DatabaseException.Kind.DIVERGED;
+    }
+    // A peer's data would fail the same upgrade.
+    if (MysqlVersion.readDataVersion(directory.getPath())
+        .filter(version -> version.hasOlderSeriesThan(config.installation().version()))
+        .isPresent()) {
+      return DatabaseException.Kind.FAILED;
     }
     try {
       startEmptyServer(config, directory.createStagingDirectory()).kill();

@@ -1,0 +1,49 @@
+"""B1, U8: `replace-node` retires the only exact copy if a quarantined peer is not a replica.
+
+Trigger: both replicas quarantine a table, and the primary's node is killed, with its disk
+intact. One replica's mysqld is paused or restarts, so that its node is recovering. The operator
+runs `replace-node` for the former primary.
+
+Failure: the command does not refuse, although docs/quarantine.md says so. It revokes the
+generation of the only exact copy, so only `force-promote --accept-data-loss` gives a primary.
+
+With --control, no mysqld is paused.
+"""
+
+import sys
+
+from lib.harness import Cluster, assert_true, run_check, wait_until
+
+
+def check_replacement(cluster: Cluster) -> str:
+    primary, replica, _ = cluster.wait_for_nodes()
+    connection = cluster.connect_mysql(primary)
+    connection.execute_sql(
+        "USE bars; CREATE TABLE orders (id INT PRIMARY KEY); INSERT INTO orders VALUES (1), (2);"
+        "SET div_precision_increment = 20;"
+        "ALTER TABLE orders ADD COLUMN share DECIMAL(30, 20) DEFAULT (id / 3);"
+        "BEGIN; SELECT id FROM orders FOR UPDATE; DO SLEEP(3)"
+    )
+    cluster.kill_node(primary)
+    if "--control" not in sys.argv:
+        cluster.pause_processes(replica["mysql_pid"])
+        wait_until(
+            lambda: any(node["role"] == "recovering" for node in cluster.get_nodes()),
+            "a recovering replica",
+        )
+    config_file = cluster.directory / "cluster.yaml"
+    config = config_file.read_text()
+    replacement = cluster.spawn_launcher("replace-node", "--node-id", primary["id"])
+    wait_until(
+        lambda: replacement.poll() is not None or config_file.read_text() != config, "replace-node"
+    )
+    states = [
+        (node["id"], node["role"], node.get("quarantined_tables")) for node in cluster.get_nodes()
+    ]
+    assert_true(
+        config_file.read_text() == config, f"replace-node retired {primary['id']}: {states}"
+    )
+    return f"replace-node refused {primary['id']}: {states}"
+
+
+run_check(check_replacement)
