@@ -14,3 +14,5 @@ confirmed. That node now applies it without a mark, becomes primary, and repairs
 
 Test: `UnconfirmedDdlIT`. Cost: a rewind reads the last binlog file, of up to 128 MiB. The proof is kept only in memory, so a second crash before the statement is applied,
 or a power loss that truncates the binlog, still needs the operator.
+
+[A checkpoint of prepared transactions](bug-crash-marks-all-copies.md) later replaced this fix and its costs.

@@ -27,7 +27,7 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X16 | After DDL removes a table or key, `readRow(event)` returns the event's image, and a group skips the event | **Fixed** for groups: `ReadBackIT.groupSkipsNoEventOfARenamedTable`. **Open** for the image, which is that write but can be older than an earlier answer: [throwing was tried and undone](bug-read-back-of-removed-table.md) |
 | X17 | Keyless tables, views, ambiguous encodings, oversized rows and `INTERNAL` give permanent read errors | **Outside** for keyless tables and views, which have no key to read. **Open** for the rest, not attempted: no row is wrong, but the brief allows only retryable errors |
 | X18 | A response's token is only an upper bound | **Outside**: the row is at or after the request's token |
-| X19 | An unlogged change is lost if the primary is lost before its repair | **Open**. [Never promoting a marked copy](bug-quarantined-copy-becomes-primary.md) keeps the change if the primary returns with it (`InexactPromotionIT`). It is still lost with the primary's disk, or at a kill within the second before InnoDB flushes its row transaction; the shard then waits for `force-promote`. A change without a trace is lost silently. Expected failure for the last case: `KnownRecoveryIssuesIT.unloggedChangeSurvivesTheLossOfThePrimary` |
+| X19 | An unlogged change is lost if the primary is lost before its repair | **Fixed** for [a crash or a stop](bug-crash-marks-all-copies.md), with the two exceptions listed there (`InexactPromotionIT`, `PrepareCheckpointIT`). **Open** for the loss of the primary's disk, after which the shard waits for `force-promote` (`LostExactCopyIT`). A change without a trace is lost silently (`KnownRecoveryIssuesIT.unloggedChangeSurvivesTheLossOfThePrimary`) |
 | X20 | After a switchover, two copies overwrite the third's undecided keys | **Fixed**: `RepairIT.choiceOfOneTableDoesNotDecideAnother`, and `UncomparedCopyIT` for a copy that was down or empty during the comparison |
 | X21 | Saved rows alter JSON or omit displaced rows, and `mysql-preserved` is replaced | **Fixed** for `mysql-preserved` (`MysqlDataDirectoryTest.keepsEveryPreservedCopy`) and displaced undecided rows (`RepairIT.savesRowsThatAUniqueIndexDisplaces`). **Open**, not attempted: types inside JSON, and multi-valued or non-ASCII expression indexes. Expected failure for JSON: `KnownRepairIssuesIT.savedRowsKeepTheTypesInsideJson` |
 | X22 | After two failures, a new primary drops a prepared XA transaction | **Fixed**: the first failure marks the copy, so that takes `force-promote` (`QuarantineIT.operatorPromotesReplicaAfterXaTransactionThatNoReplicaCanPrepare`). `BlockingXaIT` shows the omission, and [other XA faults](bug-restored-xa-transactions.md) are open |

@@ -98,9 +98,11 @@ public final class DifferentialRun implements AutoCloseable {
    * Creates the schemas of {@code seed}, writes to them before and during {@code fault}, compares
    * their views and drops them.
    *
+   * @param losesPrimaryDisk whether the shard may need an operator after the fault
    * @param fault returns after the recovery
    */
-  public void runRoundDuringFault(long seed, Callable<?> fault) throws Exception {
+  public void runRoundDuringFault(long seed, boolean losesPrimaryDisk, Callable<?> fault)
+      throws Exception {
     createSchemas(seed, SCHEMAS_PER_FAULT, new Choices(seed));
     awaitAll(startSessions());
     AtomicBoolean isStopped = new AtomicBoolean();
@@ -117,6 +119,9 @@ public final class DifferentialRun implements AutoCloseable {
       isLossAccepted = operator.hasAcceptedLoss();
     } finally {
       isStopped.set(true);
+    }
+    if (isLossAccepted && !losesPrimaryDisk) {
+      violations.add("shard " + shard + " needed force-promote although its primary kept its disk");
     }
     awaitAll(sessions);
     resolveTransactions();
@@ -168,15 +173,11 @@ public final class DifferentialRun implements AutoCloseable {
         && !sessions.stream().allMatch(Future::isDone)) {
       Thread.sleep(1);
     }
-    boolean isLossAccepted;
-    try (LossOperator operator = new LossOperator(cluster, shard)) {
-      killPrimary(primaryId, choices);
-      cluster.waitForPrimary(shard);
-      awaitAll(sessions);
-      isLossAccepted = operator.hasAcceptedLoss();
-    }
+    killPrimary(primaryId, choices);
+    cluster.waitForPrimary(shard);
+    awaitAll(sessions);
     resolveTransactions();
-    compareViews(isLossAccepted);
+    compareViews(/* isLossAccepted= */ false);
   }
 
   private void killPrimary(String primaryId, Choices choices) throws Exception {

@@ -17,6 +17,7 @@ final class RandomSqlFaults implements FaultWrapper {
     try (DifferentialRun run = new DifferentialRun(cluster, roles.getShard())) {
       run.runRoundDuringFault(
           roles.random().nextLong(Integer.MAX_VALUE),
+          scenario.name().matches("(empty|old)-disk-primary"),
           () -> {
             injector.injectFault();
             return null;

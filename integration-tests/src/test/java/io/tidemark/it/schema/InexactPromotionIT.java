@@ -49,15 +49,7 @@ class InexactPromotionIT {
   @BeforeEach
   void commitUnloggedChangeAndBlockItsRepair() throws Exception {
     cluster.start();
-    cluster.executeSql(
-        0,
-        "DROP DATABASE IF EXISTS shop",
-        "CREATE DATABASE shop",
-        "CREATE TABLE shop.orders (id INT PRIMARY KEY, total INT)",
-        "CREATE TABLE shop.items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES shop.orders (id))",
-        "CREATE TABLE shop.notes (id INT PRIMARY KEY)",
-        "INSERT INTO shop.orders VALUES (1, 10), (2, 10)",
-        "INSERT INTO shop.notes VALUES (1)");
+    createTables(cluster);
     copies.waitUntilEqual();
     exactId = copies.getPrimaryId();
     writer = cluster.openPrimaryConnection(0);
@@ -196,11 +188,7 @@ class InexactPromotionIT {
 
   private void killExactCopy() throws Exception {
     cluster.killNode(exactId);
-    cluster.waitUntil(
-        "a leader waits or is the primary",
-        () ->
-            cluster.getStatuses().stream()
-                .anyMatch(node -> isWaiting(node) || node.role() == NodeRole.PRIMARY));
+    waitForLeader(cluster);
     assertThat(cluster.getStatuses()).noneMatch(node -> node.role() == NodeRole.PRIMARY);
   }
 
@@ -228,8 +216,28 @@ class InexactPromotionIT {
     cluster.assertAllCopiesReturn(QUERY, "11");
   }
 
+  static void createTables(TestCluster target) throws Exception {
+    target.executeSql(
+        0,
+        "DROP DATABASE IF EXISTS shop",
+        "CREATE DATABASE shop",
+        "CREATE TABLE shop.orders (id INT PRIMARY KEY, total INT)",
+        "CREATE TABLE shop.items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES shop.orders (id))",
+        "CREATE TABLE shop.notes (id INT PRIMARY KEY)",
+        "INSERT INTO shop.orders VALUES (1, 10), (2, 10)",
+        "INSERT INTO shop.notes VALUES (1)");
+  }
+
+  static void waitForLeader(TestCluster target) throws Exception {
+    target.waitUntil(
+        "a leader waits or is the primary",
+        () ->
+            target.getStatuses().stream()
+                .anyMatch(node -> isWaiting(node) || node.role() == NodeRole.PRIMARY));
+  }
+
   /** Leaves {@code writer} with a table lock, which blocks the repair. */
-  private static void updateWithoutLog(Connection writer, int id) throws SQLException {
+  static void updateWithoutLog(Connection writer, int id) throws SQLException {
     writer.setAutoCommit(false);
     try (Statement statement = writer.createStatement()) {
       statement.execute("LOCK TABLES shop.orders WRITE");

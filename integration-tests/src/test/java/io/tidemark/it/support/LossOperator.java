@@ -10,8 +10,8 @@ import java.util.concurrent.Future;
 
 /**
  * Runs {@code force-promote}, as docs/runbook.md says, when all three nodes of a shard serve and
- * each has quarantined tables. That takes a crash in which the primary loses a transaction that its
- * log cannot reproduce. While any node is down or has no mark, it does nothing. Thread-safe.
+ * each has quarantined tables. That takes the loss of the primary's disk during a quarantine. While
+ * any node is down or has no mark, it does nothing. Thread-safe.
  */
 public final class LossOperator implements AutoCloseable {
   private static final long POLL_INTERVAL_MS = 250;

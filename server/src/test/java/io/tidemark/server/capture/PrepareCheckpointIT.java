@@ -86,6 +86,7 @@ class PrepareCheckpointIT extends ReplicationFixture {
       textBlock =
           """
           OPTIMIZE TABLE shop.notes | notes | 7
+          ALTER TABLE shop.notes DISABLE KEYS | notes | 7
           ALTER TABLE shop.notes CHANGE id old_id INT, ADD id INT AUTO_INCREMENT UNIQUE | notes | 1
           CREATE TABLE shop.report SELECT 5 AS id | report | 5
           XA START 'a'; INSERT INTO shop.notes VALUES (1); XA END 'a'; XA COMMIT 'a' ONE PHASE | notes | 8
