@@ -8,4 +8,4 @@ A copy that had a mark of its own was assumed to lack the same changes as the fo
 Test: `InexactPromotionIT.forcedPrimaryDoesNotOverwriteACopyThatHasItsOwnMark`. Cost: after `force-promote`, rows in which the two former replicas differ need `repair` too.
 
 The same tester found that `cluster stop` beside such updates marks all three copies, because a commit that waits for its acknowledgment is rolled back and replayed.
-That is open. The causes to remove are the needless quarantine of a self-join `UPDATE`, and that nothing records which rolled-back row transactions were never confirmed.
+Both causes were removed later: [the quarantine of a self-join](bug-self-join-quarantine.md), and [the rollback on the exact copy](bug-crash-marks-all-copies.md).

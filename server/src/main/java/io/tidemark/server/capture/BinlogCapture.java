@@ -62,6 +62,7 @@ public final class BinlogCapture extends ReplicationTask {
   private final TransactionAnnotator annotator;
   private final CheckpointWriter checkpointWriter;
   private final ForeignKeyReloader foreignKeyReloader;
+  private final WriterInspector inspector;
   private final Timer acknowledgmentTimer;
   private final Counter capturedBytes;
   private final AtomicLong inFlightBytes = new AtomicLong();
@@ -100,7 +101,7 @@ public final class BinlogCapture extends ReplicationTask {
       Connection connection = openConnection(endpoint);
       checkpointWriter = new CheckpointWriter(checkpoint, connection);
       Supplier<BackgroundSession> sessions = () -> new BackgroundSession(endpoint, connection);
-      WriterInspector inspector =
+      inspector =
           new WriterInspector(
               addResource(sessions.get()), MysqlVersion.readServerVersion(connection));
       StatementCorrector corrector = addResource(new StatementCorrector(sessions));
@@ -159,7 +160,7 @@ public final class BinlogCapture extends ReplicationTask {
       }
       CapturedTransaction captured = new CapturedTransaction(recentMaps);
       buffer.setTruncationCondition(captured::isRepeatedPrepare);
-      TransactionInfo info = dump.readTransaction(buffer, captured);
+      TransactionInfo info = new SelfJoinFilter(buffer, captured, inspector).readTransaction(dump);
       if (info == null) {
         continue;
       }

@@ -64,6 +64,14 @@ final class WriterInspector {
         OR OBJECT_TYPE = 'TABLE' AND LOCK_TYPE NOT IN ('SHARED_READ', 'SHARED_READ_ONLY'))
       """;
 
+  /** NULL for a session whose locks MySQL does not list. */
+  private static final String ONLY_DML_LOCKS_SQL =
+      """
+      SELECT 'result', MIN(LOCK_TYPE IN ('SHARED_READ', 'SHARED_WRITE', 'SHARED_WRITE_LOW_PRIO'))
+      FROM performance_schema.metadata_locks
+      WHERE OBJECT_TYPE = 'TABLE' AND OWNER_THREAD_ID = PS_THREAD_ID(%d)
+      """;
+
   private static final String COUNTERS_SQL =
       "SELECT VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema.status_by_thread"
           + " WHERE THREAD_ID = PS_THREAD_ID(%d) AND VARIABLE_NAME IN ('Handler_rollback', 'Questions')";
@@ -145,6 +153,15 @@ final class WriterInspector {
                 .values()
                 .stream()
                 .anyMatch(level -> !level.startsWith("READ-")));
+  }
+
+  /**
+   * Returns true only if no statement of a writer's transaction ran under {@code LOCK TABLES}. That
+   * mode starts with a commit, and its locks outlast the commit that ends it.
+   */
+  boolean isOutsideLockTables(long connectionId) throws SQLException {
+    String sql = ONLY_DML_LOCKS_SQL.formatted(connectionId);
+    return isKnownTrue(connection -> queryVariables(connection, sql).containsValue("1"));
   }
 
   /** Returns the locks by connection id, or no entry if the lookup is blocked or fails. */

@@ -138,16 +138,21 @@ public final class StatementTracker {
   /**
    * Returns whether {@code maps} is one sequence repeated. Under {@code LOCK TABLES} each statement
    * maps the same tables, so a statement without rows precedes this one. A self-join that writes
-   * through both aliases has the same events.
+   * through both aliases has the same events, from which the capture removes the repetition.
    */
   private static boolean isRepetition(List<TableName> maps) {
+    return findPeriod(maps) < maps.size();
+  }
+
+  /** Returns the length of the shortest sequence of which {@code maps} is one or more copies. */
+  public static int findPeriod(List<?> maps) {
     int count = maps.size();
     for (int period = 1; period <= count / 2; period++) {
       if (count % period == 0
           && maps.subList(period, count).equals(maps.subList(0, count - period))) {
-        return true;
+        return period;
       }
     }
-    return false;
+    return count;
   }
 }
