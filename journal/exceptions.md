@@ -29,7 +29,7 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X18 | A response's token is only an upper bound | **Outside**: the row is at or after the request's token |
 | X19 | An unlogged change is lost if the primary is lost before its repair | **Fixed** for [a crash or a stop](bug-crash-marks-all-copies.md), with the two exceptions listed there (`InexactPromotionIT`, `PrepareCheckpointIT`). **Open** for the loss of the primary's disk, after which the shard waits for `force-promote` (`LostExactCopyIT`). A change without a trace is lost silently (`KnownRecoveryIssuesIT.unloggedChangeSurvivesTheLossOfThePrimary`) |
 | X20 | After a switchover, two copies overwrite the third's undecided keys | **Fixed**: `RepairIT.choiceOfOneTableDoesNotDecideAnother`, and `UncomparedCopyIT` for a copy that was down or empty during the comparison |
-| X21 | Saved rows alter JSON or omit displaced rows, and `mysql-preserved` is replaced | **Fixed** for `mysql-preserved` (`MysqlDataDirectoryTest.keepsEveryPreservedCopy`) and displaced undecided rows (`RepairIT.savesRowsThatAUniqueIndexDisplaces`). **Open**, not attempted: types inside JSON, and multi-valued or non-ASCII expression indexes. Expected failure for JSON: `KnownRepairIssuesIT.savedRowsKeepTheTypesInsideJson` |
+| X21 | Saved rows alter JSON or omit displaced rows, and `mysql-preserved` is replaced | **Fixed** for `mysql-preserved` (`MysqlDataDirectoryTest.keepsEveryPreservedCopy`), displaced rows (`RepairIT.savesRowsThatAUniqueIndexDisplaces`, `SavedRowsIT`) and types inside JSON (`SavedRowsIT`). **Open** [after an attempt](bug-repair-saves-inexact-rows.md) for large documents, `BINARY(n)` values and long times. Expected failure: `KnownRepairIssuesIT.savedRowsKeepTheTypesInsideLargeJson` |
 | X22 | After two failures, a new primary drops a prepared XA transaction | **Fixed**: the first failure marks the copy, so that takes `force-promote` (`QuarantineIT.operatorPromotesReplicaAfterXaTransactionThatNoReplicaCanPrepare`). `BlockingXaIT` shows the omission, and [other XA faults](bug-restored-xa-transactions.md) are open |
 | X23 | `force-recover`, two lost disks or a restore lose acknowledged writes | **Outside**: two lost copies. A returning node now keeps those writes (`ReturningNodeIT`) |
 | X24 | An administrative account bypasses the log | **Outside**: an administrator |
@@ -44,7 +44,7 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X33 | Rows that a cascade or DDL changes have no row events | **Outside**: the brief promises no event per row, and reads are exact |
 | X34 | A suspect row's event can have values from before a cascade; undecodable rows give events without values | **Open** for the outdated values, not attempted; a `cascade` event follows them. **Outside** for events without values, as X33 |
 | X35 | Rows without a table map quarantine all open tables, and send `cascade` events for unchanged ones | **Fixed**: `QuarantineIT.rowsWithoutTableMapQuarantineOnlyTheWritersTables` |
-| X36 | A repair sends events that no application wrote, with a replica's wrong row as `before` | **Open**, not attempted. `after` is saved, but `before` may be a row that the primary never had |
+| X36 | A repair sends events that no application wrote, with a replica's wrong row as `before` | **Open**: [both options were rejected](bug-repair-saves-inexact-rows.md) without being built. `after` is saved, but `before` may be a row that the primary never had. Expected failure: `KnownRepairIssuesIT.repairSendsNoRowThatWasNeverSaved` |
 | X37 | A `ddl` event with generated text, and after a failover the table, can lack table options | **Open**, not attempted |
 | X38 | A running handler overlaps with the next owner; a second snapshot repeats a token | **Outside**: both are redeliveries that tokens detect. No handler starts beside another owner (`GroupCoordinatorTest`) |
 | X39 | Statements that crash MySQL cause a failover | **Outside**: a delay |
