@@ -1,6 +1,10 @@
 package io.tidemark.client;
 
 import io.tidemark.client.ClientConfig.MysqlAccount;
+import io.tidemark.protocol.HostPort;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.SocketException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,6 +15,7 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +36,7 @@ final class ReplicaMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaMonitor.class);
   private static final int PING_INTERVAL_TICKS = 3;
   private static final int PING_TIMEOUT_TICKS = 13;
+  private static final int GREETING_TIMEOUT_MS = 5_000;
   private static final int IDLE_TIMEOUT_TICKS = 100;
 
   private final String address;
@@ -38,6 +44,7 @@ final class ReplicaMonitor implements AutoCloseable {
   private final DataSource pool;
   private final Set<Connection> connections = Collections.newSetFromMap(new WeakHashMap<>());
   private final Set<CompletableFuture<Connection>> acquisitions = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger pendingGreetingCount = new AtomicInteger();
   private @Nullable MysqlAccount pingAccount;
   private @Nullable CompletableFuture<Connection> ping;
   private boolean hasConnected;
@@ -81,7 +88,7 @@ final class ReplicaMonitor implements AutoCloseable {
     connections.removeIf(JdbcTasks::isClosed);
     if (ping != null && !ping.isDone()) {
       // A JVM's first handshake loads so many classes that it can exceed the ping timeout.
-      if (!hasConnected) {
+      if (!hasConnected && pendingGreetingCount.get() == 0) {
         pingAgeTicks = 0;
       } else if (pingAgeTicks >= PING_TIMEOUT_TICKS) {
         abortConnections("has not answered for " + PING_TIMEOUT_TICKS * TICK_MS + " ms");
@@ -118,12 +125,34 @@ final class ReplicaMonitor implements AutoCloseable {
     Connection previous = ping == null || ping.isCompletedExceptionally() ? null : ping.join();
     MysqlAccount account = pingAccount;
     pingAgeTicks = 0;
+    boolean isFirstHandshake = !hasConnected && ping == null;
     ping =
         JdbcTasks.connectAsync(
-            () ->
-                previous != null && previous.isValid(5)
-                    ? previous
-                    : connector.openConnection(address, account));
+            () -> {
+              if (isFirstHandshake) {
+                awaitGreeting();
+              }
+              return previous != null && previous.isValid(5)
+                  ? previous
+                  : connector.openConnection(address, account);
+            });
+  }
+
+  /** A paused server's kernel accepts connections. Unlike a handshake, this loads few classes. */
+  private void awaitGreeting() {
+    HostPort server = ClientConfig.parseAddress(address, "mysql_address");
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(server.host(), server.port()), GREETING_TIMEOUT_MS);
+      socket.setSoTimeout(GREETING_TIMEOUT_MS);
+      pendingGreetingCount.incrementAndGet();
+      try {
+        var unused = socket.getInputStream().read();
+      } finally {
+        pendingGreetingCount.decrementAndGet();
+      }
+    } catch (IOException e) {
+      LOGGER.debug("MySQL server {} sent no greeting", address, e);
+    }
   }
 
   private synchronized void discardPing() {

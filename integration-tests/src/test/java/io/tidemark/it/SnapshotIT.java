@@ -157,7 +157,8 @@ class SnapshotIT {
             .formatted(action),
         "INSERT INTO s.children SELECT id, id FROM s.parents");
     var writeCount = new AtomicInteger();
-    for (int cascadeCount = 0; cascadeCount < 200 && writeCount.get() < rowCount; ) {
+    int cascadeCount = 0;
+    while (cascadeCount < 200 && writeCount.get() < rowCount) {
       List<JsonNode> lines =
           runUnderWrites(
               random ->
@@ -179,6 +180,24 @@ class SnapshotIT {
               .isIn(null, false);
         }
       }
+    }
+    assertThat(cascadeCount).as("cascades inside a snapshot").isPositive();
+  }
+
+  @Test
+  void resumesInsideKeysThatExceedARequestLine() throws Exception {
+    int rowCount = 40;
+    createTable("pages", "id TEXT, PRIMARY KEY (id(100))", "RPAD(n + 100, 40000, 'a')", rowCount);
+    List<JsonNode> rows =
+        readSnapshot("from=snapshot&table=s.pages").stream()
+            .filter(line -> isRowOf(line, "pages"))
+            .toList();
+    List<JsonNode> keys = rows.stream().map(row -> row.get("key")).toList();
+
+    for (int index : List.of(0, rowCount - 3)) {
+      assertThat(readSnapshot("table=s.pages&from=" + rows.get(index).get("token").asText()))
+          .map(line -> line.get("key"))
+          .containsAll(keys.subList(index + 1, rowCount));
     }
   }
 

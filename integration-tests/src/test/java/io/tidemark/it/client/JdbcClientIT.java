@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.SQLNonTransientConnectionException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -117,6 +118,40 @@ class JdbcClientIT {
         cluster.signalNode(nodeId, "CONT");
         cluster.waitUntilHealthy();
       }
+    }
+  }
+
+  @Test
+  void monitorFailsTheFirstConnectionToAFrozenReplica() throws Exception {
+    List<String> frozenIds = new ArrayList<>();
+    var freeze =
+        new FutureTask<>(
+            () -> {
+              for (NodeStatus node : cluster.getReplicas(0)) {
+                frozenIds.add(node.id());
+                cluster.signalMysql(node.id(), "STOP");
+              }
+              return true;
+            });
+    // The factory runs after the wait has chosen a replica, and before the first connection.
+    JdbcOptions options =
+        JdbcOptions.DEFAULTS.withReplicaPoolFactory(
+            source -> {
+              freeze.run();
+              return source;
+            });
+    try (JdbcClient newClient = JdbcClient.connect(cluster.getClientConfig(), options);
+        TidemarkClient client = cluster.connectClient()) {
+      Token token = cluster.getCommitToken(client, 0);
+
+      assertThatThrownBy(() -> newClient.openReplicaConnection(token))
+          .isInstanceOf(SQLException.class)
+          .hasMessageContaining("has not answered for");
+    } finally {
+      for (String nodeId : frozenIds) {
+        cluster.signalMysql(nodeId, "CONT");
+      }
+      cluster.waitUntilHealthy();
     }
   }
 

@@ -131,6 +131,17 @@ class NewHistoryIT {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void requestsThatWaitBeyondAForkFail(boolean isSurvivorElected) throws Exception {
+    // A request that times out before its position is reused shows nothing.
+    List<String> responses;
+    do {
+      responses = waitAcrossFork(isSurvivorElected);
+      assertThat(responses)
+          .allSatisfy(body -> assertThat(body).containsAnyOf("INVALID_TOKEN", "NOT_VISIBLE_YET"));
+    } while (!responses.stream().allMatch(body -> body.contains("INVALID_TOKEN")));
+  }
+
+  /** Returns the responses to a wait and a read for a position that a fork then reuses. */
+  private List<String> waitAcrossFork(boolean isSurvivorElected) throws Exception {
     cluster.switchOver("s0-a");
     Token end = cluster.getCommitToken(client, 0);
     Token beyond = Token.endOf(end.historyId(), 0, end.position() + 1);
@@ -160,10 +171,8 @@ class NewHistoryIT {
     cluster.waitUntilHealthy();
     insertOrder(0);
     assertThat(cluster.getCommitToken(client, 0).historyId()).isNotEqualTo(end.historyId());
-    for (var response : responses) {
-      assertThat(response.get().body()).containsAnyOf("INVALID_TOKEN", "NOT_VISIBLE_YET");
-    }
     cluster.waitUntilHealthy();
+    return responses.stream().map(response -> response.join().body()).toList();
   }
 
   @ParameterizedTest

@@ -2,7 +2,6 @@ package io.tidemark.it.issues;
 
 import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.TidemarkClient;
@@ -120,28 +119,6 @@ class KnownIssuesIT {
       withExceptions = AssertionError.class)
   void readsTheEventsValueOfAVirtualColumn() throws Exception {
     assertReadOfGeneratedColumn("shop.virtual_shares", "VIRTUAL");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A cursor has the whole value of a prefix key, and exceeds the HTTP request line",
-      withExceptions = AssertionError.class)
-  void resumesASnapshotInsideLongKeysOverHttp() throws Exception {
-    String token =
-        runSetup(
-            () -> {
-              cluster.executeSql(
-                  0,
-                  "CREATE TABLE shop.pages (url TEXT, PRIMARY KEY (url(100)))",
-                  "INSERT INTO shop.pages VALUES (REPEAT('a', 40000)), (REPEAT('b', 40000))");
-              waitForCommitToken();
-              return readFirstEvent("shop.pages", "snapshot").get("token").asText();
-            });
-
-    // The node closes the connection, so the client gets either the status or a reset.
-    assertThatCode(() -> readFirstEvent("shop.pages", token))
-        .as("resume from a token of %d characters", token.length())
-        .doesNotThrowAnyException();
   }
 
   @Test

@@ -67,6 +67,7 @@ class KeyConversionIT {
           ENUM('a','b')              | 'a'                     | 'b'                   | MODIFY id ENUM('c','b','a')
           ENUM('a','b')              | 'a'                     | 'b'                   | MODIFY id VARCHAR(9)
           DATETIME                   | '2026-01-02 03:04:05'   | '2026-01-03'          | MODIFY id DATETIME(3)
+          VARCHAR(9) CHARSET cp932   | _cp932 x'8790'          | _cp932 x'81E0'        | MODIFY n BIGINT
           FLOAT                      | 1.1                     | 2.5                   | MODIFY n BIGINT, ADD c INT
           """)
   void givesTheRowOrNullAfterAChangeThatKeepsValues(

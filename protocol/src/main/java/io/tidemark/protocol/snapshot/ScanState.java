@@ -201,6 +201,27 @@ public record ScanState(
         new SnapshotCursor(logToken, writer.toByteArray()), rowCount, estimatedRowCount);
   }
 
+  /**
+   * Returns {@code progress}, or if keys make its cursor longer than {@code maxLength} characters,
+   * one that repeats the current range or else the current table.
+   */
+  public static SnapshotProgress limitCursor(SnapshotProgress progress, int maxLength) {
+    SnapshotCursor cursor = progress.cursor();
+    if (2L * cursor.getScanState().length <= maxLength) {
+      return progress;
+    }
+    ScanState state = fromCursor(cursor);
+    TableCursor current = state.current;
+    if (current == null
+        || (current.lastKey() == null && current.rangeStart() == null)
+        || current.orderFingerprint() == TableCursor.NO_PRIMARY_KEY) {
+      return progress;
+    }
+    TableCursor earlier =
+        current.moveToRange(current.lastKey() == null ? null : current.rangeStart());
+    return limitCursor(state.withCurrent(earlier).toProgress(cursor.getLogToken()), maxLength);
+  }
+
   /** Returns the state from which a scan continues after {@code cursor}. */
   public static ScanState resumeFrom(SnapshotCursor cursor) {
     ScanState state = fromCursor(cursor);

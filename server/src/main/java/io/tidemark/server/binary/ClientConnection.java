@@ -209,7 +209,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
               id, clientCapabilities.mapErrorCode(error.getCode()), error.getMessage()));
     } else {
       LOGGER.error("Request {} from {} failed", id, channel.remoteAddress(), failure);
-      sendMessage(new Message.Failure(id, ErrorCode.INTERNAL, "see the server's log"));
+      sendMessage(
+          new Message.Failure(
+              id, ErrorCode.UNAVAILABLE, "unexpected failure; see the server's log"));
     }
   }
 

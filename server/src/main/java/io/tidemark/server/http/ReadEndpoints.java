@@ -2,13 +2,16 @@ package io.tidemark.server.http;
 
 import io.tidemark.client.VisiblePosition;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MultiReadResult;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.json.ReadResultJson;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestJson;
 import io.tidemark.server.read.ReadService;
+import io.tidemark.server.stream.Failures;
 import io.tidemark.server.watermark.QuarantinedException;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +30,30 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
   private static final Duration MIN_FORWARDING_TIMEOUT = Duration.ofMillis(500);
 
   CompletableFuture<ApiResponse> handleRead(ApiRequest request) {
+    return runHandler(request, this::answerRead);
+  }
+
+  CompletableFuture<ApiResponse> handleWait(ApiRequest request) {
+    return runHandler(request, this::answerWait);
+  }
+
+  /**
+   * An unexpected failure is retryable, because a read has no effect and other copies can answer.
+   */
+  private static CompletableFuture<ApiResponse> runHandler(
+      ApiRequest request, Function<ApiRequest, CompletableFuture<ApiResponse>> handler) {
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(handler)
+        .exceptionally(
+            failure -> {
+              TidemarkException error = Failures.translate(failure);
+              throw error.getCode() == ErrorCode.INTERNAL
+                  ? TidemarkException.of(ErrorCode.UNAVAILABLE, error.getMessage())
+                  : error;
+            });
+  }
+
+  private CompletableFuture<ApiResponse> answerRead(ApiRequest request) {
     request.checkParameterNames(List.of("int64"));
     Int64Format int64Format = request.getInt64Format();
     JsonBody body =
@@ -57,7 +84,7 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
         .thenApplyAsync(result -> formatRows(result, hasReads, int64Format), request.getExecutor());
   }
 
-  CompletableFuture<ApiResponse> handleWait(ApiRequest request) {
+  private CompletableFuture<ApiResponse> answerWait(ApiRequest request) {
     request.checkParameterNames(List.of("int64"));
     JsonBody body = request.parseBody(List.of("token", "shard", "gtid", "timeout_ms"));
     String token = body.findString("token");

@@ -9,6 +9,7 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.EventCursors;
+import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.server.delivery.RelaySubscription;
 import io.tidemark.server.delivery.UpstreamReader;
 import io.tidemark.server.limit.MemoryLease;
@@ -89,7 +90,7 @@ final class ShardStream implements RelaySubscription.Route, AutoCloseable {
   StartPosition getResumePosition() {
     return resumeToken == null
         ? start
-        : new EventBatch(List.of(), resumeToken, snapshot).getResumePosition();
+        : new EventBatch(List.of(), resumeToken, limitCursor(snapshot)).getResumePosition();
   }
 
   /**
@@ -206,16 +207,23 @@ final class ShardStream implements RelaySubscription.Route, AutoCloseable {
     return source.poll(StreamOutput.TARGET_POLL_BYTES);
   }
 
+  /** A cursor must fit into a request line, beside 4 KiB of other parameters. */
+  private static @Nullable SnapshotProgress limitCursor(@Nullable SnapshotProgress progress) {
+    return progress == null
+        ? null
+        : ScanState.limitCursor(progress, BoundedRequestDecoder.MAX_HEAD_BYTES - (4 << 10));
+  }
+
   private void writeBatch(EventBatch batch, StreamOutput output) {
     List<ChangeEvent> events = batch.events();
     if (events.isEmpty()) {
-      context.lines().writeHeartbeat(output, batch.resumeToken(), batch.snapshot());
+      context.lines().writeHeartbeat(output, batch.resumeToken(), limitCursor(batch.snapshot()));
     }
     EventCursors cursors =
         batch.snapshot() == null ? null : new EventCursors(events, batch.snapshot().cursor());
     for (; pendingIndex < events.size() && !output.isFull(); pendingIndex++) {
       SnapshotProgress progress = cursors == null ? null : cursors.getProgressAfter(pendingIndex);
-      context.lines().writeEvent(output, events.get(pendingIndex), progress);
+      context.lines().writeEvent(output, events.get(pendingIndex), limitCursor(progress));
     }
     if (pendingIndex == events.size()) {
       resumeToken = batch.resumeToken();

@@ -8,7 +8,9 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
 import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeSpec;
@@ -52,6 +54,7 @@ class HttpServerTest {
   private final List<Socket> sockets = new ArrayList<>();
   private final AtomicLong streamedBytes = new AtomicLong();
   private final Semaphore closedStreams = new Semaphore(0);
+  private final ServingState state = new ServingState();
   private HttpServer server;
   private int port;
 
@@ -214,12 +217,23 @@ class HttpServerTest {
     assertThat(closedStreams.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
   }
 
+  /** The backend has no read service, so the handler throws a NullPointerException. */
+  @Test
+  void unexpectedFailureOfAReadIsRetryable() throws IOException {
+    startServer(new HttpSettings(1, 4, 1_000, 2_000, Duration.ofMinutes(5)));
+    state.update(NodeRole.REPLICA, true);
+    String body =
+        "{\"token\": \"%s\", \"table\": \"s.t\", \"keys\": []}".formatted(Token.endOf(1, 0, 1));
+
+    assertThat(exchangeText(formatPost(FIRST_KEY + CLOSE, body).replace("/echo", "/v1/read")))
+        .contains("503", "UNAVAILABLE", "NullPointerException");
+  }
+
   private void startServer(HttpSettings settings) throws IOException {
     Ports ports = Ports.startingAt(TestPorts.reserveRange(5));
     port = ports.http();
     var self = new NodeSpec("s0-a", 0, "127.0.0.1", "127.0.0.1", ports, Path.of("data"), Map.of());
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    var state = new ServingState();
     var events =
         new EventSource() {
           @Override
