@@ -64,10 +64,31 @@ class NeedlessRecoveryIT {
       cluster.runCommand("switchover", "--shard", 0).assertSuccess();
     }
 
+    assertRolledBackWithoutRestart("shop.bulk");
+  }
+
+  @Test
+  void switchoverLetsATransactionUnderLockTablesRollBack() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.locked (id INT PRIMARY KEY, a INT, KEY (a))");
+    try (Connection writer = cluster.openPrimaryConnection(0);
+        Statement statement = writer.createStatement()) {
+      statement.execute("SET cte_max_recursion_depth = 1000000, autocommit = 0");
+      statement.execute("LOCK TABLES shop.locked WRITE");
+      statement.execute(
+          "INSERT INTO shop.locked WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL"
+              + " SELECT id + 1 FROM ids WHERE id < 1000000) SELECT id, CRC32(id) >> 1 FROM ids");
+
+      cluster.runCommand("switchover", "--shard", 0).assertSuccess();
+    }
+
+    assertRolledBackWithoutRestart("shop.locked");
+  }
+
+  private void assertRolledBackWithoutRestart(String table) throws Exception {
     cluster.waitUntil(
         "the former primary admits users",
         () -> cluster.getStatus(primary.id()).detail().startsWith("following"));
-    cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.bulk", "0");
+    cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM " + table, "0");
     assertThat(cluster.getStatus(primary.id()).mysqlPid()).isEqualTo(primary.mysqlPid());
   }
 

@@ -14,12 +14,26 @@ public enum WriterActivity {
   /** Sessions only roll back, which takes about as long as their changes did. */
   ROLLING_BACK;
 
+  /** Lists the connections whose locks block {@code super_read_only}. */
+  private static final String LOCK_OWNERS_SQL =
+      """
+      SELECT PROCESSLIST_ID AS id FROM performance_schema.metadata_locks
+      JOIN performance_schema.threads ON THREAD_ID = OWNER_THREAD_ID
+      WHERE OBJECT_TYPE = 'GLOBAL' AND LOCK_STATUS = 'GRANTED' AND PROCESSLIST_ID IS NOT NULL
+      """;
+
   public static WriterActivity readActivity(AdminSession session, Duration timeout)
       throws SQLException {
+    List<AdminSession.ResultRow> allSessions = session.listSessions(timeout, row -> true);
     List<AdminSession.ResultRow> sessions =
-        session.listSessions(timeout, row -> row.get("Command").equals("Killed"));
+        allSessions.stream().filter(row -> row.get("Command").equals("Killed")).toList();
     if (sessions.isEmpty()) {
-      return NONE;
+      // A disconnected session leaves the list before it rolls back, and keeps its LOCK TABLES.
+      List<String> ids = allSessions.stream().map(row -> row.get("Id")).toList();
+      return session.execute(timeout, LOCK_OWNERS_SQL).stream()
+              .allMatch(owner -> ids.contains(owner.get("id")))
+          ? NONE
+          : ROLLING_BACK;
     }
     return sessions.stream().anyMatch(row -> isCommitState(row.get("State")))
         ? COMMITTING
