@@ -24,8 +24,8 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X13 | An unindexed virtual column differs between an event and a read | **Open**, not attempted. Expected failure: `KnownIssuesIT.readsTheEventsValueOfAVirtualColumn` |
 | X14 | A quarantined copy becomes primary and answers without acknowledged changes | **Fixed**: `InexactPromotionIT`, `QuarantineSimulationTest`. A leader of an earlier release still promotes itself |
 | X15 | `READ UNCOMMITTED`, and SQL on a replica without a wait, see unsaved or differing rows | **Outside**: those reads carry no token |
-| X16 | After DDL removes a table or key, `readRow(event)` returns the event's image, and a group skips the event | **Fixed** for groups: `ReadBackIT.groupSkipsNoEventOfARenamedTable`. **Open** for the image, which is that write but can be older than an earlier answer: [throwing was tried and undone](bug-read-back-of-removed-table.md) |
-| X17 | Keyless tables, views, ambiguous encodings, oversized rows and `INTERNAL` give permanent read errors | **Outside** for keyless tables and views, which have no key to read. **Open** for the rest, not attempted: no row is wrong, but the brief allows only retryable errors |
+| X16 | After DDL removes a table or key, `readRow(event)` returns the event's image, and a group skips the event | **Fixed** for groups: `ReadBackIT.groupSkipsNoEventOfARenamedTable`. **Outside** for the image: it is the token's own write, which the brief allows. [Throwing was tried and undone](bug-read-back-of-removed-table.md) |
+| X17 | Keyless tables, views, ambiguous encodings, oversized rows and `INTERNAL` give permanent read errors | **Fixed** for `INTERNAL`: `HttpServerTest.unexpectedFailureOfAReadIsRetryable`. For encodings the manual was outdated: `KeyConversionIT` reads both forms of a `cp932` character. **Outside** for keyless tables and views, which have no key to read. **Open** for oversized rows: no retry can succeed until the heap grows |
 | X18 | A response's token is only an upper bound | **Outside**: the row is at or after the request's token |
 | X19 | An unlogged change is lost if the primary is lost before its repair | **Fixed** for [a crash or a stop](bug-crash-marks-all-copies.md), with the two exceptions listed there (`InexactPromotionIT`, `PrepareCheckpointIT`). **Open** for the loss of the primary's disk, after which the shard waits for `force-promote` (`LostExactCopyIT`). A change without a trace is lost silently (`KnownRecoveryIssuesIT.unloggedChangeSurvivesTheLossOfThePrimary`) |
 | X20 | After a switchover, two copies overwrite the third's undecided keys | **Fixed**: `RepairIT.choiceOfOneTableDoesNotDecideAnother`, and `UncomparedCopyIT` for a copy that was down or empty during the comparison |
