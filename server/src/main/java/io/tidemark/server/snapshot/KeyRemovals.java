@@ -1,11 +1,18 @@
 package io.tidemark.server.snapshot;
 
+import io.tidemark.mysql.decode.Change;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.protocol.snapshot.TableCursor;
 import io.tidemark.server.snapshot.LogWindows.SchemaChange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
@@ -20,7 +27,9 @@ final class KeyRemovals {
   private final Predicate<TableName> tableFilter;
   private final long startPosition;
   private final Map<TableName, TableHistory> histories = new HashMap<>();
+  private final Set<TableHistory> historiesWithoutKeyedEvent = new HashSet<>();
   private long searchedPosition;
+  private boolean hasExpiredStatements;
 
   KeyRemovals(LogWindows windows, Predicate<TableName> tableFilter, long startPosition) {
     this.windows = windows;
@@ -31,19 +40,90 @@ final class KeyRemovals {
 
   /** Returns whether {@code table}, which has no key at {@code position}, had such an event. */
   boolean hasKeyedEvent(TableName table, long position) {
-    windows.readSchemaChanges(searchedPosition, position).forEach(this::applySchemaChange);
-    searchedPosition = position;
-    TableHistory history = getHistory(table);
-    return history.removalPosition() > startPosition
-        && history.names().stream()
+    updateHistories(position);
+    if (hasExpiredStatements) {
+      throw TidemarkException.of(
+          ErrorCode.POSITION_EXPIRED,
+          "the snapshot's start position " + startPosition + " is no longer retained");
+    }
+    return hasKeyedEventUnderAnyName(getHistory(table), position);
+  }
+
+  /**
+   * Refuses a chunk that withholds the update or delete of a row that the subscriber may have.
+   * Events without a key are withheld until their table is complete, and a scan removes no row.
+   *
+   * @param delivered the state after the previous chunk, which ended at {@code afterPosition}
+   */
+  void checkWithheldEvents(ScanState delivered, long afterPosition, RowChunk chunk) {
+    updateHistories(chunk.position());
+    histories.forEach(
+        (table, history) -> {
+          if (history.removalPosition() > startPosition
+              && tableFilter.test(table)
+              && !chunk.startState().isComplete(table)
+              && windows.hasChange(
+                  table, afterPosition, chunk.position(), KeyRemovals::removesKeylessRow)
+              && (isPartlyDelivered(delivered, table)
+                  || hasKeyedEventUnderAnyName(history, afterPosition)
+                  || removesRowAfterKeyedEvent(table, afterPosition, chunk.position()))) {
+            throw TidemarkException.of(
+                ErrorCode.INVALID_REQUEST,
+                "the snapshot cannot continue, because rows of table %s changed while it had no primary key; clear the copy and start a new snapshot"
+                    .formatted(table));
+          }
+        });
+  }
+
+  private static boolean isPartlyDelivered(ScanState state, TableName table) {
+    TableCursor cursor = state.current();
+    return state.rescanTables().contains(table)
+        || (cursor != null
+            && cursor.table().equals(table)
+            && cursor.orderFingerprint() != TableCursor.NO_PRIMARY_KEY);
+  }
+
+  private static boolean removesKeylessRow(Change change) {
+    return change.key() == null
+        && (change.operation() == Operation.UPDATE || change.operation() == Operation.DELETE);
+  }
+
+  private boolean removesRowAfterKeyedEvent(
+      TableName table, long afterPosition, long lastPosition) {
+    var hasSeenKey = new AtomicBoolean();
+    return windows.hasChange(
+        table,
+        afterPosition,
+        lastPosition,
+        change -> {
+          hasSeenKey.compareAndSet(false, change.key() != null);
+          return hasSeenKey.get() && removesKeylessRow(change);
+        });
+  }
+
+  private boolean hasKeyedEventUnderAnyName(TableHistory history, long position) {
+    long lastPosition = Math.min(position, history.removalPosition());
+    if (lastPosition <= startPosition || historiesWithoutKeyedEvent.contains(history)) {
+      return false;
+    }
+    boolean hasEvent =
+        history.names().stream()
             .filter(tableFilter)
             .anyMatch(
                 name ->
                     windows.hasChange(
-                        name,
-                        startPosition,
-                        history.removalPosition(),
-                        change -> change.key() != null));
+                        name, startPosition, lastPosition, change -> change.key() != null));
+    if (!hasEvent && lastPosition == history.removalPosition()) {
+      historiesWithoutKeyedEvent.add(history);
+    }
+    return hasEvent;
+  }
+
+  private void updateHistories(long position) {
+    long afterPosition = Math.max(searchedPosition, windows.getBasePosition());
+    hasExpiredStatements |= afterPosition > searchedPosition;
+    windows.readSchemaChanges(afterPosition, position).forEach(this::applySchemaChange);
+    searchedPosition = Math.max(afterPosition, position);
   }
 
   private void applySchemaChange(SchemaChange statement) {

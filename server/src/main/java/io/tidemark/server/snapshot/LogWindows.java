@@ -105,6 +105,11 @@ final class LogWindows {
     new QueryBound(log, watermarks.fed()).readUpperBound(connection);
   }
 
+  /** Returns the earliest position at which a window can start. */
+  long getBasePosition() {
+    return log.getFirstPosition() - 1;
+  }
+
   List<SchemaChange> readSchemaChanges(long afterPosition, long lastPosition) {
     List<SchemaChange> statements = new ArrayList<>();
     for (LogCursor cursor = log.openCursor(afterPosition); cursor.getPosition() < lastPosition; ) {

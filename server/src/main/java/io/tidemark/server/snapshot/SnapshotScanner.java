@@ -34,6 +34,8 @@ final class SnapshotScanner {
   private final List<SchemaChange> currentTableChanges = new ArrayList<>();
   private final long selectionHash;
   private ScanState state;
+  private ScanState deliveredState;
+  private long deliveredPosition;
   private boolean isEstimated;
   // The state reflects all DDL through this position.
   private long position;
@@ -55,6 +57,8 @@ final class SnapshotScanner {
     this.state = state;
     this.selectionHash = selectionHash;
     this.position = deliveredPosition;
+    this.deliveredState = state;
+    this.deliveredPosition = deliveredPosition;
     this.keyRemovals = new KeyRemovals(windows, tableFilter, state.startPosition());
   }
 
@@ -83,9 +87,12 @@ final class SnapshotScanner {
       return null;
     }
     if (chunk != null) {
+      keyRemovals.checkWithheldEvents(deliveredState, deliveredPosition, chunk);
       state = Objects.requireNonNullElse(chunk.nextState(), state);
       position = chunk.position();
       lastChunkPosition = position;
+      deliveredState = state;
+      deliveredPosition = position;
     }
     return chunk;
   }
