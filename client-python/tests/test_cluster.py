@@ -150,6 +150,17 @@ class ClusterTest(unittest.TestCase):
         with self.assertRaisesRegex(TidemarkError, "UNKNOWN_TABLE"):
             self.client.subscribe(["python.misspelled"], start="snapshot")
 
+    def test_positions_that_lack_a_shard_need_a_default_or_a_selection(self) -> None:
+        with self.client.subscribe([self.table], shards=[0]) as subscription:
+            positions = subscription.get_resume_positions()
+        self.insert_rows(1, range(1))
+        with self.assertRaisesRegex(ValueError, r"no position for shards \[1\]"):
+            self.client.subscribe([self.table], start=positions)
+        subscription = self.client.subscribe(
+            [self.table], start=positions, default_start="earliest"
+        )
+        self.assertEqual(get_ids(collect_events(subscription, 1)), [0])
+
     def test_subscription_continues_after_failed_shard(self) -> None:
         self.insert_rows(0, range(1))
         [event] = collect_events(self.client.subscribe([self.table], start="earliest"), 1)

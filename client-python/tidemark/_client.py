@@ -4,6 +4,7 @@ import os
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import get_args
 from weakref import WeakSet
 
 from ._config import load_config
@@ -54,24 +55,20 @@ class Client:
             node.close()
 
     def subscribe(
-        self, tables: Sequence[str] = (), *, start: NamedStart | Mapping[int, str] = "latest"
+        self,
+        tables: Sequence[str] = (),
+        *,
+        start: NamedStart | Mapping[int, str] = "latest",
+        shards: Sequence[int] = (),
+        default_start: NamedStart | None = None,
     ) -> Subscription:
-        """Stream `tables`, or all tables if it is empty.
+        """Stream `tables` of `shards`. An empty sequence means all.
 
-        A mapping as `start` selects the shards, and gives each a token or a named start.
+        A mapping as `start` gives each shard a token or a named start. It must have all selected
+        shards, unless `default_start` applies to the others.
         """
         tables = _copy_tables(tables)
-        starts: dict[int, str]
-        if isinstance(start, Mapping):
-            # Positions that were stored as JSON have strings as keys.
-            starts = {int(shard): position for shard, position in start.items()}
-        else:
-            is_named = start in ("earliest", "latest", "snapshot")
-            starts = {shard: start for shard in self._routers if is_named}
-        if not starts:
-            raise ValueError(
-                f"start must be earliest, latest, snapshot or {{shard: token}}, but is {start!r}"
-            )
+        starts = _resolve_starts(start, shards or list(self._routers), default_start)
         routers = {shard: self._get_router(shard) for shard in starts}
         if tables and set(starts.values()) == {"snapshot"}:
             check_tables(routers[min(routers)], tables, list(starts))
@@ -178,6 +175,32 @@ class Client:
         if shard not in self._routers:
             raise ValueError(f"shard must be 0 to {len(self._routers) - 1}, but is {shard!r}")
         return self._routers[shard]
+
+
+def _resolve_starts(
+    start: NamedStart | Mapping[int, str], shards: Sequence[int], default_start: NamedStart | None
+) -> dict[int, str]:
+    if not isinstance(start, Mapping):
+        if start not in get_args(NamedStart):
+            raise ValueError(
+                f"start must be earliest, latest, snapshot or {{shard: token}}, but is {start!r}"
+            )
+        return dict.fromkeys(shards, start)
+    if default_start not in (None, *get_args(NamedStart)):
+        raise ValueError(
+            f"default_start must be earliest, latest or snapshot, but is {default_start!r}"
+        )
+    # Positions that were stored as JSON have strings as keys.
+    starts = {int(shard): position for shard, position in start.items()}
+    if extra_shards := sorted(starts.keys() - shards):
+        raise ValueError(f"start has shards {extra_shards}, but the shards are {list(shards)}")
+    if default_start is not None:
+        return {shard: starts.get(shard, default_start) for shard in shards}
+    if missing_shards := sorted(set(shards) - starts.keys()):
+        raise ValueError(
+            f"start has no position for shards {missing_shards}; pass default_start or shards"
+        )
+    return starts
 
 
 def _copy_tables(tables: Sequence[str]) -> list[str]:

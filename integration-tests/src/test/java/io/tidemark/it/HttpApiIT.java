@@ -199,6 +199,18 @@ class HttpApiIT {
   }
 
   @Test
+  void shardThatTheLastEventIdLacksStartsAtEarliest() throws Exception {
+    insertOrder(1);
+    HttpRequest.Builder request =
+        cluster
+            .newHttpRequest(LOCAL_NODE, "/v1/events?from=earliest")
+            .header("Last-Event-ID", insertOrder(0).get("token").asText());
+    try (var stream = new HttpEventStream(cluster, request)) {
+      assertThat(stream.readEvent().at("/source/shard").asInt()).isOne();
+    }
+  }
+
+  @Test
   void resumesAllShardsWithOneTokenEach() throws Exception {
     String from =
         "from=%s&from=%s"

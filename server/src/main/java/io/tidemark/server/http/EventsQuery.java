@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * The validated parameters of {@code GET /v1/events}. Immutable and thread-safe.
@@ -29,6 +30,7 @@ record EventsQuery(
   private static final int FORWARDING_BUFFER_BYTES = 256 << 10;
 
   private static final int MIN_SHARD_BUFFER_BYTES = 16 << 10;
+  private static final String ALL_SHARDS = "all shards";
 
   static EventsQuery parse(ApiRequest request, ShardDirectory shards) {
     request.checkParameterNames(List.of("shard", "from", "table", "require_tables", "int64"));
@@ -68,11 +70,18 @@ record EventsQuery(
       if (token != null) {
         shards.checkToken(token);
       }
-      String scope = token == null ? "all shards" : "shard " + token.shard();
+      String scope = token == null ? ALL_SHARDS : "shard " + token.shard();
       if (!scopes.add(scope)) {
         throw ApiRequest.createInvalidError("'from' has more than one value for " + scope);
       }
       builder.from(start);
+    }
+    if (!scopes.contains(ALL_SHARDS)) {
+      // An id lacks a shard that was added later. Starting it at latest would skip its events.
+      Stream.of(StartPosition.earliest(), StartPosition.snapshot())
+          .filter(start -> request.getParameters("from").contains(start.toString()))
+          .findFirst()
+          .ifPresent(builder::from);
     }
   }
 }
