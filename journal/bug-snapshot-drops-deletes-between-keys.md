@@ -9,6 +9,6 @@ Delivering those events was rejected, because the subscriber cannot match a row 
 
 **Limit.** A snapshot that is resumed after the `DROP PRIMARY KEY` has left the retained log does not know of it.
 
-**Tests.** `SnapshotIT.refusesToOmitADeleteBetweenTwoKeys` and `continuesAfterChangesWithoutAKeyThatTheScanCovers`.
+**Tests.** `SnapshotKeyRemovalIT.refusesToOmitADeleteBetweenTwoKeys` and `continuesAfterChangesWithoutAKeyThatTheScanCovers`.
 
 **Cost.** Not measured. A resume reads the log's DDL since the snapshot's start. Each chunk decodes its events once more for each incomplete table that DDL has redefined.

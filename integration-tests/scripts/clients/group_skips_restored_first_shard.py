@@ -70,6 +70,9 @@ def check_first_offset(cluster: Cluster) -> str:
             reply = cluster.request_with_retries(nodes[0], "/v1/groups/heartbeat", **HEARTBEAT)
             return next((each["offset"] for each in reply["groups"] if each["shard"] == 0), None)
 
+        for _ in range(8):  # The member may wait for shard 1, but must not store a later offset.
+            get_offset()
+        cluster.resume_processes()
         offset = wait_until(get_offset, "an offset of shard 0", 30, 0.5)
         error = cluster.collect_events(nodes[0], offset, cluster.write_marker(connection))[1]
     position = int(offset[22:38], 16)

@@ -1,0 +1,98 @@
+package io.tidemark.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.json.Json;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Snapshots that resume after a table has been without its primary key for a time. */
+class SnapshotKeyRemovalIT {
+  private static final String NODE = "s0-a";
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s.a", "s.b"})
+  void refusesToOmitADeleteBetweenTwoKeys(String table) throws Exception {
+    List<JsonNode> lines =
+        resumeSnapshotAfter(
+            "INSERT s.b VALUES (1)",
+            "ALTER TABLE %s DROP PRIMARY KEY".formatted(table),
+            "DELETE FROM %s WHERE id = 1".formatted(table),
+            "ALTER TABLE %s ADD PRIMARY KEY (id)".formatted(table));
+    assertThat(lines.get(lines.size() - 1).toString())
+        .contains("INVALID_REQUEST", table + " changed while it had no primary key");
+  }
+
+  @Test
+  void continuesAfterChangesWithoutAKeyThatTheScanCovers() throws Exception {
+    List<JsonNode> lines =
+        resumeSnapshotAfter(
+            "ALTER TABLE s.a DROP PRIMARY KEY",
+            "INSERT s.a VALUES (-1)",
+            "ALTER TABLE s.a ADD PRIMARY KEY (id)",
+            "DELETE FROM s.c WHERE id = 10",
+            "ALTER TABLE s.c MODIFY id INT PRIMARY KEY",
+            "INSERT s.c VALUES (12)",
+            "ALTER TABLE s.c MODIFY id BIGINT");
+    assertThat(lines)
+        .filteredOn(line -> line.path("op").asText().equals("r"))
+        .extracting(line -> line.at("/key/id").asInt())
+        .containsExactly(-1, 1, 2, 3, 11, 12);
+  }
+
+  /** Runs {@code statements} after a snapshot's first row, and returns its remaining lines. */
+  private static List<JsonNode> resumeSnapshotAfter(String... statements) throws Exception {
+    commitAndWait(
+        "DROP DATABASE IF EXISTS s",
+        "CREATE DATABASE s",
+        "CREATE TABLE s.a (id INT PRIMARY KEY)",
+        "CREATE TABLE s.b LIKE s.a",
+        "CREATE TABLE s.c (id INT)",
+        "INSERT s.a VALUES (1), (2), (3)",
+        "INSERT s.c VALUES (10), (11)");
+    String cursor;
+    try (var stream = HttpEventStream.open(cluster, NODE, "from=snapshot")) {
+      cursor = stream.readEvent().get("cursor").asText();
+    }
+    commitAndWait(statements);
+    List<JsonNode> lines = new ArrayList<>();
+    try (var stream = HttpEventStream.open(cluster, NODE, "from=" + cursor)) {
+      do {
+        lines.add(Json.MAPPER.readTree(stream.readLine()));
+      } while (lines.get(lines.size() - 1).has("cursor"));
+    }
+    return lines;
+  }
+
+  private static void commitAndWait(String... statements) throws Exception {
+    cluster.executeSql(0, statements);
+    long position = cluster.waitForPrimary(0).durablePosition();
+    cluster.waitUntil(
+        "all copies show the rows",
+        () ->
+            cluster.getStatuses().stream()
+                .allMatch(
+                    node ->
+                        Math.min(node.visiblePosition(), node.primaryVisiblePosition())
+                            >= position));
+  }
+}
