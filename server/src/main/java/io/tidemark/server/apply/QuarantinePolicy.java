@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +46,6 @@ public final class QuarantinePolicy implements FeedPolicy {
 
   private final CommittedLog log;
   private final QuarantineSet quarantine;
-  private final Predicate<LoggedTransaction> isUnconfirmed;
   private final Function<LoggedTransaction, Set<TableName>> differenceFinder;
   private final MeterRegistry registry;
   private final ApplyFailures failures = new ApplyFailures();
@@ -63,17 +61,15 @@ public final class QuarantinePolicy implements FeedPolicy {
   private Catalog lastCatalog = Catalog.EMPTY;
 
   /**
-   * Creates a policy; {@code isUnconfirmed} selects the DDL whose result this copy may choose.
+   * Creates a policy.
    *
    * @param differenceFinder see {@link DifferenceRecords#findTables}
    */
   public QuarantinePolicy(
       CommittedLog log,
       Watermarks watermarks,
-      Predicate<LoggedTransaction> isUnconfirmed,
       Function<LoggedTransaction, Set<TableName>> differenceFinder,
       MeterRegistry registry) {
-    this.isUnconfirmed = isUnconfirmed;
     this.log = log;
     this.differenceFinder = differenceFinder;
     this.registry = registry;
@@ -248,7 +244,7 @@ public final class QuarantinePolicy implements FeedPolicy {
     DivergenceRisk risk = findRisk(transaction);
     if (risk == DivergenceRisk.IN_PLACE_REBUILD) {
       markTables(findTables(transaction), QuarantineReason.IN_PLACE_REBUILD, position);
-    } else if (risk != null && !isUnconfirmed.test(transaction)) {
+    } else if (risk != null) {
       markTables(
           findAffectedTables(transaction),
           isDdl(transaction) ? QuarantineReason.INEXACT_DDL : QuarantineReason.INEXACT_TRANSACTION,

@@ -10,7 +10,6 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.server.apply.DifferenceRecords;
 import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.apply.ReplicaFeed;
-import io.tidemark.server.capture.UnconfirmedDdl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LoggedTransaction;
@@ -41,7 +40,6 @@ final class ReplicaChannel {
       AdminSession session,
       CommittedLog log,
       Watermarks watermarks,
-      UnconfirmedDdl unconfirmedDdl,
       MeterRegistry registry) {
     admin = new MysqlAdmin(session);
     inPlaceRetry = new InPlaceRetry(session);
@@ -57,9 +55,7 @@ final class ReplicaChannel {
     var differences =
         new DifferenceRecords(
             new MysqlDataDirectory(node.self().dataDirectory()).getPath(), node.self().id());
-    policy =
-        new QuarantinePolicy(
-            log, watermarks, unconfirmedDdl::contains, differences::findTables, registry);
+    policy = new QuarantinePolicy(log, watermarks, differences::findTables, registry);
   }
 
   /** Returns the feed, or null while the channel is stopped. */

@@ -30,7 +30,6 @@ import io.tidemark.server.capture.BinlogCapture;
 import io.tidemark.server.capture.BinlogRewinder;
 import io.tidemark.server.capture.ErrantGtidReconciler;
 import io.tidemark.server.capture.PrepareCheckpoint;
-import io.tidemark.server.capture.UnconfirmedDdl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.flow.CommitThrottle;
@@ -81,7 +80,6 @@ public final class SupervisedMysql implements Database {
   private final AdminSession session;
   private final MysqlAdmin admin;
   private final ApplierMonitor applier;
-  private final UnconfirmedDdl unconfirmedDdl = new UnconfirmedDdl();
   private final PrepareCheckpoint checkpoint;
   private final ReplicaChannel channel;
   private final XaRestorer xaRestorer;
@@ -126,7 +124,7 @@ public final class SupervisedMysql implements Database {
     scheduledEvents = new ScheduledEvents(session);
     applier = new ApplierMonitor(session, timeout);
     xaRestorer = new XaRestorer(log, watermarks.quarantine());
-    channel = new ReplicaChannel(node, session, log, watermarks, unconfirmedDdl, registry);
+    channel = new ReplicaChannel(node, session, log, watermarks, registry);
     quarantinedPromotions =
         Counter.builder("tidemark.quarantine.promotions")
             .description("Promotions of this copy while it may have lacked acknowledged changes")
@@ -215,12 +213,7 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public CompletableFuture<Void> rewind() {
-    return runAsync(
-        "rewind",
-        () -> {
-          unconfirmedDdl.recordBinlog(directory.getPath());
-          checkpoint.rewindBinlog(log);
-        });
+    return runAsync("rewind", () -> checkpoint.rewindBinlog(log));
   }
 
   @Override
@@ -247,7 +240,6 @@ public final class SupervisedMysql implements Database {
       MysqlVersion donorVersion,
       DatabaseState newState,
       Consumer<String> obstacleListener) {
-    unconfirmedDdl.clearGtids();
     return runAsync(
         "clone of " + donorId,
         () -> peerClone.replaceData(donorId, donorVersion, newState, obstacleListener));
@@ -379,7 +371,6 @@ public final class SupervisedMysql implements Database {
     run("loading the quarantine marks", () -> quarantineFile.loadState(log.getLastPosition()));
     run("quarantining the tables of an XA transaction", xaRestorer::markFailedTables);
     run("restoring lost GTIDs", () -> BinlogRewinder.restoreLostGtids(admin, log));
-    run("finding unconfirmed DDL", () -> unconfirmedDdl.recordStart(admin.readExecutedGtids()));
     tracker =
         call(
             "starting the visibility tracker",

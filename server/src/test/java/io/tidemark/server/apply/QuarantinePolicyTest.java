@@ -42,11 +42,8 @@ class QuarantinePolicyTest {
     log.appendPayload(EntryCodec.encodeGenesis(TestTransactions.GENESIS));
     policy =
         new QuarantinePolicy(
-            log.getLog(),
-            watermarks,
-            transaction -> false,
-            transaction -> Set.of(),
-            new SimpleMeterRegistry());
+            log.getLog(), watermarks, transaction -> Set.of(), new SimpleMeterRegistry());
+
     var attributes = new TransactionAttributes(List.of(FIRST, SECOND), null, null, false);
     for (int number = 1; number <= 100; number++) {
       BinlogTransaction transaction = TestTransactions.createTransaction(number, 100);

@@ -49,7 +49,6 @@ final class SimulatedDatabase implements Database {
         new QuarantinePolicy(
             node.consensus.getLog(),
             node.watermarks,
-            transaction -> false,
             transaction -> Set.of(),
             new CompositeMeterRegistry());
     if (machine.mysqlData != null) {
