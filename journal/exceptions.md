@@ -9,19 +9,19 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 
 | Id | What it is | Verdict |
 | --- | --- | --- |
-| X1 | After a MySQL defect without a trace in the log, events and reads follow the log until a comparison finds it | **Open**, not attempted. The comparison only limits the duration. The tests of X2 to X6 show it |
-| X2 | A failing statement whose trigger runs `ROLLBACK TO` keeps unlogged rows | **Open**, not attempted. `check` only warns. Expected failure: `KnownIssuesIT.readsRowsThatAFailedInsertKept` |
-| X3 | A failing statement whose trigger creates or drops a temporary table logs rows that it rolled back | **Open**, not attempted. `check` only warns. Expected failure: `KnownIssuesIT.readsNoRowThatAFailedInsertRolledBack` |
-| X4 | A `REPLACE` that cascades to a child whose indexed expression warns is confirmed and not logged | **Open**, not attempted. Expected failure: `KnownIssuesIT.readsAReplaceWhoseCascadeGaveAWarning` |
-| X5 | A rollback of a prefix key's update after an instant `ADD COLUMN` truncates the primary's value | **Open**, not attempted. Expected failure: `KnownIssuesIT.copiesAgreeAfterARollbackOfAPrefixKey` |
-| X6 | A rollback of `JSON_SET` on a large document with a changed key keeps the new value | **Open**, not attempted. Expected failure: `KnownIssuesIT.rollbackUndoesAPartialJsonUpdate` |
-| X7 | After an `ALTER TABLE` rebuilds and renames a parent, each server ignores its cascades until it restarts | **Open**, not attempted |
-| X8 | An unchecked insert beside a cascading delete under `READ COMMITTED` leaves differing copies | **Open**, not attempted |
-| X9 | Stored or indexed expressions written under differing session settings differ on a replica | **Open**. Refusing such writes was [tried and removed](accepting-every-statement.md) before 80b3936, because each refusal was a failover. No new attempt. Expected failure: `KnownIssuesIT.readsTheWritersValueOfAnIndexedColumn` |
-| X10 | An in-place rebuild on MySQL 8.4.0 to 8.4.4, 9.0 or 9.1 can lose rows | **Open** for DDL that overrides the default of copying; not attempted. Its mark does not block a failover |
-| X11 | A read by key misses a row of a table that fails `CHECK TABLE` | **Open**, not attempted. A standalone server misses it too |
-| X12 | An expression, virtual or `FULLTEXT` index can be wrong unnoticed | **Open**, not attempted |
-| X13 | An unindexed virtual column differs between an event and a read | **Open**, not attempted. Expected failure: `KnownIssuesIT.readsTheEventsValueOfAVirtualColumn` |
+| X1 | After a MySQL defect without a trace in the log, events and reads follow the log until a comparison finds it | **Open** for the open parts of X2 to X10, whose tests show it |
+| X2 | A failing statement whose trigger runs `ROLLBACK TO` keeps unlogged rows | [**Fixed**](bug-failed-statement-with-unsafe-program.md) in a logged transaction: `DefectQuarantineIT`. **Open** if nothing is logged: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.readsRowsThatAFailedInsertKept` |
+| X3 | A failing statement whose trigger creates or drops a temporary table logs rows that it rolled back | [**Fixed**](bug-failed-statement-with-unsafe-program.md) for reads and copies: `DefectQuarantineIT`. **Open** for events, because nothing names the failed statement. Expected failure: `KnownIssuesIT.sendsNoEventOfARowThatAFailedInsertRolledBack` |
+| X4 | A `REPLACE` that cascades to a child whose indexed expression warns is confirmed and not logged | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.readsAReplaceWhoseCascadeGaveAWarning` |
+| X5 | A rollback of a prefix key's update after an instant `ADD COLUMN` truncates the primary's value | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.copiesAgreeAfterARollbackOfAPrefixKey` |
+| X6 | A rollback of `JSON_SET` on a large document with a changed key keeps the new value | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.rollbackUndoesAPartialJsonUpdate` |
+| X7 | After an `ALTER TABLE` rebuilds and renames a parent, each server ignores its cascades until it restarts | [**Fixed**](bug-inexact-cascades.md): `DefectQuarantineIT` |
+| X8 | An unchecked insert beside a cascading delete under `READ COMMITTED` leaves differing copies | [**Fixed**](bug-inexact-cascades.md): `DefectQuarantineIT`. **Open** if only the transaction has that level, which MySQL does not show |
+| X9 | Stored or indexed expressions written under differing session settings differ on a replica | [**Fixed**](bug-stored-column-with-unlogged-variable.md) for the writer's own variables: `DefectQuarantineIT`. **Open** for settings that MySQL does not show. Expected failure: `KnownIssuesIT.readsAnIndexedColumnOfATableOpenedWithAnotherPrecision` |
+| X10 | An in-place rebuild on MySQL 8.4.0 to 8.4.4, 9.0 or 9.1 can lose rows | **Open** for DDL that overrides the default of copying: [reproduced on plain MySQL](bug-mysql-defects-without-a-cure.md). Withholding the primary's answers was not built, and its mark does not block a failover |
+| X11 | A read by key misses a row of a table that fails `CHECK TABLE` | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md) |
+| X12 | An expression, virtual or `FULLTEXT` index can be wrong unnoticed | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md) |
+| X13 | An unindexed virtual column differs between an event and a read | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.readsTheEventsValueOfAVirtualColumn` |
 | X14 | A quarantined copy becomes primary and answers without acknowledged changes | **Fixed**: `InexactPromotionIT`, `QuarantineSimulationTest`. A leader of an earlier release still promotes itself |
 | X15 | `READ UNCOMMITTED`, and SQL on a replica without a wait, see unsaved or differing rows | **Outside**: those reads carry no token |
 | X16 | After DDL removes a table or key, `readRow(event)` returns the event's image, and a group skips the event | **Fixed** for groups: `ReadBackIT.groupSkipsNoEventOfARenamedTable`. **Outside** for the image: it is the token's own write, which the brief allows. [Throwing was tried and undone](bug-read-back-of-removed-table.md) |
