@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from ._errors import ShardFailedError, TidemarkError
-from ._model import BatchHandler, NamedStart
+from ._model import BatchHandler, JsonObject, NamedStart
 from ._shard_worker import ShardWorker, WorkerContext
 from ._transport import Router, logger
 
@@ -47,6 +47,7 @@ class GroupConsumer:
         self._context = WorkerContext(tables, handler, executor, max_attempts, self._record_failure)
         self._workers: dict[int, ShardWorker] = {}
         self._heartbeat_failures: dict[int, TidemarkError] = {}
+        self._history_times_ms: dict[int, int] = {}  # Of the shards that were consumed.
         self._stop_requested = threading.Event()
         self._run_lock = threading.RLock()
         self._failure: BaseException | None = None
@@ -107,6 +108,7 @@ class GroupConsumer:
             return send_time + HEARTBEAT_RETRY_DELAY_S
         if response["unavailable_shards"]:
             self._cluster_router.rotate_node(node)  # Another node may reach those shards.
+        previous_failures = self._heartbeat_failures
         self._heartbeat_failures = {
             each["shard"]: ShardFailedError(each["shard"], each["code"], each["message"])
             for each in response.get("failed_shards", [])
@@ -114,6 +116,14 @@ class GroupConsumer:
         for status in response["groups"]:
             shard = status["shard"]
             is_assigned = status["owner"] == self._membership["member"] and status["offset"]
+            if is_assigned and not self._accept_history(status):
+                message = "the shard was restored and may have lost handled writes; reset the group"
+                self._heartbeat_failures[shard] = ShardFailedError(shard, "INVALID_TOKEN", message)
+                if shard not in previous_failures:
+                    logger.error("Cannot consume shard %d: %s", shard, message)
+                if shard in self._workers:
+                    self._workers[shard].request_release()
+                continue
             if is_assigned and shard not in self._workers and not self._stop_requested.is_set():
                 # Any node forwards the requests for a shard that client.json does not list yet.
                 router = self._routers.get(shard, self._routers[0])
@@ -122,6 +132,17 @@ class GroupConsumer:
             if shard in self._workers:
                 self._workers[shard].update_lease(status, send_time + SESSION_TIMEOUT_S)
         return send_time + HEARTBEAT_INTERVAL_S
+
+    def _accept_history(self, status: JsonObject) -> bool:
+        """Record the shard's history, unless it has replaced a consumed one without a reset."""
+        if "reset_time_ms" not in status:  # A node of an earlier release does not report resets.
+            return True
+        time_ms = (status["history"] or {}).get("creation_time_ms")
+        if time_ms is None:
+            return True
+        if status["reset_time_ms"] is not None:
+            self._history_times_ms[status["shard"]] = time_ms
+        return bool(self._history_times_ms.setdefault(status["shard"], time_ms) == time_ms)
 
     def _leave_group(self) -> None:
         deadline = time.monotonic() + self._drain_timeout_s
