@@ -35,20 +35,20 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X24 | An administrative account bypasses the log | **Outside**: an administrator |
 | X25 | A second semi-synchronous replica releases commits without a quorum | **Outside**: it needs an administrator's grant of `REPLICATION SLAVE` |
 | X26 | A `mysqld` that gets SIGTERM confirms commits without a quorum | **Fixed** before 80b3936, whose manual was outdated: `RoleRecoveryIT.confirmsNothingWhenMysqlShutsDownWhileItsNodeIsFrozen` |
-| X27 | One bundle on two machines votes twice; a restored marker or memory snapshot hides an old disk | **Open**, not attempted |
+| X27 | One bundle on two machines votes twice; a restored marker or memory snapshot hides an old disk | **Open**, not attempted. Expected failure for the marker: `KnownRecoveryIssuesIT.oldDiskWithItsMarkerDiscardsNoWrite` |
 | X28 | A clone deletes the old data first on a small disk | **Fixed** for data that may hold the only version of a write: `ReturningNodeIT.neitherServesNorDeletesDiscardedWritesWhoseGtidsWereReused`. Corrupt or outdated data is still deleted first |
 | X29 | A scheduled event that is due while there is no primary is skipped | **Outside**: no write was acknowledged |
 | X30 | A restore erases offsets, and a restore of all shards erases keys and accounts | **Outside**: all copies are lost. **Fixed** for a group that skipped the events of a restored, trimmed shard 0: `GroupOriginTest.restoredAndTrimmedShardDoesNotDecideAlone` |
 | X31 | A consumer behind the retention loses its events | **Outside**: it is refused with `POSITION_EXPIRED`, and the brief sets no retention |
 | X32 | With `no_data`, Kafka delivery is at least once only after the first stored offset | **Fixed**: `RecordPollerTest.shardSendsNoRowBeforeItsStartIsStored`. A task that restarts earlier has sent no row, and chooses its start again |
 | X33 | Rows that a cascade or DDL changes have no row events | **Outside**: the brief promises no event per row, and reads are exact |
-| X34 | A suspect row's event can have values from before a cascade; undecodable rows give events without values | **Open** for the outdated values, not attempted; a `cascade` event follows them. **Outside** for events without values, as X33 |
+| X34 | A suspect row's event can have values from before a cascade; undecodable rows give events without values | **Open** for the outdated values, not attempted; a `cascade` event follows them. Expected failure: `KnownIssuesIT.eventHasTheValuesAfterItsStatementsOwnCascade`. **Outside** for events without values, as X33 |
 | X35 | Rows without a table map quarantine all open tables, and send `cascade` events for unchanged ones | **Fixed**: `QuarantineIT.rowsWithoutTableMapQuarantineOnlyTheWritersTables` |
 | X36 | A repair sends events that no application wrote, with a replica's wrong row as `before` | **Open**: [both options were rejected](bug-repair-saves-inexact-rows.md) without being built. `after` is saved, but `before` may be a row that the primary never had. Expected failure: `KnownRepairIssuesIT.repairSendsNoRowThatWasNeverSaved` |
-| X37 | A `ddl` event with generated text, and after a failover the table, can lack table options | **Open**, not attempted |
+| X37 | A `ddl` event with generated text, and after a failover the table, can lack table options | **Open**, not attempted. Expected failure for the event: `KnownIssuesIT.ddlEventOfCreateTableSelectHasTheTableOptions`. A copied `DEFAULT` expression of a `TEXT NOT NULL` column is missing only from the primary's `information_schema`; `SHOW CREATE TABLE` was equal on all copies |
 | X38 | A running handler overlaps with the next owner; a second snapshot repeats a token | **Outside**: both are redeliveries that tokens detect. No handler starts beside another owner (`GroupCoordinatorTest`) |
 | X39 | Statements that crash MySQL cause a failover | **Outside**: a delay |
-| X40 | A refused transaction causes a failover | **Outside**: a delay, and its writer gets no acknowledgment |
+| X40 | A refused transaction causes a failover | **Outside**: a delay, and its writer gets no acknowledgment. Expected failure: `KnownRecoveryIssuesIT.oversizedDdlCausesNoFailover` |
 | X41 | An internal error stops a shard's events, and an oversized row ends a subscription | **Outside**: a refusal that skips nothing, although it lasts until an operator acts |
 | X42 | With one machine lost and a second rebooted, the shard waits for an operator | **Outside**: two copies have failed |
 | X43 | A failover lasts as long as the backlog and the preparation of XA transactions | **Outside**: a delay |

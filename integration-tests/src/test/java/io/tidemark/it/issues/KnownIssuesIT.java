@@ -139,6 +139,56 @@ class KnownIssuesIT {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "MySQL logs a row as it was before a cascade of the same statement",
+      withExceptions = AssertionError.class)
+  void eventHasTheValuesAfterItsStatementsOwnCascade() throws Exception {
+    JsonNode event =
+        runSetup(
+            () -> {
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.parts (id INT PRIMARY KEY)",
+                  "CREATE TABLE shop.labels (id INT PRIMARY KEY, part_id INT, n INT,"
+                      + " FOREIGN KEY (part_id) REFERENCES shop.parts (id) ON DELETE SET NULL)",
+                  "INSERT INTO shop.parts VALUES (1, NULL)",
+                  "INSERT INTO shop.labels VALUES (1, 1, 0)",
+                  "CREATE TRIGGER shop.delete_part BEFORE UPDATE ON shop.labels FOR EACH ROW"
+                      + " DELETE FROM shop.parts");
+              String start = waitForCommitToken();
+              cluster.executeSql(0, "UPDATE shop.labels SET n = 1");
+              assertThat(queryPrimary("SELECT id FROM shop.labels WHERE part_id IS NULL"))
+                  .hasSize(1);
+              JsonNode next = readFirstEvent("shop.labels", start);
+              while (!next.get("op").asText().equals("u")) {
+                next = readFirstEvent("shop.labels", next.get("token").asText());
+              }
+              return next;
+            });
+
+    assertThat(event.at("/after/part_id").isNull()).as("%s", event).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The CREATE TABLE that MySQL generates under ANSI has no table options",
+      withExceptions = AssertionError.class)
+  void ddlEventOfCreateTableSelectHasTheTableOptions() throws Exception {
+    JsonNode event =
+        runSetup(
+            () -> {
+              String start = waitForCommitToken();
+              cluster.executeSql(
+                  0,
+                  "SET sql_mode = ANSI",
+                  "CREATE TABLE shop.copied COMMENT 'monthly' SELECT 1 id");
+              return readFirstEvent("shop.copied", start);
+            });
+
+    assertThat(event.toString()).contains("monthly");
+  }
+
   private static boolean trySetPassword(Connection connection, String password) {
     try (PreparedStatement statement =
         connection.prepareStatement("ALTER USER USER() IDENTIFIED BY ?")) {
