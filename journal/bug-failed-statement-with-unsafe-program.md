@@ -25,6 +25,5 @@ so sessions that roll back all the time keep those tables quarantined. A session
 **Open.**
 
 - The rolled-back rows have events, which the repair then reverses (`KnownIssuesIT.sendsNoEventOfARowThatAFailedInsertRolledBack`).
-- If the failed statement is the transaction's only write, the `ROLLBACK TO` case [logs nothing](bug-mysql-defects-without-a-cure.md). The other case ends with `COMMIT` instead of an XID,
-  like a non-transactional change, and is refused with a failover, as before.
+- If the failed statement is the transaction's only write, the `ROLLBACK TO` case [logs nothing](bug-mysql-defects-without-a-cure.md). The other case is logged as an [empty transaction](bug-rolled-back-rows-cause-failover.md).
 - A reset session that reaches its former rollback count and statement count between two lookups is missed. So is a new program while DDL blocks its read.

@@ -5,8 +5,8 @@ commits and unlocks. It then inserts one row into a table that this primary has 
 No statement fails, and there is no fault.
 
 Failure: the writer is disconnected and the shard fails over, with "BinlogCapture failed: the
-transaction has no rows". MySQL logs the second transaction without BEGIN and without a table
-map. TransactionAnnotator.describeRows asks for the writer's locked tables, and
+transaction has no rows". MySQL logs the second transaction without BEGIN and without a table map.
+TransactionAnnotator.describeRows asks for the writer's locked tables, and
 CapturedTransaction.getConnectionId requires that BEGIN.
 
 With --control, there is no savepoint.

@@ -18,4 +18,9 @@ public interface RowEventListener {
    * @param prefix the start of the event, valid during the call
    */
   void handleEvent(@Nullable QueryEvent begin, BinlogEvent prefix);
+
+  /** Returns whether the scan may accept rows that end with COMMIT instead of an XID event. */
+  default boolean acceptRowsWithoutXid() {
+    return false;
+  }
 }

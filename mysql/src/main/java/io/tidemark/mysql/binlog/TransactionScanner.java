@@ -23,7 +23,9 @@ public final class TransactionScanner {
       Pattern.compile("CREATE\\b", Pattern.CASE_INSENSITIVE);
   private static final String STATEMENT_FORMAT =
       "it logs a change as a statement; binlog_format must be ROW";
-  private static final String NON_TRANSACTIONAL = "it changes a table whose engine is not InnoDB";
+
+  /** The reason for refusing a change that no rollback can undo. */
+  public static final String NON_TRANSACTIONAL = "it changes a table whose engine is not InnoDB";
 
   private final GtidEvent gtidEvent;
   private final RowEventListener listener;
@@ -125,7 +127,8 @@ public final class TransactionScanner {
       case XA_END -> xid = query.getControlArgument();
       case COMMIT -> {
         // InnoDB changes end with an XID event instead, unless MySQL has omitted their BEGIN.
-        checkSupported(!hasRows || begin == null, NON_TRANSACTIONAL);
+        checkSupported(
+            !hasRows || begin == null || listener.acceptRowsWithoutXid(), NON_TRANSACTIONAL);
         isComplete = true;
       }
       case ROLLBACK, ROLLBACK_TO -> throw createUnsupportedError(NON_TRANSACTIONAL);

@@ -176,6 +176,12 @@ public final class BinlogCapture extends ReplicationTask {
 
   private void addTransaction(CapturedTransaction captured, BinlogTransaction scanned)
       throws IOException, SQLException {
+    if (captured.lacksXid()) {
+      addTransaction(
+          new CapturedTransaction(recentMaps),
+          RolledBackRows.removeRows(captured, scanned, inspector));
+      return;
+    }
     TransactionInfo info = scanned.info();
     byte[] bytes = scanned.bytes();
     capturedBytes.increment((double) info.sizeBytes());

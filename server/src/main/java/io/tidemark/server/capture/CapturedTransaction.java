@@ -35,6 +35,7 @@ final class CapturedTransaction implements RowEventListener {
   private final Set<Long> unmappedIds = new LinkedHashSet<>();
   private final Set<Long> uncheckedIds = new HashSet<>(0);
   private long startSeconds = Long.MAX_VALUE;
+  private boolean lacksXid;
   private boolean hasUnresolvedId;
   private boolean isStatementEnded;
   private @Nullable QueryEvent begin;
@@ -76,6 +77,17 @@ final class CapturedTransaction implements RowEventListener {
     }
     // A repair writes system tables, and has events for the tables that their rows name.
     hasUnknownTables |= SystemDatabases.contains(table.database());
+  }
+
+  @Override
+  public boolean acceptRowsWithoutXid() {
+    lacksXid = true;
+    return true;
+  }
+
+  /** Returns whether it has rows although InnoDB commits nothing. */
+  boolean lacksXid() {
+    return lacksXid;
   }
 
   /** Sets the scanned transaction, whose bytes are only the last chunk of a large one. */

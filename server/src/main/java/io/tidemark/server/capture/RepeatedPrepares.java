@@ -18,11 +18,16 @@ import java.util.List;
 final class RepeatedPrepares {
   private RepeatedPrepares() {}
 
-  /** Returns a transaction without changes, with the GTID event that starts {@code events}. */
+  /** Returns the empty transaction that replaces the repeated prepare {@code events}. */
   static BinlogTransaction createEmptyTransaction(TransactionInfo info, byte[] events) {
     if (info.kind() != TransactionKind.XA_PREPARE) {
       throw new UnsupportedTransactionException(info.gtid(), "its pseudo_thread_id is reserved");
     }
+    return removeChanges(info, events);
+  }
+
+  /** Returns a transaction without changes, with the GTID event that starts {@code events}. */
+  static BinlogTransaction removeChanges(TransactionInfo info, byte[] events) {
     BinlogEvent gtidEvent = BinlogEvent.wrap(events, 0, events.length);
     byte[] header = gtidEvent.copyHeader();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();

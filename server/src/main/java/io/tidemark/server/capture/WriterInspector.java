@@ -12,6 +12,7 @@ import io.tidemark.mysql.ddl.TableAlteration;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -71,6 +72,10 @@ final class WriterInspector {
       FROM performance_schema.metadata_locks
       WHERE OBJECT_TYPE = 'TABLE' AND OWNER_THREAD_ID = PS_THREAD_ID(%d)
       """;
+
+  private static final String INNODB_TABLE_SQL =
+      "SELECT 1 FROM information_schema.TABLES"
+          + " WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND ENGINE = 'InnoDB'";
 
   private static final String COUNTERS_SQL =
       "SELECT VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema.status_by_thread"
@@ -162,6 +167,23 @@ final class WriterInspector {
   boolean isOutsideLockTables(long connectionId) throws SQLException {
     String sql = ONLY_DML_LOCKS_SQL.formatted(connectionId);
     return isKnownTrue(connection -> queryVariables(connection, sql).containsValue("1"));
+  }
+
+  /** Returns whether all of a waiting writer's {@code tables} are known to use InnoDB. */
+  boolean usesOnlyInnodb(Collection<TableName> tables) throws SQLException {
+    return isKnownTrue(
+        connection -> {
+          try (PreparedStatement statement = connection.prepareStatement(INNODB_TABLE_SQL)) {
+            for (TableName table : tables) {
+              statement.setString(1, table.database());
+              statement.setString(2, table.table());
+              if (!statement.executeQuery().next()) {
+                return false;
+              }
+            }
+            return true;
+          }
+        });
   }
 
   /** Returns the locks by connection id, or no entry if the lookup is blocked or fails. */
