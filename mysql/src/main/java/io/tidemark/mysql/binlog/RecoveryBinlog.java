@@ -9,25 +9,30 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a binlog file without rows, from which MySQL's crash recovery commits selected prepared
- * transactions and records their GTIDs. Thread-safe: each call uses an instance of its own.
+ * transactions and records their GTIDs. Not thread-safe.
  */
 public final class RecoveryBinlog {
   /** The body of a query event without a database or variables. */
   private static final String BEGIN_BODY = "\0".repeat(14) + "BEGIN";
 
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
-  private final Set<String> onePhaseXids = new HashSet<>();
+  private final Map<Gtid, String> onePhaseXids = new LinkedHashMap<>();
   private boolean isSelectionComplete;
 
   // The state of the transaction that is being copied.
 
+  private @Nullable Gtid gtid;
   private int transactionOffset;
+  private int gtidEndOffset;
   private String endedXid = "";
   private boolean hasBegin;
   private boolean hasRowEvents;
@@ -35,21 +40,33 @@ public final class RecoveryBinlog {
   private RecoveryBinlog() {}
 
   /**
-   * Returns the file's content.
+   * Reads {@code binlog} up to {@code lastGtid}.
    *
    * @param binlog a binlog file, which may be truncated or corrupt after {@code lastGtid}
    * @param committedGtids the transactions that InnoDB has durably committed
    * @param lastGtid the last transaction that InnoDB has durably prepared
    * @param isSelected tests the prepared transactions in order, until it returns false
    */
-  public static byte[] buildFile(
+  public static RecoveryBinlog buildFile(
       InputStream binlog, GtidSet committedGtids, Gtid lastGtid, Predicate<GtidEvent> isSelected)
       throws IOException {
     RecoveryBinlog builder = new RecoveryBinlog();
     EventStream events = builder.copyFileHeader(binlog, committedGtids);
-    byte[] fileHeader = builder.output.toByteArray();
-    boolean isSafe = builder.copyTransactions(events, committedGtids, lastGtid, isSelected);
-    byte[] file = isSafe ? builder.output.toByteArray() : fileHeader;
+    builder.copyTransactions(events, committedGtids, lastGtid, isSelected);
+    return builder;
+  }
+
+  /**
+   * Returns the xids of the selected {@code XA COMMIT ONE PHASE} transactions. The file only keeps
+   * them prepared and omits their GTIDs, because a later transaction can have reused such an xid.
+   */
+  public Map<Gtid, String> getOnePhaseXids() {
+    return Collections.unmodifiableMap(onePhaseXids);
+  }
+
+  /** Returns the content of the file. */
+  public byte[] toByteArray() {
+    byte[] file = output.toByteArray();
     // MySQL recovers only from a file that is flagged as in use.
     file[BinlogEvent.FIRST_EVENT_OFFSET + BinlogEvent.FLAGS_OFFSET] =
         EventStream.BINLOG_IN_USE_FLAG;
@@ -70,43 +87,34 @@ public final class RecoveryBinlog {
     return events;
   }
 
-  /**
-   * Returns false if a later transaction can have reused the xid of a selected {@code XA COMMIT ONE
-   * PHASE}, because recovery would commit that one.
-   */
-  private boolean copyTransactions(
+  private void copyTransactions(
       EventStream events, GtidSet committedGtids, Gtid lastGtid, Predicate<GtidEvent> isSelected)
       throws IOException {
     boolean isCopying = false;
-    try {
-      while (events.readHeader()) {
-        if (EventType.isGtid(events.getType())) {
-          BinlogEvent event = events.readEvent();
-          GtidEvent start = GtidEvent.parse(event);
-          if (!isSelectionComplete && !committedGtids.contains(start.gtid())) {
-            isCopying = isSelected.test(start);
-            isSelectionComplete = !isCopying || start.gtid().equals(lastGtid);
-          }
-          if (isCopying) {
-            transactionOffset = output.size();
-            hasBegin = false;
-            hasRowEvents = false;
-            copyEvent(event);
-          }
-        } else if (isCopying) {
-          isCopying = !anyMatch(events, this::copyControlEvent);
-        } else if (onePhaseXids.isEmpty()) {
-          events.finishEvent();
-        } else if (anyMatch(events, this::mayReuseXid)) {
-          return false;
-        }
+    while (isCopying || !isSelectionComplete) {
+      if (!events.readHeader()) {
+        throw new EOFException("The binlog ends before the commit of " + lastGtid);
       }
-    } catch (EOFException | BinlogFormatException e) {
-      if (isCopying) {
-        throw e;
+      if (EventType.isGtid(events.getType())) {
+        BinlogEvent event = events.readEvent();
+        GtidEvent start = GtidEvent.parse(event);
+        boolean isCommitted = committedGtids.contains(start.gtid());
+        isCopying = !isCommitted && isSelected.test(start);
+        isSelectionComplete = !(isCommitted || isCopying) || start.gtid().equals(lastGtid);
+        if (isCopying) {
+          gtid = start.gtid();
+          transactionOffset = output.size();
+          hasBegin = false;
+          hasRowEvents = false;
+          copyEvent(event);
+          gtidEndOffset = output.size();
+        }
+      } else if (isCopying) {
+        isCopying = !anyMatch(events, this::copyControlEvent);
+      } else {
+        events.finishEvent();
       }
     }
-    return !isCopying;
   }
 
   /** Consumes the current event, and tests its prefix or those of its compressed events. */
@@ -126,15 +134,6 @@ public final class RecoveryBinlog {
     return hasMatch;
   }
 
-  private boolean mayReuseXid(BinlogEvent event) {
-    if (event.getType() != EventType.QUERY) {
-      return event.getType() == EventType.ROTATE;
-    }
-    QueryEvent query = QueryEvent.parse(event);
-    return query.getControl() == QueryEvent.Control.XA_END
-        && onePhaseXids.contains(query.getControlArgument());
-  }
-
   /** Copies {@code event} if recovery reads it, and returns whether it ends the transaction. */
   private boolean copyControlEvent(BinlogEvent event) {
     if (event.getType() == EventType.QUERY) {
@@ -149,7 +148,11 @@ public final class RecoveryBinlog {
       return true;
     }
     if (event.getType() == EventType.XA_PREPARE && event.getBody().get() != 0) {
-      onePhaseXids.add(endedXid);
+      onePhaseXids.put(Objects.requireNonNull(gtid), endedXid);
+      removeBytes(transactionOffset, gtidEndOffset);
+      ByteBuffer body = ByteBuffer.allocate(event.getBodyLength()).put(event.getBody()).flip();
+      writeEvent(event.copyHeader(), EventType.XA_PREPARE, body.put(0, (byte) 0)); // Two phases.
+      return true;
     }
     if (!hasBegin) {
       // MySQL omits it after a savepoint under LOCK TABLES, and its recovery then fails.
@@ -181,10 +184,15 @@ public final class RecoveryBinlog {
 
   /** If MySQL omits BEGIN, it can omit the prepare too. Recovery would then add only the GTID. */
   private void discardUnpreparedTransaction() {
+    removeBytes(transactionOffset, output.size());
+    isSelectionComplete = true;
+  }
+
+  private void removeBytes(int startOffset, int endOffset) {
     byte[] bytes = output.toByteArray();
     output.reset();
-    output.write(bytes, 0, transactionOffset);
-    isSelectionComplete = true;
+    output.write(bytes, 0, startOffset);
+    output.write(bytes, endOffset, bytes.length - endOffset);
   }
 
   private void copyEvent(BinlogEvent event) {

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class PrepareCheckpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrepareCheckpoint.class);
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final int UNKNOWN_XID_ERROR_CODE = 1397;
   private static final String INSTALLED_BINLOG_NAME = "binlog.1000000001";
 
   private final Path dataDirectory;
@@ -49,10 +50,14 @@ public final class PrepareCheckpoint {
   /** Outlasts the binlog that it is built from. */
   private final Path recoveryFile;
 
+  /** Has a line with the GTID and the xid of each one-phase commit of {@link #recoveryFile}. */
+  private final Path xidFile;
+
   public PrepareCheckpoint(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
     checkpointFile = dataDirectory.resolve("tidemark.checkpoint");
     recoveryFile = dataDirectory.resolve("tidemark.recovery-binlog");
+    xidFile = dataDirectory.resolve("tidemark.recovery-xids");
   }
 
   /** Returns whether the server has a checkpoint, so that its rewind depends on the log. */
@@ -77,7 +82,11 @@ public final class PrepareCheckpoint {
   public void rewindBinlog(CommittedLog log) throws IOException {
     if (Files.exists(checkpointFile) && !Files.exists(recoveryFile)) {
       try {
-        DurableFiles.writeAtomically(recoveryFile, buildRecoveryBinlog(log));
+        RecoveryBinlog binlog = buildRecoveryBinlog(log);
+        StringBuilder lines = new StringBuilder();
+        binlog.getOnePhaseXids().forEach((gtid, xid) -> lines.append(gtid + " " + xid + "\n"));
+        DurableFiles.writeAtomically(xidFile, lines.toString().getBytes(UTF_8));
+        DurableFiles.writeAtomically(recoveryFile, binlog.toByteArray());
       } catch (NoSuchFileException | EOFException | BinlogFormatException e) {
         // What InnoDB then rolls back is applied from the log, which quarantines its tables.
         LOGGER.warn("Ignoring {}: {}", checkpointFile, e.toString());
@@ -90,23 +99,52 @@ public final class PrepareCheckpoint {
     }
   }
 
-  /** Deletes the checkpoint of a running server on which no commit is in progress. */
+  /**
+   * Completes a recovery, and deletes the checkpoint of a running server on which no commit is in
+   * progress.
+   */
   public void deleteCheckpoint(AdminSession session) throws IOException, SQLException {
     if (!isPresent()) {
       return;
     }
-    new MysqlAdmin(session).flushEngineLogs(TIMEOUT);
     if (Files.exists(recoveryFile)) {
+      commitOnePhaseTransactions(session);
       // No binlog client may receive the transactions without their rows.
       String activeName = session.execute(TIMEOUT, "SHOW BINARY LOG STATUS").get(0).get("File");
       session.execute(TIMEOUT, "PURGE BINARY LOGS TO ?", activeName);
     }
+    new MysqlAdmin(session).flushEngineLogs(TIMEOUT);
     Files.deleteIfExists(checkpointFile);
     Files.deleteIfExists(recoveryFile);
     DurableFiles.sync(dataDirectory);
+    Files.deleteIfExists(xidFile);
   }
 
-  private byte[] buildRecoveryBinlog(CommittedLog log) throws IOException {
+  /** InnoDB stores a GTID with its commit. Without it, no later transaction can have the xid. */
+  private void commitOnePhaseTransactions(AdminSession session) throws IOException, SQLException {
+    MysqlAdmin admin = new MysqlAdmin(session);
+    GtidSet executed = admin.readExecutedGtids();
+    for (String line : Files.readAllLines(xidFile)) {
+      String[] fields = line.split(" ", 2);
+      Gtid gtid = Gtid.parse(fields[0]);
+      if (executed.contains(gtid)) {
+        continue;
+      }
+      session.execute(TIMEOUT, "SET sql_log_bin = 0");
+      try {
+        session.execute(TIMEOUT, "XA COMMIT " + fields[1]);
+      } catch (SQLException e) {
+        // An interrupted recovery has already committed it.
+        if (e.getErrorCode() != UNKNOWN_XID_ERROR_CODE) {
+          throw e;
+        }
+      }
+      session.close(); // Restores sql_log_bin.
+      admin.addExecutedGtids(GtidSet.EMPTY.with(gtid));
+    }
+  }
+
+  private RecoveryBinlog buildRecoveryBinlog(CommittedLog log) throws IOException {
     ByteBuffer content = LogFiles.readEnvelope(checkpointFile);
     if (content == null) {
       throw new EOFException("the file is truncated or corrupt");

@@ -135,9 +135,14 @@ class PrepareCheckpointIT extends ReplicationFixture {
     String script =
         "XA START 'a'; INSERT INTO shop.notes VALUES (%d, REPEAT('x', %d)); XA END 'a';%s";
     write(script.formatted(1, 1 << 20, commitSql).split(";"));
-    log.pauseCommits();
-    proposeWrite(script.formatted(10, 1, commitSql).split(";"));
+    primary.getCapture().close();
+    Path binlogFile = getBinlogFile();
+    byte[] binlog = Files.readAllBytes(binlogFile);
+    startWrite(script.formatted(10, 1, commitSql).split(";"));
+    ReplicatedServer.waitUntil(() -> Files.size(binlogFile) > binlog.length);
     primary.query("FLUSH LOCAL ENGINE LOGS");
+    primary.kill();
+    Files.write(binlogFile, binlog); // A power loss can keep the prepare and lose its events.
 
     restartPrimary();
 
@@ -160,8 +165,7 @@ class PrepareCheckpointIT extends ReplicationFixture {
 
   @Test
   void ignoresCorruptBinlogAfterTheCheckpoint() throws Exception {
-    String fileName = primary.query("SHOW BINARY LOG STATUS").get(0).get("File");
-    Path binlogFile = primary.mysql.getDataDirectory().resolve(fileName);
+    Path binlogFile = getBinlogFile();
     write(UNLOGGED_INSERT.split(";"));
     primary.kill();
     Files.write(binlogFile, new byte[4096], StandardOpenOption.APPEND);
@@ -193,6 +197,26 @@ class PrepareCheckpointIT extends ReplicationFixture {
       assertThat(statement).isNotDone();
     }
     restartPrimary();
+  }
+
+  @Test
+  void keepsOnePhaseCommitWhoseXidIsReused() throws Exception {
+    write("ALTER TABLE shop.notes ADD content MEDIUMTEXT");
+    String script =
+        "XA START 'a'; INSERT INTO shop.notes VALUES (%d, REPEAT('x', %d)); XA END 'a';"
+            + "XA COMMIT 'a' ONE PHASE";
+    write(script.formatted(1, 1 << 19).split(";"));
+    log.pauseCommits();
+    proposeWrite(script.formatted(10, 1).split(";"));
+
+    restartPrimary();
+
+    assertThat(sumIds("notes")).isEqualTo("1");
+  }
+
+  private Path getBinlogFile() throws SQLException {
+    String fileName = primary.query("SHOW BINARY LOG STATUS").get(0).get("File");
+    return primary.mysql.getDataDirectory().resolve(fileName);
   }
 
   private void commitWithoutAcknowledgment(int transactionCount) {
