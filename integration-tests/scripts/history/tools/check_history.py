@@ -1,8 +1,8 @@
 """Checks a record of run_load.py. Usage: check_history.py OUTPUT_DIRECTORY [--self-test]
 
 --self-test corrupts the record in memory, in one way at a time, and fails unless each
-corruption is reported. A row is [id, tenant, ref, txid]. README.md lists the promises that are
-covered.
+corruption is reported. A row is [id, tenant, ref, txid, checksum of the typed columns].
+README.md lists the promises that are covered.
 """
 
 import json
@@ -10,6 +10,9 @@ import sys
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from pathlib import Path
+
+from check_timeline import TimelineChecker
+from corruptions import Corruption, create_timeline_corruption, list_history_corruptions
 
 RETRYABLE_CODES = {"OVERLOADED", "NOT_VISIBLE_YET", "UNAVAILABLE"}
 PARENT_TABLES = {"items": "orders", "notes": "orders", "parcels": "items"}
@@ -51,7 +54,7 @@ def apply_event(copy, event):
     if event["op"] == "cascade":
         rows = copy[before[2] // 100][table]
         rows[:] = [
-            row if row[2] != before[2] else [*row[:2], after[2], row[3]]
+            row if row[2] != before[2] else [*row[:2], after[2], *row[3:]]
             for row in rows
             if after or row[2] != before[2]
         ]
@@ -89,6 +92,7 @@ class ShardChecker:
                 self.check_groups,
                 self.check_token_order,
                 self.check_error_codes,
+                TimelineChecker(self).check_all,
             ):
                 check()
         for record in self.records["error"]:
@@ -134,7 +138,10 @@ class ShardChecker:
 
     def check_events(self):
         events, self.streams = {}, defaultdict(list)
+        self.statements, self.initial_heads = {}, {}
         for event in self.records["event"]:
+            if event.get("ddl"):
+                self.statements[event["token"][22:46]] = event["ddl"]
             self.streams[event["stream"]].append(event)
             if event["op"] not in ("heartbeat", "r"):
                 self.counts["events"] += 1
@@ -158,7 +165,8 @@ class ShardChecker:
         )
         for (position, _), event in self.log:
             if event["table"] == "heads" and event["op"] == "u":
-                _, tenant, _, txid = event["after"]
+                _, tenant, _, txid, _ = event["after"]
+                self.initial_heads.setdefault(tenant, [tenant, tenant, 0, 0, event["before"][4]])
                 if self.expect(
                     txid in self.committed, "B2/B8", "an event of a lost transaction", event
                 ):
@@ -183,7 +191,7 @@ class ShardChecker:
             yield (
                 self.transactions[txid]["state"]
                 if txid
-                else defaultdict(list, heads=[[tenant, tenant, 0, 0]])
+                else defaultdict(list, heads=[self.initial_heads[tenant]])
             )
 
     def get_state(self, tenant, position):
@@ -249,10 +257,10 @@ class ShardChecker:
                     )
                 else:
                     self.expect(
-                        expected[count : count + 1] == [index],
+                        expected[count:count + 1] == [index],
                         "E2/J1",
                         "gap or duplicate",
-                        expected[count : count + 1],
+                        expected[count:count + 1],
                         index,
                         line,
                     )
@@ -466,44 +474,38 @@ class ShardChecker:
                     )
 
 
-def run_self_test(records):
-    def find_record(kind, predicate):
-        matches = [record for record in records[kind] if predicate(record)]
-        return matches[len(matches) // 2]
-
-    end_token = records["final"][0]["token"]
-    commit = find_record("outcome", lambda record: record["outcome"] == "committed")
-    read = find_record("read", lambda record: record["reads"][0]["table"] == "h.heads")
-    event = find_record(
-        "event", lambda record: record["stream"] == "java-gateway" and record["op"] == "u"
+def count_violations(violations: list[tuple], corruption: Corruption) -> int:
+    return sum(
+        promise == corruption.promise and corruption.description in (None, description)
+        for promise, description, _ in violations
     )
-    row = find_record("event", lambda record: record["op"] == "r")
-    corruptions = [
-        ("B1", commit, {"txid": 1}),
-        ("W3", commit, {"outcome": "aborted"}),
-        ("W11", commit, {"txid": 1, "outcome": "prepared"}),
-        ("B3/R1/R4/R6", read, {"token": end_token, "reply_token": end_token}),
-        ("E2/J1", event, {"stream": "other"}),
-        ("E3/B2", event, {"after": [*event["after"][:3], 1]}),
-        ("S2", row, {"after": [*row["after"][:3], 1]}),
-        ("R10", find_record("sql", bool), {"token": end_token}),
-        (
-            "G1",
-            find_record("group_commit", lambda record: record["status"] == 200),
-            {"offset": end_token + "f"},
-        ),
+
+
+def run_self_test(records: dict, corruptions: list[Corruption]) -> None:
+    """Apply each of corruptions, and one for each check of TimelineChecker that records pass."""
+    checker = ShardChecker(records).check_all()
+    baseline = list(checker.violations)
+    timeline_checker = TimelineChecker(checker)
+    timeline_checker.check_all()
+    timeline_corruptions = [
+        create_timeline_corruption(records, *check, instances[len(instances) // 2][0])
+        for check, instances in sorted(timeline_checker.passed_evidence.items())
     ]
-    baseline = Counter(promise for promise, _, _ in ShardChecker(records).check_all().violations)
-    for promise, record, change in corruptions:
+    for corruption in corruptions + timeline_corruptions:
+        promise, record, changes, description = corruption
         original = dict(record)
-        record.update(change)
-        count = sum(
-            violation[0] == promise for violation in ShardChecker(records).check_all().violations
-        )
+        record.update(changes)
+        if description:
+            checker.violations = violations = []
+            TimelineChecker(checker).check_all()
+        else:
+            violations = ShardChecker(records).check_all().violations
+        record.clear()
         record.update(original)
-        if count <= baseline[promise]:
-            sys.exit(f"FAIL: a corrupted {record['kind']} record gave no violation of {promise}")
-        print(f"corrupted {list(change)} of one {record['kind']} record: {promise} reported")
+        summary = f"corrupted {list(changes)} ({description or record['kind']})"
+        if count_violations(violations, corruption) <= count_violations(baseline, corruption):
+            sys.exit(f"FAIL: {summary}: no violation of {promise}")
+        print(f"{summary}: {promise} reported")
 
 
 def load_records(output_directory):
@@ -519,7 +521,10 @@ def load_records(output_directory):
 def main():
     shards, counts, violations = load_records(sys.argv[1]), Counter(), defaultdict(list)
     if "--self-test" in sys.argv:
-        return run_self_test(shards[0])
+        for shard, records in sorted(shards.items()):
+            print(f"shard {shard}:")
+            run_self_test(records, list_history_corruptions(records) if shard == 0 else [])
+        return
     for records in shards.values():
         checker = ShardChecker(records).check_all()
         counts.update(checker.counts, faults=len(records["fault"]), ddl=len(records["ddl"]))

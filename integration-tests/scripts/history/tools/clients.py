@@ -20,14 +20,19 @@ from pathlib import Path
 
 import pymysql
 
+import typed_columns
 from lib.harness import HttpClient, start_thread
 
 TENANT_COUNT = 6
 KEY_COUNT = 14
 KEYED_TABLES = ["heads", "items", "notes", "orders", "parcels", "tags", "uploads"]
 TABLES = KEYED_TABLES + ["journal"]
-COLUMNS = "tenant INT NOT NULL, ref INT, txid BIGINT NOT NULL, KEY (tenant), KEY (ref)"
+COLUMNS = (
+    f"tenant INT NOT NULL, ref INT, txid BIGINT NOT NULL, {typed_columns.DEFINITIONS},"
+    " KEY (tenant), KEY (ref)"
+)
 SCHEMA = f"""CREATE DATABASE h; USE h;
+CREATE TABLE bars.probes (id BIGINT PRIMARY KEY);
 CREATE TABLE heads (id INT PRIMARY KEY, {COLUMNS});
 CREATE TABLE orders (id INT PRIMARY KEY, {COLUMNS}, total INT AS (ref * 2) STORED);
 CREATE TABLE items (id INT PRIMARY KEY, {COLUMNS}, total INT AS (tenant * 2) STORED,
@@ -39,7 +44,7 @@ CREATE TABLE parcels (id INT PRIMARY KEY, {COLUMNS},
 CREATE TABLE tags (id VARCHAR(20) PRIMARY KEY, {COLUMNS}, total INT AS (ref * 2) STORED);
 CREATE TABLE uploads (id INT PRIMARY KEY, {COLUMNS}, padding MEDIUMTEXT);
 CREATE TABLE journal (id INT, {COLUMNS});
-INSERT INTO heads VALUES
+INSERT INTO heads (id, tenant, ref, txid) VALUES
   {",".join(f"({tenant}, {tenant}, 0, 0)" for tenant in range(TENANT_COUNT))}"""
 SQL_ERRORS = (pymysql.MySQLError, OSError, AttributeError)
 record_lock = threading.Lock()
@@ -59,7 +64,19 @@ def is_writing():
 
 
 def project_row(row):
-    return row and [row.get(name) for name in ("id", "tenant", "ref", "txid")]
+    names = ("id", "tenant", "ref", "txid")
+    return row and [*map(row.get, names), typed_columns.compute_checksum(row)]
+
+
+def has_derived_values(table: str | None, row: dict) -> bool:
+    """Return whether the columns outside the checksum have the values that the schema implies."""
+    operand = row.get("tenant" if table == "items" else "ref")
+    expected = {"extra": 7} if "extra" in row else {}
+    if table in ("orders", "items", "tags"):
+        expected["total"] = operand and operand * 2
+    if table == "uploads":
+        expected["padding"] = "x" * 30000
+    return expected.items() <= row.items()
 
 
 def choose_key(tenant, table=None):
@@ -83,6 +100,7 @@ def connect_mysql(address, timeout_s=12):
         port=int(port),
         database="h",
         autocommit=True,
+        init_command="SET time_zone = '+00:00'",
         connect_timeout=2,
         read_timeout=timeout_s,
         ssl={"check_hostname": False},
@@ -107,7 +125,8 @@ def close_cursor(cursor):
 def select_state(cursor, tenant):
     cursor.execute(
         " UNION ALL ".join(
-            f"SELECT '{table}', id, tenant, ref, txid FROM {table} WHERE tenant = {tenant}"
+            f"SELECT '{table}', id, tenant, ref, txid, {typed_columns.CHECKSUM_SQL}"
+            f" FROM {table} WHERE tenant = {tenant}"
             for table in TABLES
         )
     )
@@ -126,7 +145,10 @@ def generate_statement(tenant, txid):
         repr(choose_key(tenant, table)),
         choose_key(tenant),
     )
-    insert = f"INTO {table} (id, tenant, ref, txid) VALUES ({key}, {tenant}, {ref}, {txid})"
+    values = f"{tenant}, {ref}, {txid}, {', '.join(typed_columns.generate_literals())}"
+    names = ", ".join(typed_columns.WRITABLE_NAMES)
+    insert = f"INTO {table} (id, tenant, ref, txid, {names}) VALUES ({key}, {values})"
+    assignments = f"txid = {txid}, {typed_columns.generate_assignments()}"
     value = random.random()
     if value < 0.004:
         return "REPLACE INTO uploads (id, tenant, ref, txid, padding) VALUES " + ",".join(
@@ -137,16 +159,16 @@ def generate_statement(tenant, txid):
             [
                 f"INSERT {insert}",
                 f"DELETE FROM journal WHERE ref = {ref}",
-                f"UPDATE journal SET txid = {txid} WHERE ref = {ref} LIMIT 1",
+                f"UPDATE journal SET {assignments} WHERE ref = {ref} LIMIT 1",
             ]
         )
     if value < 0.55:
         return (
-            f"INSERT {insert}, ({other_key}, {tenant}, {ref}, {txid})"
-            f" ON DUPLICATE KEY UPDATE ref = {ref}, txid = {txid}"
+            f"INSERT {insert}, ({other_key}, {values})"
+            f" ON DUPLICATE KEY UPDATE ref = {ref}, {assignments}"
         )
     if value < 0.78:
-        return f"UPDATE {table} SET txid = {txid} WHERE " + random.choice(
+        return f"UPDATE {table} SET {assignments} WHERE " + random.choice(
             [f"ref = {ref}"] * 4 + [f"tenant = {tenant}"]
         )
     if value < 0.83:
@@ -309,6 +331,7 @@ def read_stream(stream_id, node, start, max_line_count, tables=("*",)):
                 )
                 break
             transaction = event.get("transaction") or {}
+            row = event.get("after") or event.get("before") or {}
             write_record(
                 "event",
                 stream=stream_id,
@@ -319,6 +342,10 @@ def read_stream(stream_id, node, start, max_line_count, tables=("*",)):
                 before=project_row(event.get("before")),
                 after=project_row(event.get("after")),
                 has_cursor="cursor" in event,
+                key=event.get("key"),
+                ddl=event.get("ddl"),
+                has_extra="extra" in row,
+                has_derived_values=has_derived_values(event.get("source", {}).get("table"), row),
                 order=transaction.get("total_order"),
                 count=transaction.get("event_count"),
             )

@@ -24,7 +24,7 @@ from lib.harness import LAUNCHER, HttpClient, assert_true, run_check, signal_pro
 TOOL_DIRECTORY = Path(__file__).resolve().parent
 FAULTS = (
     "kill kill_mysql term term_mysql term_tree pause pause_node pause_mysql isolate cut_link "
-    "cut_outgoing reset_links delay switchover lose_disk reboot kill_all"
+    "cut_outgoing reset_links delay switchover lose_disk reboot kill_all reboot_two"
 ).split()
 PROFILES = {
     "default": {},
@@ -50,15 +50,30 @@ def write_record(kind, shard, **fields):
         )
 
 
-def pause_for(pids, duration_s):
-    signal_processes(pids, signal.SIGSTOP)
+def measure_sleep(duration_s: float) -> tuple[float, float]:
+    """Sleep for duration_s, and return the start time and the end time."""
+    start_time = time.time()
     time.sleep(duration_s)
+    return start_time, time.time()
+
+
+def pause_for(pids: list[int], duration_s: float) -> tuple[float, float]:
+    signal_processes(pids, signal.SIGSTOP)
+    active_interval = measure_sleep(duration_s)
     signal_processes(pids, signal.SIGCONT)
+    return active_interval
 
 
-def inject_fault(control, shard, node_id, fault, duration_s):
+def inject_fault(
+    control: ClusterControl, locks: dict, shard: int, node_id: str, fault: str, duration_s: float
+) -> dict:
+    """Return the fields of the `fault_end` record.
+
+    start_time precedes the fault. A pause or link fault is in effect throughout active_interval.
+    """
     peer_id = random.choice([other for other in control.get_node_ids(shard) if other != node_id])
     node_pids, mysql_pids = control.get_pids(node_id), control.get_mysql_pids(node_id)
+    start_time, active_interval = time.time(), None  # The lookup of the pids can take seconds.
     if fault in ("kill", "lose_disk", "reboot"):
         control.kill_process(node_id)
         if fault == "lose_disk":
@@ -66,6 +81,12 @@ def inject_fault(control, shard, node_id, fault, duration_s):
         if fault == "reboot" or (fault == "lose_disk" and random.random() < 0.5):
             control.delete_marker(node_id)
         time.sleep(duration_s / 2)
+    elif fault == "reboot_two":
+        with locks[peer_id]:
+            for rebooted_id in (node_id, peer_id):
+                control.kill_process(rebooted_id)
+                control.delete_marker(rebooted_id)
+            control.start_node(peer_id)
     elif fault == "kill_all":
         signal_processes(
             [pid for other in control.get_node_ids(shard) for pid in control.get_pids(other)],
@@ -80,7 +101,7 @@ def inject_fault(control, shard, node_id, fault, duration_s):
             control.processes[node_id].wait(15)
         control.kill_process(node_id)
     elif fault.startswith("pause"):
-        pause_for(
+        active_interval = pause_for(
             {"pause": node_pids + mysql_pids, "pause_node": node_pids, "pause_mysql": mysql_pids}[
                 fault
             ],
@@ -104,21 +125,25 @@ def inject_fault(control, shard, node_id, fault, duration_s):
                 link.delay_s = random.choice([0.02, 0.2])
             else:
                 link.is_blocked = True
-        time.sleep(duration_s)
+        active_interval = measure_sleep(duration_s)
         for link in links:
             link.is_blocked, link.delay_s = False, 0
+    return {"start_time": start_time, "active_interval": active_interval}
 
 
 def run_faults(control, shard, locks, deadline):
+    primary_probability = 0.85 if options.single_faults else 0.45
+    # A time bound can be checked only if the fault is clearly shorter or longer than the bound.
+    durations_s = [0.3, 0.6, 3, 4, 4] if options.single_faults else [0.3, 0.9, 1.3, 1.8, 2.5, 4]
     while time.monotonic() < deadline:
-        time.sleep(random.random() * options.fault_interval_s)
+        time.sleep(random.random() * options.fault_interval_s + 3 * options.single_faults)
         for node_id in control.get_node_ids(shard):
             if locks[node_id].acquire(blocking=False):
                 control.start_node(node_id)
                 locks[node_id].release()
         fault = random.choice(options.faults.split(","))
         # Only one disk or marker of a shard is lost at a time.
-        is_disk_fault = fault in ("lose_disk", "reboot")
+        is_disk_fault = fault in ("lose_disk", "reboot", "reboot_two")
         if is_disk_fault and not locks[shard].acquire(blocking=False):
             continue
         roles = control.get_roles(shard)
@@ -126,18 +151,23 @@ def run_faults(control, shard, locks, deadline):
         is_healthy = sorted(roles.values()) == ["primary", "replica", "replica"]
         node_id = random.choice(
             primaries
-            if primaries and (fault == "switchover" or random.random() < 0.45)
+            if primaries and (fault == "switchover" or random.random() < primary_probability)
             else list(roles)
         )
         is_allowed = is_healthy or (
-            not is_disk_fault and random.random() < (0.6 if primaries else 0.2)
+            not is_disk_fault
+            and not options.single_faults
+            and random.random() < (0.6 if primaries else 0.2)
         )
         if is_allowed and locks[node_id].acquire(blocking=False):
-            duration_s = random.choice([0.3, 0.9, 1.3, 1.8, 2.5, 4])
+            duration_s = random.choice(durations_s)
             write_record(
                 "fault", shard, fault=fault, node=node_id, roles=roles, duration_s=duration_s
             )
-            inject_fault(control, shard, node_id, fault, duration_s)
+            times = inject_fault(control, locks, shard, node_id, fault, duration_s)
+            write_record(
+                "fault_end", shard, fault=fault, node=node_id, is_healthy=is_healthy, **times
+            )
             control.start_node(node_id)
             locks[node_id].release()
         if is_disk_fault:
@@ -160,7 +190,14 @@ def record_history(cluster, control):
             gtid_set,
         )
 
+    election_timeout = PROFILES[options.profile].get("consensus", {}).get("election_timeout")
     for shard in shards:
+        write_record(
+            "settings",
+            shard,
+            has_time_bounds=options.single_faults,
+            election_timeout_s=int((election_timeout or "1000ms").removesuffix("ms")) / 1000,
+        )
         cluster.run_sql(control.nodes[control.wait_for_shard(shard)[0]], clients.SCHEMA)
         (output_directory / f"start-{shard}").write_text(get_end_token(shard)[0])
     gateway_address = f"127.0.0.1:{control.allocate_port()}"
@@ -204,13 +241,21 @@ def record_history(cluster, control):
                 output_directory,
                 shard,
             )
+        control.start_process(
+            f"probes-{shard}",
+            sys.executable,
+            TOOL_DIRECTORY / "probes.py",
+            client_file,
+            output_directory,
+            shard,
+        )
     time.sleep(5)
     deadline = time.monotonic() + options.duration_s
     locks = {name: threading.Lock() for name in [*control.nodes, *shards]}
     threads = [
         start_thread(run_faults, control, shard, locks, deadline)
-        for shard in shards
-        for _ in range(options.concurrent_faults)
+        for shard in (shards[:1] if options.single_faults else shards)
+        for _ in range(1 if options.single_faults else options.concurrent_faults)
     ]
     while time.monotonic() < deadline:
         time.sleep(1)
@@ -220,6 +265,8 @@ def record_history(cluster, control):
             write_record(
                 "fault", 0, fault="kill_gateway" if is_killed else "pause_consumer", node=name
             )
+            for shard in shards:
+                write_record("consumer_fault", shard, node=name)
             if is_killed:
                 control.kill_process(name)
                 control.start_process(name, *gateway_command)
@@ -237,16 +284,20 @@ def record_history(cluster, control):
         for node_id in control.get_node_ids(shard):
             cursor = clients.connect_mysql(control.nodes[node_id]["mysql_address"], 40)
             cursor.execute("SELECT WAIT_FOR_EXECUTED_GTID_SET(%s, 30)", [gtid_set])
+            cursor.execute("SELECT id FROM bars.probes")
             write_record(
                 "final",
                 shard,
                 node=node_id,
+                probe_ids=[row_id for (row_id,) in cursor.fetchall()],
                 token=token,
                 status=control.get_status(node_id),
                 states=[
                     clients.select_state(cursor, tenant) for tenant in range(clients.TENANT_COUNT)
                 ],
             )
+    exit_status = cluster.spawn_launcher("check").wait(90)
+    write_record("probe", 0, promise="Q8", expected=0, actual=exit_status)
     time.sleep(12)  # Consumers receive the last events.
 
 
@@ -273,6 +324,12 @@ parser.add_argument("--shards", type=int, default=2)
 parser.add_argument("--profile", choices=PROFILES, default="default")
 parser.add_argument("--faults", default=",".join(FAULTS))
 parser.add_argument("--concurrent-faults", type=int, default=2, help="per shard; 0 injects none")
+parser.add_argument(
+    "--single-faults",
+    action="store_true",
+    help="inject one fault at a time, only into shard 0 while it is healthy, and check time"
+    " bounds; needs idle CPUs",
+)
 parser.add_argument("--fault-interval-s", type=float, default=10)
 parser.add_argument(
     "--quarantine", action="store_true", help="also run SQL that quarantines tables"
