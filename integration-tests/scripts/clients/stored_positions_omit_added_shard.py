@@ -67,7 +67,10 @@ def check_resume(cluster: Cluster) -> str:
     for shard in (0, 1):
         cluster.run_sql(cluster.wait_for_nodes(shard)[0], f"INSERT bars.markers VALUES ({shard})")
     violations = []
-    marker_ids, _ = poll_marker_ids(cluster, json.loads(positions))
+    try:
+        marker_ids, _ = poll_marker_ids(cluster, json.loads(positions))
+    except ValueError:  # The refusal of incomplete positions.
+        marker_ids, _ = poll_marker_ids(cluster, {"1": "earliest", **json.loads(positions)})
     if marker_ids != [0, 1] and "--sse" not in sys.argv:
         violations.append(f"Python delivered markers {marker_ids}, expected [0, 1] or an error")
     status, text = read_event_id(cluster, event_id)

@@ -1,7 +1,7 @@
 """E6, W5: a planned `cluster stop` under load leaves the shard without a primary for good.
 
-Trigger, no fault: writers repeat a self-join UPDATE, which quarantines its table, while the
-operator runs `cluster stop` and `cluster start`. The script makes up to 3 attempts.
+Trigger, no fault: writers repeat a self-join UPDATE under LOCK TABLES, which quarantines its
+table, while the operator runs `cluster stop` and `cluster start`, up to 3 times.
 
 Failure: all three copies quarantine the table, and no table takes writes until `force-promote`.
 
@@ -22,8 +22,9 @@ UPDATE_SQL = (
     "UPDATE bars.stock SET amount = amount + 1 WHERE id = {0}"
     if "--control" in sys.argv
     else (
+        "LOCK TABLES bars.stock a WRITE, bars.stock b WRITE;"
         "UPDATE bars.stock a JOIN bars.stock b ON a.id = {0} AND b.id = {0} + 100 "
-        "SET a.amount = a.amount - 1, b.amount = b.amount + 1"
+        "SET a.amount = a.amount - 1, b.amount = b.amount + 1; UNLOCK TABLES"
     )
 )
 
@@ -48,7 +49,8 @@ def check_restart(cluster):
         for row_id in 1, 2:
             start_thread(move_stock, cluster.connect_mysql(primary), row_id)
         time.sleep(2)
-        print(describe_nodes(cluster))
+        is_quarantined = any(node.get("quarantined_tables") for node in cluster.get_nodes())
+        assert is_quarantined != ("--control" in sys.argv), describe_nodes(cluster)
         start_time = time.monotonic()
         if "--sigterm" in sys.argv:
             signal_processes([primary["pid"]], signal.SIGTERM)

@@ -5,8 +5,7 @@ settings. The primary's mysqld gets SIGKILL, and its node restarts it. No row is
 meanwhile.
 
 Failure: all three running copies quarantine the table, and no table of the shard takes writes
-until `force-promote --accept-data-loss`. OPTIMIZE has no XID, so its GTID is only in the binlog
-that the rewind deletes, and UnconfirmedDdl.contains exempts only DDL with an InnoDB commit.
+until `force-promote --accept-data-loss`.
 
 With --once, the writer runs one OPTIMIZE, and the kill follows its confirmation. With
 --control, the writer rebuilds the table with ALTER TABLE ... FORCE.

@@ -1,13 +1,13 @@
 """Q6: after `force-promote`, an automatic repair overwrites the former primary's exact rows.
 
 Trigger: DDL gives the replicas other values, and row locks delay the repair. Seconds later the
-primary's node is killed while a self-join UPDATE of two other rows awaits its acknowledgment.
+primary's node is killed while a quarantining UPDATE of other rows awaits its acknowledgment.
 The operator runs `force-promote` on a replica, and the former primary returns with its disk.
 
 Failure: its acknowledged values are overwritten without `repair`, although docs/quarantine.md
 says that they stay undecided.
 
-With --control, there is no self-join UPDATE.
+With --control, there is no such UPDATE.
 """
 
 import sys
@@ -23,6 +23,7 @@ QUERY = "SELECT share FROM bars.orders WHERE id = 1"
 
 def move_amounts(connection):
     with suppress(OSError, MySqlError):
+        connection.execute_sql("SET div_precision_increment = 20")
         while True:
             connection.execute_sql(
                 "UPDATE bars.orders a JOIN bars.orders b ON a.id = 3 AND b.id = 6 "
@@ -34,8 +35,10 @@ def check_former_primary(cluster):
     primary, replica, _ = cluster.wait_for_nodes()
     connection, writer = cluster.connect_mysql(primary), cluster.connect_mysql(primary)
     connection.execute_sql(
-        "CREATE TABLE bars.orders (id INT PRIMARY KEY, amount INT);"
-        "INSERT INTO bars.orders VALUES (1, 0), (3, 0), (6, 0); SET div_precision_increment = 20;"
+        "CREATE TABLE bars.orders (id INT PRIMARY KEY, amount INT,"
+        " third DECIMAL(30, 20) AS (amount / 3) STORED, KEY (third));"
+        "INSERT INTO bars.orders (id, amount) VALUES (1, 0), (3, 0), (6, 0);"
+        "SET div_precision_increment = 20;"
         "ALTER TABLE bars.orders ADD COLUMN share DECIMAL(30, 20) DEFAULT (id / 3);"
         "BEGIN; SELECT id FROM bars.orders WHERE id = 1 FOR UPDATE"
     )
