@@ -26,11 +26,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads keys that are converted to their columns' types, or by DDL, on every interface. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KeyConversionIT {
   private static final String MISMATCH = "KEY_MISMATCH";
+  private static final String CREATE_SHADOW = "CREATE TABLE %1$s_new LIKE %1$s;";
+  private static final String REPLACE_KEY =
+      "ALTER TABLE %1$s_new DROP id, CHANGE new_id id INT PRIMARY KEY;";
+  private static final String SWAP_TABLES =
+      "RENAME TABLE %1$s TO %1$s_old, %1$s_new TO %1$s;DROP TABLE %1$s_old";
   private static ReadInterfaces interfaces;
   private static int tableCount;
   private String table;
@@ -57,6 +63,7 @@ class KeyConversionIT {
       textBlock =
           """
           INT                        | 7                       | 8                     | MODIFY id BIGINT UNSIGNED
+          INT                        | 7                       | 8                     | MODIFY id BIGINT COMMENT 'as'
           INT                        | 7                       | 8                     | MODIFY id DECIMAL(9,2)
           DECIMAL(4,1)               | 1.5                     | 2.5                   | CHANGE id id DECIMAL(9,3)
           VARCHAR(9)                 | 'ORD10001'              | 'ORD10002'            | MODIFY id VARCHAR(40)
@@ -124,6 +131,10 @@ class KeyConversionIT {
           TIME(1)         | '03:04:05.6'              | ALTER TABLE %s MODIFY id TIME
           ENUM('5','7')   | '7'                       | ALTER TABLE %s MODIFY id INT
           SET('a','b')    | 'a,b'                     | ALTER TABLE %s MODIFY id SET('b','a')
+          ENUM('post')    | 'post'                    | ALTER TABLE %s MODIFY id ENUM('POST');ALTER TABLE %<s MODIFY id VARCHAR(8) COLLATE utf8mb4_bin
+          ENUM('express') | 'express'                 | CREATE TABLE %s_new (id VARCHAR(4) PRIMARY KEY, n INT);INSERT IGNORE %<s_new TABLE %<s;RENAME TABLE %<s TO %<s_old, %<s_new TO %<s
+          CHAR(8)         | 'post'                    | SET sql_mode = 'STRICT_ALL_TABLES,PAD_CHAR_TO_FULL_LENGTH';ALTER TABLE %s MODIFY id VARCHAR(12)
+          DECIMAL(4,2)    | 1.25                      | RENAME TABLE %s TO %<s_new;ALTER TABLE %<s_new MODIFY id DECIMAL(4,1);ALTER TABLE %<s_new MODIFY id DECIMAL(4,2);RENAME TABLE %<s_new TO %<s
           ENUM('1','2')   | '2'                       | ALTER TABLE %s MODIFY id ENUM('low','high')
           VARCHAR(9)      | CONCAT('abc', CHAR(9))    | ALTER TABLE %s MODIFY id CHAR(3)
           BINARY(4)       | 'abcd'                    | CREATE TABLE %s_new (id BINARY(8) PRIMARY KEY, n INT) SELECT * FROM %<s;RENAME TABLE %<s TO %<s_old, %<s_new TO %<s
@@ -232,6 +243,83 @@ class KeyConversionIT {
     assertThat(readBack(0)).containsOnly(MISMATCH);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        CREATE_SHADOW + REPLACE_KEY + "INSERT %1$s_new SELECT n, new_id FROM %1$s;" + SWAP_TABLES,
+        "RENAME TABLE %1$s TO %1$s_new;" + REPLACE_KEY + "RENAME TABLE %1$s_new TO %1$s",
+        "ALTER TABLE %1$s RENAME %1$s_new;"
+            + REPLACE_KEY
+            + "RENAME TABLE %1$s_new TO %1$s_next;ALTER TABLE %1$s_next RENAME %1$s"
+      })
+  void refusesAKeyThatWasReplacedUnderAnotherTableName(String statements) throws Exception {
+    interfaces.executeSql(
+        "CREATE TABLE %s (id INT PRIMARY KEY, n INT, new_id INT NOT NULL)".formatted(table),
+        "INSERT INTO %s VALUES (1, 1, 2), (2, 2, 3)".formatted(table));
+    Token token = executeScript(statements);
+
+    assertThat(readBack(0)).containsOnly(MISMATCH);
+    assertThat(readBack(1)).containsOnly(MISMATCH);
+    assertThat(readEverywhere(token, Key.of(2), "{\"id\": 2}")).containsOnly("1");
+  }
+
+  @Test
+  void refusesAKeyThatWasWrittenWhileAShadowTableWithAnotherKeyWasFilled() throws Exception {
+    executeScript(
+        "CREATE TABLE %1$s (id INT PRIMARY KEY, n INT, new_id INT NOT NULL);"
+            + CREATE_SHADOW
+            + REPLACE_KEY
+            + "INSERT %1$s VALUES (1, 1, 2), (2, 2, 3);INSERT %1$s_new SELECT n, new_id FROM %1$s;"
+            + SWAP_TABLES);
+    assertThat(readBack(1)).containsOnly(MISMATCH);
+
+    // The next migration reuses the shadow table's name, and keeps the key.
+    executeScript(
+        "INSERT %1$s VALUES (3, 4);" + CREATE_SHADOW + "INSERT %1$s_new TABLE %1$s;" + SWAP_TABLES);
+    assertThat(readBack(1)).containsOnly(MISMATCH);
+    assertThat(readBack(2)).containsOnly("3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          INT           | 7   | 8   | ALTER TABLE %1$s_new ADD c INT
+          INT           | 7   | 8   | SET sql_mode = '';ALTER TABLE %1$s_new MODIFY id BIGINT
+          INT           | 7   | 8   | ALTER TABLE %1$s_new DROP id;DROP TABLE %1$s_new;CREATE TABLE %1$s_new LIKE %1$s
+          BINARY(1)     | 'a' | 'b' | ALTER TABLE %1$s_new MODIFY id BINARY(1) COMMENT 'code'
+          ENUM('a','b') | 'a' | 'b' | ALTER TABLE %1$s_new MODIFY id VARCHAR(1)
+          ENUM('a','b') | 'a' | 'b' | ALTER TABLE %1$s_new MODIFY id ENUM('a','b','c')
+          """)
+  void givesTheRowOrNullAfterATableSwapThatKeepsValues(
+      String type, String value, String deletedValue, String statements) throws Exception {
+    interfaces.executeSql(
+        "CREATE TABLE %s (id %s PRIMARY KEY, n INT)".formatted(table, type),
+        "INSERT INTO %s VALUES (%s, 1), (%s, 2)".formatted(table, value, deletedValue),
+        "DELETE FROM %s WHERE n = 2".formatted(table));
+    executeScript(
+        CREATE_SHADOW + statements + ";INSERT %1$s_new (id, n) TABLE %1$s;" + SWAP_TABLES);
+
+    assertThat(readBack(0)).containsOnly("1");
+    assertThat(readBack(1)).containsOnly("null");
+  }
+
+  @Test
+  void refusesAConvertedKeyOfATableThatIsMovedIntoARecreatedDatabase() throws Exception {
+    table = "archive.orders";
+    executeScript(
+        """
+        CREATE DATABASE archive;CREATE TABLE %1$s (id CHAR(8) PRIMARY KEY, n INT);
+        INSERT %1$s VALUES ('post', 1);
+        CREATE TABLE staging (id VARBINARY(8) PRIMARY KEY, n INT);INSERT staging TABLE %1$s;
+        DROP DATABASE archive;CREATE DATABASE archive;RENAME TABLE staging TO %1$s
+        """);
+
+    assertThat(readBack(0)).isSubsetOf("1", MISMATCH);
+  }
+
   @Test
   void doesNotRoundAFloatKey() throws Exception {
     Token token =
@@ -329,6 +417,11 @@ class KeyConversionIT {
     interfaces.executeSql(statements.formatted(table).split(";", -1));
 
     return readOverHttp("s0-b", event.get("token").asText(), event.get("key").toString());
+  }
+
+  /** Executes statements that semicolons separate, and in which {@code %1$s} is the table name. */
+  private Token executeScript(String statements) throws Exception {
+    return interfaces.executeSql(statements.replace("%1$s", table).split(";", -1));
   }
 
   private void createGeneratedKey(String expression) throws Exception {

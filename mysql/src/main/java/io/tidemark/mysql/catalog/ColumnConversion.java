@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param column the column's name, or {@link #ALL_COLUMNS}
  * @param before the column before the statement, or null if it is unknown or the table is new
  * @param after the column of the table that has received the name, or null for other effects
+ * @param source the former name of the table that has received the name, for {@link
+ *     Effect#NAME_REASSIGNED}
  */
 public record ColumnConversion(
     TableName table,
     String column,
     Effect effect,
     @Nullable ColumnSignature before,
-    @Nullable ColumnSignature after) {
+    @Nullable ColumnSignature after,
+    @Nullable TableName source) {
 
   /** The name that stands for every column of a table. */
   public static final String ALL_COLUMNS = "";
@@ -35,7 +38,10 @@ public record ColumnConversion(
 
   /** The kinds of conversion. The log stores their names. */
   public enum Effect {
-    /** The table is dropped or renamed, and no other receives its name. */
+    /**
+     * The table is dropped or renamed, and no other receives its name. An empty table name stands
+     * for all tables of a dropped database.
+     */
     TABLE_REMOVED,
     /** Another table, which can define the column differently, receives the table's name. */
     TABLE_REPLACED,
@@ -46,12 +52,30 @@ public record ColumnConversion(
     /** The type or character set changes, and values that do not fit can be truncated. */
     TRUNCATED,
     /** The values can be computed or those of another column. */
-    REPLACED
+    REPLACED,
+    /** The name passes to the table {@code source}, or to none. It affects no column by itself. */
+    NAME_REASSIGNED
+  }
+
+  /** Creates a conversion without a {@code source}. */
+  public ColumnConversion(
+      TableName table,
+      String column,
+      Effect effect,
+      @Nullable ColumnSignature before,
+      @Nullable ColumnSignature after) {
+    this(table, column, effect, before, after, null);
+  }
+
+  /** Returns this conversion under the table name {@code newTable}. */
+  public ColumnConversion withTable(TableName newTable) {
+    return new ColumnConversion(newTable, column, effect, before, after, source);
   }
 
   /** Returns whether this conversion concerns the column {@code name}. */
   public boolean affectsColumn(String name) {
-    return column.equals(ALL_COLUMNS) || column.equalsIgnoreCase(name);
+    return effect != Effect.NAME_REASSIGNED
+        && (column.equals(ALL_COLUMNS) || column.equalsIgnoreCase(name));
   }
 
   /**
@@ -81,12 +105,15 @@ public record ColumnConversion(
   public static byte[] encodeList(List<ColumnConversion> conversions) {
     RowWriter writer = new RowWriter();
     for (ColumnConversion conversion : conversions) {
-      writer.writeString(conversion.table.database());
-      writer.writeString(conversion.table.table());
+      writeTableName(writer, conversion.table);
       writer.writeString(conversion.column);
       writer.writeString(conversion.effect.name());
       writeSignature(writer, conversion.before);
       writeSignature(writer, conversion.after);
+      writer.writeBoolean(conversion.source != null);
+      if (conversion.source != null) {
+        writeTableName(writer, conversion.source);
+      }
     }
     return writer.toByteArray();
   }
@@ -97,13 +124,23 @@ public record ColumnConversion(
     for (ValueReader reader = new ValueReader(bytes); reader.hasNext(); ) {
       conversions.add(
           new ColumnConversion(
-              new TableName(reader.readString(), reader.readString()),
+              readTableName(reader),
               reader.readString(),
               Effect.valueOf(reader.readString()),
               readSignature(reader),
-              readSignature(reader)));
+              readSignature(reader),
+              reader.readBoolean() ? readTableName(reader) : null));
     }
     return conversions;
+  }
+
+  private static void writeTableName(RowWriter writer, TableName name) {
+    writer.writeString(name.database());
+    writer.writeString(name.table());
+  }
+
+  private static TableName readTableName(ValueReader reader) {
+    return new TableName(reader.readString(), reader.readString());
   }
 
   private static void writeSignature(RowWriter writer, @Nullable ColumnSignature signature) {

@@ -2,17 +2,23 @@ package io.tidemark.mysql.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.ValueReader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * The parts of a column's definition that decide which values it stores. Immutable.
  *
- * @param capacity the maximum length of a string or the integer digit count of a number; else 0
+ * @param capacity the maximum length of a string or ENUM label, or the integer digit count of a
+ *     number; else 0
  * @param fingerprint a hash of the whole type, and of a generated column's expression and inputs
+ * @param labels the labels of an ENUM; empty for other types, or if they are too long to be logged
  */
 public record ColumnSignature(
     ColumnType type,
@@ -21,7 +27,14 @@ public record ColumnSignature(
     boolean isUnsigned,
     String characterSet,
     boolean isGenerated,
-    String fingerprint) {
+    String fingerprint,
+    List<String> labels) {
+
+  private static final int MAX_ENUM_TYPE_LENGTH = 2_048;
+
+  public ColumnSignature {
+    labels = List.copyOf(labels);
+  }
 
   /** Returns the signature of a column whose {@code generationText} is empty unless generated. */
   static ColumnSignature of(ColumnDefinition definition, String generationText) {
@@ -33,6 +46,9 @@ public record ColumnSignature(
             characterSet,
             String.valueOf(definition.isAutoIncrement()),
             generationText);
+    boolean hasLabels =
+        definition.column().type() == ColumnType.ENUM
+            && definition.sqlType().length() <= MAX_ENUM_TYPE_LENGTH;
     return new ColumnSignature(
         definition.column().type(),
         definition.column().scale(),
@@ -40,7 +56,8 @@ public record ColumnSignature(
         definition.sqlType().contains(" unsigned"),
         characterSet,
         !generationText.isEmpty(),
-        UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString());
+        UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString(),
+        hasLabels ? parseLabels(definition.sqlType()) : List.of());
   }
 
   static ColumnSignature readFrom(ValueReader reader) {
@@ -51,7 +68,8 @@ public record ColumnSignature(
         reader.readBoolean(),
         reader.readString(),
         reader.readBoolean(),
-        reader.readString());
+        reader.readString(),
+        Stream.generate(reader::readString).limit(reader.readInt()).toList());
   }
 
   void writeTo(RowWriter writer) {
@@ -62,6 +80,18 @@ public record ColumnSignature(
     writer.writeString(characterSet);
     writer.writeBoolean(isGenerated);
     writer.writeString(fingerprint);
+    writer.writeLong(labels.size());
+    labels.forEach(writer::writeString);
+  }
+
+  private static List<String> parseLabels(String sqlType) {
+    List<String> labels = new ArrayList<>();
+    for (var tokens = new SqlTokenizer(sqlType, 0); !tokens.isAtEnd(); tokens.skipToken()) {
+      if (tokens.peekKeyword().isEmpty()) {
+        labels.add(tokens.peekIdentifier());
+      }
+    }
+    return labels;
   }
 
   private static int computeCapacity(Column column, String sqlType) {
@@ -74,6 +104,7 @@ public record ColumnSignature(
       case DECIMAL, BIT -> column.precision() - column.scale();
       case CHAR, VARCHAR, BINARY, VARBINARY ->
           Integer.parseInt(sqlType.substring(sqlType.indexOf('(') + 1, sqlType.indexOf(')')));
+      case ENUM -> parseLabels(sqlType).stream().mapToInt(String::length).max().orElse(0);
       case TEXT, BLOB ->
           switch (sqlType.replaceFirst("text|blob", "")) {
             case "tiny" -> 0xFF;

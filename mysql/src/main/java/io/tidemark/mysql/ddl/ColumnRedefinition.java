@@ -11,6 +11,7 @@ import io.tidemark.mysql.catalog.ColumnSignature;
 import io.tidemark.mysql.catalog.TableSignature;
 import io.tidemark.mysql.decode.StatementDecoder;
 import io.tidemark.mysql.sql.SqlTokenizer;
+import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +31,8 @@ public final class ColumnRedefinition {
   /** STRICT_TRANS_TABLES and STRICT_ALL_TABLES. */
   private static final long STRICT_MODES = 3L << 21;
 
+  private static final long PAD_CHAR_TO_FULL_LENGTH = 1L << 31;
+
   private static final Set<String> NON_COLUMN_KEYWORDS =
       Set.of("INDEX", "KEY", "PRIMARY", "FOREIGN", "CONSTRAINT", "CHECK", "PARTITION", "DEFAULT");
 
@@ -37,6 +40,7 @@ public final class ColumnRedefinition {
   private final Set<String> replacedColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final List<ColumnConversion> recomputations = new ArrayList<>();
   private final boolean isStrict;
+  private final boolean padsCharValues;
   private final Catalog catalog;
   private final List<TableName> tables;
 
@@ -44,6 +48,7 @@ public final class ColumnRedefinition {
   private final Map<TableName, Optional<TableName>> sourcesByName = new LinkedHashMap<>();
 
   private boolean dropsTables;
+  private boolean dropsDatabase;
   private boolean transcodesText;
   private boolean convertsTextToBytes;
 
@@ -51,6 +56,7 @@ public final class ColumnRedefinition {
   public ColumnRedefinition(QueryEvent query, Catalog catalog) {
     this.catalog = catalog;
     isStrict = (query.getSqlMode() & STRICT_MODES) != 0;
+    padsCharValues = (query.getSqlMode() & PAD_CHAR_TO_FULL_LENGTH) != 0;
     tables = StatementDecoder.findTables(query, catalog);
     if (tables.isEmpty()) {
       return;
@@ -63,6 +69,7 @@ public final class ColumnRedefinition {
         dropsTables = true;
         tables.forEach(table -> sourcesByName.put(table, Optional.empty()));
       }
+      case "DROP DATABASE", "DROP SCHEMA" -> dropsDatabase = true;
       default -> {}
     }
     sourcesByName.entrySet().removeIf(move -> move.getValue().equals(Optional.of(move.getKey())));
@@ -96,13 +103,14 @@ public final class ColumnRedefinition {
                 requireNonNull(signatures.get(table)).getColumns(),
                 source.map(signatures::get).map(TableSignature::getColumns).orElse(Map.of()),
                 conversions));
+    addNameChanges(conversions);
     if (altersColumns()) {
       TableSignature signature = requireNonNull(signatures.get(tables.get(0)));
       Map<String, Effect> effects = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
       signature
           .getColumns()
           .forEach((name, column) -> effects.compute(name, (key, none) -> findEffect(key, column)));
-      TableName table = tables.get(sourcesByName.isEmpty() ? 0 : tables.size() - 1);
+      TableName table = getAlteredTableName();
       for (Map.Entry<String, ColumnSignature> column : signature.getColumns().entrySet()) {
         String name = column.getKey();
         boolean isRecomputed = signature.getInputs(name).stream().anyMatch(effects::containsKey);
@@ -118,14 +126,15 @@ public final class ColumnRedefinition {
   /** Returns the conversions that the statement's text allows if the definitions are unknown. */
   public List<ColumnConversion> listPossibleConversions() {
     List<ColumnConversion> conversions = new ArrayList<>(recomputations);
-    if (!dropsTables) {
-      sourcesByName
-          .keySet()
-          .forEach(table -> addColumns(table, Set.of(ALL_COLUMNS), Effect.TRUNCATED, conversions));
-    }
+    Effect effect = dropsTables ? Effect.TABLE_REMOVED : Effect.TRUNCATED;
+    sourcesByName
+        .keySet()
+        .forEach(table -> addColumns(table, Set.of(ALL_COLUMNS), effect, conversions));
+    addNameChanges(conversions);
     if (altersColumns()) {
-      TableName table = tables.get(0);
-      boolean affectsAll = transcodesText || catalog.getTableDefinition(table).hasExpressions();
+      TableName table = getAlteredTableName();
+      boolean affectsAll =
+          transcodesText || catalog.getTableDefinition(tables.get(0)).hasExpressions();
       addColumns(
           table,
           affectsAll ? Set.of(ALL_COLUMNS) : convertedColumns,
@@ -134,6 +143,22 @@ public final class ColumnRedefinition {
       addColumns(table, replacedColumns, Effect.REPLACED, conversions);
     }
     return conversions;
+  }
+
+  /** Returns the name that the table has after an ALTER TABLE, which can also rename it. */
+  private TableName getAlteredTableName() {
+    return tables.get(sourcesByName.isEmpty() ? 0 : tables.size() - 1);
+  }
+
+  private void addNameChanges(List<ColumnConversion> conversions) {
+    sourcesByName.forEach(
+        (table, source) ->
+            conversions.add(
+                new ColumnConversion(
+                    table, ALL_COLUMNS, Effect.NAME_REASSIGNED, null, null, source.orElse(null))));
+    if (dropsDatabase) {
+      addColumns(tables.get(0), Set.of(ALL_COLUMNS), Effect.TABLE_REMOVED, conversions);
+    }
   }
 
   private boolean altersColumns() {
@@ -172,7 +197,8 @@ public final class ColumnRedefinition {
     }
     boolean isTranscoded = transcodesText && !column.characterSet().equals("binary");
     if (convertedColumns.contains(name) || (isTranscoded && convertsTextToBytes)) {
-      return isStrict ? Effect.CONVERTED : Effect.TRUNCATED;
+      boolean isPadded = padsCharValues && column.type() == ColumnType.CHAR;
+      return isStrict && !isPadded ? Effect.CONVERTED : Effect.TRUNCATED;
     }
     if (isTranscoded) {
       return isStrict ? Effect.TRANSCODED : Effect.TRUNCATED;
@@ -219,19 +245,23 @@ public final class ColumnRedefinition {
         }
         case "CONVERT" -> {
           transcodesText = true;
-          convertsTextToBytes |= words.contains("BINARY");
+          convertsTextToBytes |= words.contains("BINARY") || words.contains("'BINARY'");
         }
         default -> {}
       }
     }
   }
 
-  /** Consumes a clause and its comma, and returns its words outside parentheses. */
+  /**
+   * Consumes a clause and its comma, and returns its words outside parentheses. A string or quoted
+   * identifier is returned in single quotes.
+   */
   private static Set<String> readClause(SqlTokenizer tokens) {
     Set<String> words = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (int depth = 0; !tokens.isAtEnd() && (depth > 0 || !tokens.acceptKeyword(",")); ) {
       if (depth == 0) {
-        words.add(tokens.peekIdentifier());
+        String word = tokens.peekIdentifier();
+        words.add(tokens.peekKeyword().isEmpty() ? "'" + word + "'" : word);
       }
       String keyword = tokens.readKeyword();
       depth += keyword.equals("(") ? 1 : 0;

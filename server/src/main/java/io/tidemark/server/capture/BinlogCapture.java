@@ -24,6 +24,7 @@ import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
+import io.tidemark.server.log.TableMoveTracker;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.sql.Connection;
@@ -108,7 +109,9 @@ public final class BinlogCapture extends ReplicationTask {
       catalogTracker = new CatalogTracker(connection, addResource(sessions.get()), loggedCatalog);
       foreignKeyReloader = new ForeignKeyReloader(addResource(sessions.get()));
       var failedStatements = new FailedStatementDetector(addResource(sessions.get()), inspector);
-      annotator = new TransactionAnnotator(catalogTracker, inspector, corrector, failedStatements);
+      annotator =
+          new TransactionAnnotator(
+              catalogTracker, inspector, corrector, failedStatements, new TableMoveTracker(log));
       dump =
           DumpClient.open(
               openConnection(endpoint), SourceSession.SERVER_ID, log.getEnd().gtidSet(), true);

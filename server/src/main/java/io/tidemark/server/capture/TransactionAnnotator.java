@@ -11,6 +11,7 @@ import io.tidemark.mysql.ddl.ColumnRedefinition;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.TableMoveTracker;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,13 +34,16 @@ final class TransactionAnnotator {
   private final StatementCorrector corrector;
   private final FailedStatementDetector failedStatements;
   private final InexactCascadeDetector inexactCascades;
+  private final TableMoveTracker tableMoves;
   private final Map<Gtid, CompletableFuture<byte[]>> corrections = new LinkedHashMap<>();
 
   TransactionAnnotator(
       CatalogTracker catalogTracker,
       WriterInspector inspector,
       StatementCorrector corrector,
-      FailedStatementDetector failedStatements) {
+      FailedStatementDetector failedStatements,
+      TableMoveTracker tableMoves) {
+    this.tableMoves = tableMoves;
     this.failedStatements = failedStatements;
     this.catalogTracker = catalogTracker;
     this.inspector = inspector;
@@ -179,7 +183,11 @@ final class TransactionAnnotator {
     catalogTracker.addStatement(gtid, statement);
     failedStatements.addStatement(statement);
     return new TransactionAttributes(
-        limitTables(tables), null, risk, corrections.containsKey(gtid), conversions);
+        limitTables(tables),
+        null,
+        risk,
+        corrections.containsKey(gtid),
+        conversions == null ? null : tableMoves.addStatement(conversions));
   }
 
   private static @Nullable List<TableName> limitTables(Collection<TableName> tables) {

@@ -20,7 +20,7 @@ public final class ConversionSummary {
 
   static final int MAX_ENTRY_COUNT = 4_096;
 
-  private record Entry(long position, ColumnConversion conversion) {}
+  record Entry(long position, ColumnConversion conversion) {}
 
   private final long evictedPosition;
 
@@ -44,6 +44,11 @@ public final class ConversionSummary {
   /** Returns the summary of unknown transactions through {@code lastPosition}. */
   static ConversionSummary createUnknown(long lastPosition) {
     return new ConversionSummary(0, lastPosition, List.of());
+  }
+
+  /** Returns the conversions of all tables in log order. */
+  List<Entry> getEntries() {
+    return entries;
   }
 
   /** Returns whether {@link #listConversions} omits nothing after {@code position}. */

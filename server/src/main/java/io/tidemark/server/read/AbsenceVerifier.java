@@ -97,13 +97,20 @@ final class AbsenceVerifier {
                 ReadRequest request = requests.get(readIndex);
                 List<ColumnConversion> conversions =
                     findConversions(request.table(), position, lastPosition);
-                if (conversions == null) {
+                List<ColumnConversion> databaseDrops =
+                    findConversions(
+                        new TableName(request.table().database(), ""), position, lastPosition);
+                if (conversions == null || databaseDrops == null) {
                   index.indexNextPart(position, lastPosition);
                   submitStep(requests, results, position, lastPosition, future);
                   return;
                 }
                 if (results.get(readIndex).dependsOnKeys(request.keyColumns())) {
-                  checkResult(request, results.get(readIndex), conversions, position);
+                  checkResult(
+                      request,
+                      results.get(readIndex),
+                      Stream.concat(databaseDrops.stream(), conversions.stream()).toList(),
+                      position);
                 }
               }
               future.complete(results);

@@ -61,6 +61,7 @@ final class KeyConversions {
     ColumnType type = current.type();
     int scale = current.scale();
     ColumnSignature replacement = null;
+    ColumnSignature result = null;
     for (int index = conversions.size() - 1; index >= 0; index--) {
       ColumnConversion conversion = conversions.get(index);
       if (conversion.after() != null) {
@@ -70,10 +71,14 @@ final class KeyConversions {
       if (conversion.effect() == Effect.REPLACED || conversion.effect() == Effect.TRUNCATED) {
         return true;
       }
+      if (before == null && replacement != null && conversion.effect() == Effect.TABLE_REMOVED) {
+        return true;
+      }
       if (before != null) {
         boolean keepsValues =
             replacement == null
                 ? keepsValues(conversion.effect(), before, type, scale, values)
+                    && (result == null || keepsLabels(before, result, values))
                 : keepsCopiedValues(before, replacement, values);
         if (!keepsValues) {
           return true;
@@ -81,6 +86,7 @@ final class KeyConversions {
         type = before.type();
         scale = before.scale();
         replacement = null;
+        result = before;
       }
     }
     return replacement != null && !isComplete;
@@ -114,11 +120,21 @@ final class KeyConversions {
                 && values.stream().noneMatch(value -> String.valueOf(value).startsWith("-"))
             : after.capacity() >= before.capacity() + (before.isUnsigned() ? 1 : 0);
     return before.equals(after)
-        || (keepsRange
+        || ((keepsRange || after.type() == ColumnType.ENUM)
             && !after.isGenerated()
-            && after.type() != ColumnType.ENUM
+            && keepsLabels(before, after, values)
             && List.of(before.characterSet(), "utf8mb4").contains(after.characterSet())
             && keepsValues(Effect.CONVERTED, before, after.type(), after.scale(), values));
+  }
+
+  /** An ENUM that lacks a label stores an empty string, or a label that differs in case. */
+  private static boolean keepsLabels(
+      ColumnSignature before, ColumnSignature after, List<@Nullable Object> values) {
+    return after.type() != ColumnType.ENUM
+        || before.equals(after)
+        || (!before.labels().isEmpty() && after.labels().containsAll(before.labels()))
+        || values.stream()
+            .allMatch(value -> value instanceof String label && after.labels().contains(label));
   }
 
   /** AUTO_INCREMENT replaces 0. */

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ConversionSummaryTest {
   private static final TableName TABLE = new TableName("shop", "orders");
   private static final ColumnSignature COLUMN =
-      new ColumnSignature(ColumnType.DECIMAL, 2, 4, true, "binary", false, "hash");
+      new ColumnSignature(ColumnType.DECIMAL, 2, 4, true, "binary", false, "hash", List.of());
   private static final ColumnConversion CONVERSION =
       new ColumnConversion(TABLE, "id", Effect.CONVERTED, COLUMN, null);
 
