@@ -152,7 +152,7 @@ class KnownIssuesIT {
                   "CREATE TABLE shop.parts (id INT PRIMARY KEY)",
                   "CREATE TABLE shop.labels (id INT PRIMARY KEY, part_id INT, n INT,"
                       + " FOREIGN KEY (part_id) REFERENCES shop.parts (id) ON DELETE SET NULL)",
-                  "INSERT INTO shop.parts VALUES (1, NULL)",
+                  "INSERT INTO shop.parts VALUES (1)",
                   "INSERT INTO shop.labels VALUES (1, 1, 0)",
                   "CREATE TRIGGER shop.delete_part BEFORE UPDATE ON shop.labels FOR EACH ROW"
                       + " DELETE FROM shop.parts");

@@ -1,6 +1,8 @@
 package io.tidemark.it.operator;
 
+import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -15,12 +17,14 @@ import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.security.CertificateFiles;
@@ -44,6 +48,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second shard is added, stopped, replaced and failed, while consumers use the first. */
 @Timeout(600)
@@ -254,6 +259,35 @@ class AddedShardIT {
       cluster.runCommand("groups", "reset", "search", "--to=snapshot", "--shard=1").assertSuccess();
       waitUntilHandled(handledIds, pendingId);
       cluster.waitUntil("the failure ends", () -> member.getShardFailures().isEmpty());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new shard starts with only the passwords of secrets.yaml",
+      withExceptions = AssertionError.class)
+  void shardAddedDuringARotationAcceptsTheOldPassword() throws Exception {
+    try (TestCluster rotating = createClusterWithSparePorts()) {
+      Credentials previous = Credentials.load(rotating.getConfig().credentialsDirectory());
+      NodeSpec node =
+          runSetup(
+              () -> {
+                startNodes(rotating);
+                rotating.waitForPrimary(0);
+                rotating.runCommand("passwords", "rotate", "--application-only").assertSuccess();
+                rotating.runCommand("cluster", "add-shard").assertSuccess();
+                Path file = rotating.getLocalCluster().getDirectory().getConfigFile();
+                return NodeConfig.load(file, "s1-a").self();
+              });
+      var endpoint =
+          new MysqlEndpoint(
+              node.host(),
+              node.ports().mysql(),
+              previous.applicationUser(),
+              previous.applicationPassword(),
+              true);
+
+      assertThatCode(() -> endpoint.openConnection().close()).doesNotThrowAnyException();
     }
   }
 
