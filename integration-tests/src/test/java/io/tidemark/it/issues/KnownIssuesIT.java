@@ -189,6 +189,55 @@ class KnownIssuesIT {
     assertThat(event.toString()).contains("monthly");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "No DDL shows that the statements which filled a shadow table changed the keys",
+      withExceptions = AssertionError.class)
+  void readsNoOtherRowAfterASwapWithARenumberedCopy() throws Exception {
+    String label =
+        runSetup(
+            () -> {
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.bills (id INT PRIMARY KEY, label TEXT)",
+                  "INSERT INTO shop.bills VALUES (1, 'paid'), (2, 'unpaid')");
+              String token = waitForCommitToken();
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.bills_new LIKE shop.bills",
+                  "INSERT INTO shop.bills_new SELECT id + 1, label FROM shop.bills",
+                  "RENAME TABLE shop.bills TO shop.bills_old, shop.bills_new TO shop.bills");
+              JsonNode key = Json.MAPPER.createObjectNode().put("id", 2);
+              // This read waits until the replica has applied the rename.
+              readColumn(waitForCommitToken(), "shop.bills", key, "label");
+              return readColumn(token, "shop.bills", key, "label");
+            });
+
+    assertThat(label).isIn("unpaid", "KEY_MISMATCH");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A row above a seventh of the heap gives the non-retryable REQUEST_TOO_LARGE",
+      withExceptions = AssertionError.class)
+  void readsAnOversizedRow() throws Exception {
+    JsonNode error =
+        runSetup(
+            () -> {
+              // Each euro sign has 3 bytes in UTF-8, so the row has 75 MiB. The heap has 512 MiB.
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.scans (id INT PRIMARY KEY, body LONGTEXT CHARSET latin1)",
+                  "INSERT INTO shop.scans VALUES (1, REPEAT(_latin1 x'80', 25 << 20))");
+              JsonNode key = Json.MAPPER.createObjectNode().put("id", 1);
+              JsonNode replyError = readRow(waitForCommitToken(), "shop.scans", key).path("error");
+              assertThat(replyError.path("code").asText()).isIn("", "REQUEST_TOO_LARGE");
+              return replyError;
+            });
+
+    assertThat(error).isEmpty();
+  }
+
   private static boolean trySetPassword(Connection connection, String password) {
     try (PreparedStatement statement =
         connection.prepareStatement("ALTER USER USER() IDENTIFIED BY ?")) {
@@ -263,15 +312,21 @@ class KnownIssuesIT {
         HttpEventStream.readFirstEventLine(cluster, replicaId, "table=" + table + "&from=" + from));
   }
 
-  /** Returns the replica's value of {@code column}, {@link #ABSENT} or "KEY_MISMATCH". */
-  private static String readColumn(String token, String table, JsonNode key, String column)
-      throws Exception {
+  /** Returns the replica's first reply that is not a retryable error. */
+  private static JsonNode readRow(String token, String table, JsonNode key) throws Exception {
     String body =
         "{\"token\": \"%s\", \"table\": \"%s\", \"keys\": [%s]}".formatted(token, table, key);
     JsonNode reply;
     do {
       reply = Json.MAPPER.readTree(cluster.postJson(replicaId, "/v1/read", body).body());
     } while (reply.at("/error/retryable").asBoolean());
+    return reply;
+  }
+
+  /** Returns the replica's value of {@code column}, {@link #ABSENT} or "KEY_MISMATCH". */
+  private static String readColumn(String token, String table, JsonNode key, String column)
+      throws Exception {
+    JsonNode reply = readRow(token, table, key);
     if (reply.has("error")) {
       assertThat(reply.at("/error/code").asText()).as("%s", reply).isEqualTo("KEY_MISMATCH");
       return "KEY_MISMATCH";

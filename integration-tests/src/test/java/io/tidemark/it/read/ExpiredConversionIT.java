@@ -8,6 +8,8 @@ import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,8 +26,11 @@ class ExpiredConversionIT {
           "CREATE DATABASE shop",
           "CREATE TABLE shop.prices (id DECIMAL(4,2) PRIMARY KEY, n INT)",
           "CREATE TABLE shop.weights LIKE shop.prices",
+          "CREATE TABLE shop.rates LIKE shop.prices",
           "INSERT INTO shop.prices VALUES (1.25, 1)");
       Token earlierToken = cluster.getCommitToken(client, 0);
+      cluster.executeSql(0, "ALTER TABLE shop.rates MODIFY id DECIMAL(4,1)");
+      evictConversions(cluster);
       cluster.executeSql(
           0,
           "ALTER TABLE shop.weights MODIFY n BIGINT",
@@ -45,8 +50,21 @@ class ExpiredConversionIT {
       for (NodeStatus node : cluster.getStatuses()) {
         assertThat(readKey(cluster, node, "prices", earlierToken)).isEqualTo("KEY_MISMATCH");
         assertThat(readKey(cluster, node, "prices", ddlToken)).isEqualTo("[null]");
+        assertThat(readKey(cluster, node, "rates", earlierToken)).isEqualTo("KEY_MISMATCH");
         assertThat(readKey(cluster, node, "weights", earlierToken)).isEqualTo("[null]");
       }
+    }
+  }
+
+  /** Logs 5,000 conversions of other tables, which is more than a checkpoint stores. */
+  private static void evictConversions(TestCluster cluster) throws Exception {
+    String columns =
+        IntStream.range(0, 500)
+            .mapToObj(index -> "c" + index + " INT")
+            .collect(Collectors.joining(","));
+    cluster.executeSql(0, "CREATE TABLE shop.wide0 (" + columns + ")");
+    for (int index = 0; index < 10; index++) {
+      cluster.executeSql(0, "RENAME TABLE shop.wide%d TO shop.wide%d".formatted(index, index + 1));
     }
   }
 

@@ -22,7 +22,7 @@ public final class ConversionSummary {
 
   record Entry(long position, ColumnConversion conversion) {}
 
-  private final long evictedPosition;
+  private final ConversionEvictions evictions;
 
   /** An upper bound of the positions of all conversions that {@link #entries} lacks. */
   private final long omittedPosition;
@@ -30,9 +30,10 @@ public final class ConversionSummary {
   private final List<Entry> entries;
   private final Map<TableName, List<Entry>> entriesByTable = new HashMap<>();
 
-  private ConversionSummary(long evictedPosition, long omittedPosition, List<Entry> entries) {
-    this.evictedPosition = evictedPosition;
-    this.omittedPosition = Math.max(evictedPosition, omittedPosition);
+  private ConversionSummary(
+      ConversionEvictions evictions, long omittedPosition, List<Entry> entries) {
+    this.evictions = evictions;
+    this.omittedPosition = omittedPosition;
     this.entries = List.copyOf(entries);
     for (Entry entry : entries) {
       entriesByTable
@@ -43,7 +44,7 @@ public final class ConversionSummary {
 
   /** Returns the summary of unknown transactions through {@code lastPosition}. */
   static ConversionSummary createUnknown(long lastPosition) {
-    return new ConversionSummary(0, lastPosition, List.of());
+    return new ConversionSummary(ConversionEvictions.NONE, lastPosition, List.of());
   }
 
   /** Returns the conversions of all tables in log order. */
@@ -56,9 +57,12 @@ public final class ConversionSummary {
     return omittedPosition <= position;
   }
 
-  /** Returns whether the size limit has evicted a conversion after {@code position}. */
-  public boolean hasEvictionAfter(long position) {
-    return evictedPosition > position;
+  /**
+   * Returns whether the size limit may have evicted a conversion of {@code table} after {@code
+   * position}.
+   */
+  public boolean hasEvictionAfter(TableName table, long position) {
+    return evictions.hasEvictionAfter(table, position);
   }
 
   /**
@@ -80,7 +84,7 @@ public final class ConversionSummary {
   /** Returns this summary with the DDL at {@code position}, whose conversions can be unknown. */
   ConversionSummary extendBy(long position, @Nullable List<ColumnConversion> conversions) {
     if (conversions == null) {
-      return new ConversionSummary(evictedPosition, position, entries);
+      return new ConversionSummary(evictions, position, entries);
     }
     if (conversions.isEmpty()) {
       return this;
@@ -91,14 +95,18 @@ public final class ConversionSummary {
         .filter(conversion -> conversion.effect() != Effect.TABLE_REMOVED)
         .forEach(conversion -> extended.add(new Entry(position, conversion)));
     int evictedCount = Math.max(0, extended.size() - MAX_ENTRY_COUNT);
+    long evictedPosition = evictedCount == 0 ? 0 : extended.get(evictedCount - 1).position;
     return new ConversionSummary(
-        evictedCount == 0 ? evictedPosition : extended.get(evictedCount - 1).position,
-        extended.size() == entries.size() + conversions.size() ? omittedPosition : position,
+        evictions.extendBy(extended.subList(0, evictedCount)),
+        extended.size() == entries.size() + conversions.size()
+            ? Math.max(omittedPosition, evictedPosition)
+            : position,
         extended.subList(evictedCount, extended.size()));
   }
 
   void writeTo(ByteBuf output) {
-    output.writeLong(evictedPosition).writeLong(omittedPosition);
+    evictions.writeTo(output);
+    output.writeLong(omittedPosition);
     FieldCodec.writeBytes(
         output, ColumnConversion.encodeList(entries.stream().map(Entry::conversion).toList()));
     entries.forEach(entry -> output.writeLong(entry.position));
@@ -107,19 +115,19 @@ public final class ConversionSummary {
   /** Decodes a summary whose conversions are the instances in {@code interned}. */
   static ConversionSummary readFrom(
       ByteBuf input, Map<ColumnConversion, ColumnConversion> interned) {
-    long evictedPosition = input.readLong();
+    ConversionEvictions evictions = ConversionEvictions.readFrom(input);
     long omittedPosition = input.readLong();
     List<Entry> entries = new ArrayList<>();
     for (ColumnConversion conversion : ColumnConversion.decodeList(FieldCodec.readBytes(input))) {
       entries.add(new Entry(input.readLong(), interned.computeIfAbsent(conversion, key -> key)));
     }
-    return new ConversionSummary(evictedPosition, omittedPosition, entries);
+    return new ConversionSummary(evictions, omittedPosition, entries);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ConversionSummary summary
-        && evictedPosition == summary.evictedPosition
+        && evictions.equals(summary.evictions)
         && omittedPosition == summary.omittedPosition
         && entries.equals(summary.entries);
   }

@@ -39,7 +39,7 @@ final class AbsenceVerifier {
   boolean hasStableKeys(
       TableName table, List<String> keyColumns, long position, long lastPosition) {
     List<ColumnConversion> conversions = findConversions(table, position, lastPosition);
-    if (conversions == null || hasLostConversions(position)) {
+    if (conversions == null || hasLostConversions(table, position)) {
       return false;
     }
     return conversions.isEmpty()
@@ -144,6 +144,7 @@ final class AbsenceVerifier {
       }
       if (columnIndex >= 0
           && mayHaveOtherKey(
+              request.table(),
               conversions,
               schema.getColumn(columnIndex),
               rows.hasAbsence(request.keyColumns()) ? values : null,
@@ -160,13 +161,14 @@ final class AbsenceVerifier {
 
   /** Judges one key column; {@code absentValues} is null if every key has a row. */
   private boolean mayHaveOtherKey(
+      TableName table,
       List<ColumnConversion> tableConversions,
       Column column,
       @Nullable List<@Nullable Object> absentValues,
       long position) {
     List<ColumnConversion> conversions =
         tableConversions.stream().filter(next -> next.affectsColumn(column.name())).toList();
-    return hasLostConversions(position)
+    return hasLostConversions(table, position)
         || KeyConversions.mayReassignValue(conversions, column)
         || (absentValues != null
             && KeyConversions.mayChangeValue(
@@ -177,7 +179,7 @@ final class AbsenceVerifier {
     return position >= log.getFirstPosition() - 1;
   }
 
-  private boolean hasLostConversions(long position) {
-    return log.getConversions().hasEvictionAfter(position) && !isRetained(position);
+  private boolean hasLostConversions(TableName table, long position) {
+    return !isRetained(position) && log.getConversions().hasEvictionAfter(table, position);
   }
 }

@@ -4,15 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.TransactionAttributes;
+import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.mysql.catalog.ColumnSignature;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConversionSummaryTest {
   private static final TableName TABLE = new TableName("shop", "orders");
@@ -41,7 +50,35 @@ class ConversionSummaryTest {
             ConversionSummary.EMPTY.extendBy(5, List.of(removal)))) {
       assertThat(summary.isCompleteAfter(4)).isFalse();
       assertThat(summary.isCompleteAfter(5)).isTrue();
-      assertThat(summary.hasEvictionAfter(0)).isFalse();
+      assertThat(summary.hasEvictionAfter(TABLE, 0)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The summary of a checkpoint of release 0.1.0 is not rebuilt from the retained log",
+      withExceptions = AssertionError.class)
+  void includesConversionsBeforeACheckpointOfAnEarlierRelease(@TempDir Path directory)
+      throws IOException {
+    var settings = new LogSettings(64 << 10, 1 << 20, Duration.ofHours(1), 20_000);
+    try (var log = new TestLog(directory, settings)) {
+      log.appendPayload(EntryCodec.encodeGenesis(TestTransactions.GENESIS));
+      BinlogTransaction ddl = TestTransactions.createTransaction(1, 100, TransactionKind.DDL, null);
+      var attributes = new TransactionAttributes(null, null, null, false, List.of(CONVERSION));
+      log.appendTransaction(
+          new BinlogTransaction(ddl.info().withAttributes(attributes), ddl.bytes()));
+      for (int number = 2; number < 8; number++) {
+        log.appendTransaction(TestTransactions.createTransaction(number, 30_000));
+      }
+      log.runMaintenance(0);
+      var files = new CheckpointFiles(directory);
+      files.writeCheckpoint(
+          removeSummary(files.readCheckpoint(log.persistentLog.getNewestCheckpointId().index())));
+    }
+
+    try (var log = new TestLog(directory, settings)) {
+      assertThat(log.getLog().getConversions().listConversions(TABLE, 0, 1))
+          .containsExactly(CONVERSION);
     }
   }
 
@@ -56,8 +93,40 @@ class ConversionSummaryTest {
 
     assertThat(ConversionSummary.readFrom(buffer, new HashMap<>())).isEqualTo(summary);
     assertThat(summary.listConversions(TABLE, 0, 8)).hasSize(ConversionSummary.MAX_ENTRY_COUNT);
-    assertThat(summary.hasEvictionAfter(4)).isTrue();
-    assertThat(summary.hasEvictionAfter(5)).isFalse();
+    assertThat(summary.hasEvictionAfter(TABLE, 4)).isTrue();
+    assertThat(summary.hasEvictionAfter(TABLE, 5)).isFalse();
+    assertThat(summary.hasEvictionAfter(new TableName("shop", "other"), 4)).isFalse();
     assertThat(summary.isCompleteAfter(4)).isFalse();
+  }
+
+  @Test
+  void reportsAnEvictionBeyondTheTableLimit() {
+    List<ColumnConversion> otherConversions =
+        IntStream.range(0, ConversionSummary.MAX_ENTRY_COUNT + ConversionEvictions.MAX_TABLE_COUNT)
+            .mapToObj(index -> CONVERSION.withTable(new TableName("shop", "t" + index)))
+            .toList();
+    ConversionSummary summary =
+        ConversionSummary.EMPTY.extendBy(5, List.of(CONVERSION)).extendBy(8, otherConversions);
+
+    assertThat(summary.hasEvictionAfter(TABLE, 4)).isTrue();
+    assertThat(summary.hasEvictionAfter(TABLE, 5)).isFalse();
+    assertThat(summary.hasEvictionAfter(otherConversions.get(0).table(), 5)).isTrue();
+  }
+
+  /** Returns {@code checkpoint} as it is decoded if release 0.1.0 has written it. */
+  private static Checkpoint removeSummary(Checkpoint checkpoint) {
+    LogState state = checkpoint.state();
+    return new Checkpoint(
+        new LogState(
+            state.lastId(),
+            state.nextSequence(),
+            state.genesis(),
+            state.catalog(),
+            state.prefix(),
+            state.firstChunkIndex(),
+            state.prepared(),
+            ConversionSummary.createUnknown(state.getPosition())),
+        checkpoint.creationTimeMillis(),
+        checkpoint.snapshots());
   }
 }
