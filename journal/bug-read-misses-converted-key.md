@@ -40,4 +40,4 @@ the patterns of base64 and timestamps are deleted.
 **Cost.** Commits wait for one dictionary lookup per table that a statement redefines, renames or drops. The log has a new attribute and checkpoints a new section; earlier releases
 skip both. A deleted row gives `KEY_MISMATCH` after a conversion that cannot be shown to keep values, which includes any `MODIFY` of the key or `RENAME` that an earlier release logged.
 
-**Limits.** DDL that an earlier release logged is unknown once it has expired. A table that is converted and converted back while it has another name counts as unchanged.
+**Limits.** DDL that an earlier release logged is unknown once it has expired. Conversions under another table name have [their own fix](bug-key-replaced-under-another-name.md).

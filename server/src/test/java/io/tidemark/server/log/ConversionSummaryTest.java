@@ -101,16 +101,28 @@ class ConversionSummaryTest {
 
   @Test
   void reportsAnEvictionBeyondTheTableLimit() {
+    ConversionSummary summary = createSummaryBeyondTableLimit();
+
+    assertThat(summary.hasEvictionAfter(TABLE, 4)).isTrue();
+    assertThat(summary.hasEvictionAfter(TABLE, 5)).isFalse();
+    assertThat(summary.hasEvictionAfter(new TableName("shop", "t0"), 5)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Evictions beyond the table limit count for every table",
+      withExceptions = AssertionError.class)
+  void reportsNoEvictionForAnUnalteredTableBeyondTheTableLimit() {
+    assertThat(createSummaryBeyondTableLimit().hasEvictionAfter(new TableName("shop", "other"), 4))
+        .isFalse();
+  }
+
+  private static ConversionSummary createSummaryBeyondTableLimit() {
     List<ColumnConversion> otherConversions =
         IntStream.range(0, ConversionSummary.MAX_ENTRY_COUNT + ConversionEvictions.MAX_TABLE_COUNT)
             .mapToObj(index -> CONVERSION.withTable(new TableName("shop", "t" + index)))
             .toList();
-    ConversionSummary summary =
-        ConversionSummary.EMPTY.extendBy(5, List.of(CONVERSION)).extendBy(8, otherConversions);
-
-    assertThat(summary.hasEvictionAfter(TABLE, 4)).isTrue();
-    assertThat(summary.hasEvictionAfter(TABLE, 5)).isFalse();
-    assertThat(summary.hasEvictionAfter(otherConversions.get(0).table(), 5)).isTrue();
+    return ConversionSummary.EMPTY.extendBy(5, List.of(CONVERSION)).extendBy(8, otherConversions);
   }
 
   /** Returns {@code checkpoint} as it is decoded if release 0.1.0 has written it. */
