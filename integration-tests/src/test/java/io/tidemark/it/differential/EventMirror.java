@@ -178,9 +178,11 @@ final class EventMirror {
     Set<String> cascadeColumns = load.getSchema().getCascadeColumns(table);
     removeRecomputedValues(row.values);
     row.values.keySet().removeAll(cascadeColumns);
-    // The outdated image of a suspect keyless row does not remove its former version.
+    // The outdated image of a suspect keyless row does not remove its former version. Nor does the
+    // repair, if MySQL omitted the row's change and a later write has corrected the replicas.
+    boolean mayHaveFormerVersion = !cascadeColumns.isEmpty() || load.hasFailedStatementUnderLock();
     row.mayBeDeleted =
         load.getSchema().hasCascadingDelete(table)
-            || !(key instanceof Key || cascadeColumns.isEmpty());
+            || (!(key instanceof Key) && mayHaveFormerVersion);
   }
 }

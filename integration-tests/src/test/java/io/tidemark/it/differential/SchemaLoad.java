@@ -5,7 +5,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 
 /** A random schema, the sessions that write to it and their transcript. Not thread-safe. */
@@ -41,6 +43,27 @@ final class SchemaLoad implements AutoCloseable {
 
   List<SqlSession> getSessions() {
     return sessions;
+  }
+
+  /**
+   * Returns whether a statement can have failed under LOCK TABLES, after which MySQL can omit rows.
+   * The procedure's handler hides its failures.
+   */
+  boolean hasFailedStatementUnderLock() {
+    Set<String> lockingSessions = new HashSet<>();
+    for (String line : List.copyOf(transcript)) {
+      String session = line.split("\\*/", 2)[0];
+      if (line.contains("-- error ") || line.contains("*/ CALL ")) {
+        if (lockingSessions.contains(session)) {
+          return true;
+        }
+      } else if (line.contains("*/ LOCK TABLES ")) {
+        lockingSessions.add(session);
+      } else if (line.contains("*/ UNLOCK TABLES")) {
+        lockingSessions.remove(session);
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code table} has or has had a BEFORE INSERT trigger. */

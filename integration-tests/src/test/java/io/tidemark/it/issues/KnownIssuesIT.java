@@ -160,11 +160,7 @@ class KnownIssuesIT {
               cluster.executeSql(0, "UPDATE shop.labels SET n = 1");
               assertThat(queryPrimary("SELECT id FROM shop.labels WHERE part_id IS NULL"))
                   .hasSize(1);
-              JsonNode next = readFirstEvent("shop.labels", start);
-              while (!next.get("op").asText().equals("u")) {
-                next = readFirstEvent("shop.labels", next.get("token").asText());
-              }
-              return next;
+              return readFirstUpdate("shop.labels", start);
             });
 
     assertThat(event.at("/after/part_id").isNull()).as("%s", event).isTrue();
@@ -194,23 +190,43 @@ class KnownIssuesIT {
       value = "No DDL shows that the statements which filled a shadow table changed the keys",
       withExceptions = AssertionError.class)
   void readsNoOtherRowAfterASwapWithARenumberedCopy() throws Exception {
+    assertReadAfterSwap(
+        "shop.bills",
+        "CREATE TABLE shop.bills_new LIKE shop.bills",
+        "INSERT INTO shop.bills_new SELECT id + 1, new_id, label FROM shop.bills");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A conversion is recorded only under a column's former name",
+      withExceptions = AssertionError.class)
+  void refusesAKeyThatDdlAddedToACopy() throws Exception {
+    assertReadAfterSwap(
+        "shop.fees",
+        "CREATE TABLE shop.fees_new SELECT new_id, label FROM shop.fees",
+        "ALTER TABLE shop.fees_new RENAME COLUMN new_id TO id, ADD PRIMARY KEY (id)");
+  }
+
+  /**
+   * Reads an earlier key after {@code table} was swapped with the copy that the statements make.
+   */
+  private static void assertReadAfterSwap(String table, String... copyStatements) throws Exception {
     String label =
         runSetup(
             () -> {
               cluster.executeSql(
                   0,
-                  "CREATE TABLE shop.bills (id INT PRIMARY KEY, label TEXT)",
-                  "INSERT INTO shop.bills VALUES (1, 'paid'), (2, 'unpaid')");
+                  "CREATE TABLE %s (id INT PRIMARY KEY, new_id INT NOT NULL, label TEXT)"
+                      .formatted(table),
+                  "INSERT INTO %s VALUES (1, 2, 'paid'), (2, 3, 'unpaid')".formatted(table));
               String token = waitForCommitToken();
+              cluster.executeSql(0, copyStatements);
               cluster.executeSql(
-                  0,
-                  "CREATE TABLE shop.bills_new LIKE shop.bills",
-                  "INSERT INTO shop.bills_new SELECT id + 1, label FROM shop.bills",
-                  "RENAME TABLE shop.bills TO shop.bills_old, shop.bills_new TO shop.bills");
+                  0, "RENAME TABLE %1$s TO %1$s_old, %1$s_new TO %1$s".formatted(table));
               JsonNode key = Json.MAPPER.createObjectNode().put("id", 2);
               // This read waits until the replica has applied the rename.
-              readColumn(waitForCommitToken(), "shop.bills", key, "label");
-              return readColumn(token, "shop.bills", key, "label");
+              readColumn(waitForCommitToken(), table, key, "label");
+              return readColumn(token, table, key, "label");
             });
 
     assertThat(label).isIn("unpaid", "KEY_MISMATCH");
@@ -236,6 +252,45 @@ class KnownIssuesIT {
             });
 
     assertThat(error).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A later write corrects the replicas, so the repair sends no event",
+      withExceptions = AssertionError.class)
+  void changeThatMysqlOmittedUnderLockTablesHasARowEvent() throws Exception {
+    JsonNode event =
+        runSetup(
+            () -> {
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.bins (id INT UNIQUE, n INT)",
+                  "CREATE TABLE shop.lids (id INT, FOREIGN KEY (id) REFERENCES shop.bins (id))",
+                  "CREATE PROCEDURE shop.insert_duplicate() BEGIN"
+                      + " DECLARE CONTINUE HANDLER FOR 1062 BEGIN END;"
+                      + " INSERT INTO shop.bins VALUES (1, 9); END",
+                  "INSERT INTO shop.bins VALUES (1, 0)");
+              String start = waitForCommitToken();
+              cluster.executeSql(
+                  0,
+                  "SET autocommit = 0",
+                  "LOCK TABLES shop.bins WRITE",
+                  "UPDATE shop.bins SET n = 1",
+                  "CALL shop.insert_duplicate()",
+                  "UPDATE shop.bins SET n = 2",
+                  "COMMIT");
+              return readFirstUpdate("shop.bins", start);
+            });
+
+    assertThat(event.at("/before/n").asInt()).as("%s", event).isZero();
+  }
+
+  private static JsonNode readFirstUpdate(String table, String from) throws Exception {
+    JsonNode event = readFirstEvent(table, from);
+    while (!event.get("op").asText().equals("u")) {
+      event = readFirstEvent(table, event.get("token").asText());
+    }
+    return event;
   }
 
   private static boolean trySetPassword(Connection connection, String password) {
