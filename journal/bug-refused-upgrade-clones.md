@@ -9,3 +9,6 @@
 **Fix.** A failed start on data of an older series is no evidence against the data, unless MySQL reports a corrupt page. The node keeps reporting MySQL's error, and starts again with the former series.
 
 **Test.** `MysqlUpgradeIT.refusedUpgradeKeepsTheData`.
+
+**Cost (open).** Damaged data of an older series, such as a truncated `ibdata1`, is no longer replaced by a clone while the newer series is configured. An independent
+tester of the fixes showed that once (`damaged_node_never_clones_during_upgrade.py`). Recognizing MySQL's own upgrade errors instead was not tried.
