@@ -69,6 +69,9 @@ final class ApplierScaling {
   /** The rate of workers that were stopped as too slow during the current backlog, or 0. */
   private double slowWorkerRate;
 
+  /** Whether the period began by stopping slow workers, which delays the single thread's start. */
+  private boolean includesRestart;
+
   /** Workers stop after this long without a backlog; later, if they were needed again soon. */
   private double holdSeconds;
 
@@ -103,6 +106,7 @@ final class ApplierScaling {
   }
 
   private int chooseForSingleThread(Period period) {
+    includesRestart &= hasBacklog && period.getSeconds() < COMPARISON_SECONDS;
     if (!hasBacklog) {
       if (period.getSeconds() >= holdSeconds) {
         holdSeconds = 0;
@@ -112,7 +116,9 @@ final class ApplierScaling {
     }
     boolean isBacklogEnding = period.end().getBacklogCount() < period.start().getBacklogCount() / 2;
     boolean mayWorkersBeFaster =
-        slowWorkerRate == 0 || period.getRate() < slowWorkerRate || period.isDiskBound();
+        slowWorkerRate == 0
+            || (!includesRestart && period.getRate() < slowWorkerRate)
+            || period.isDiskBound();
     if (period.getSeconds() < START_SECONDS
         || period.getAppliedCount() <= 0
         || isBacklogEnding
@@ -137,6 +143,7 @@ final class ApplierScaling {
       return workerCount;
     }
     slowWorkerRate = period.getRate();
+    includesRestart = true;
     return 0;
   }
 }

@@ -60,6 +60,16 @@ class ApplierScalingTest {
   }
 
   @Test
+  void doesNotTakeTheAppliersRestartForASlowSingleThread() {
+    startWorkers(6000);
+    countSecondsUntilChange(1000, 6000);
+    for (int second = 0; second < 5; second++) {
+      assertThat(applyForOneSecond(100, 6000)).isZero();
+    }
+    assertThat(countSecondsUntilChange(6000, 6000)).isEqualTo(MAX_SECONDS);
+  }
+
+  @Test
   void staysSingleThreadedIfTheBacklogIsAboutToEnd() {
     for (long backlogCount = 20_000; backlogCount >= 0; backlogCount -= 4000) {
       assertThat(applyForOneSecond(6000, backlogCount)).isZero();
