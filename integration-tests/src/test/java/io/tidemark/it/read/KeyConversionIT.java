@@ -1,5 +1,7 @@
 package io.tidemark.it.read;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -37,6 +39,12 @@ class KeyConversionIT {
       "ALTER TABLE %1$s_new DROP id, CHANGE new_id id INT PRIMARY KEY;";
   private static final String SWAP_TABLES =
       "RENAME TABLE %1$s TO %1$s_old, %1$s_new TO %1$s;DROP TABLE %1$s_old";
+  private static final String CREATE_ORDERS =
+      "CREATE TABLE %1$s (id INT PRIMARY KEY, n INT, new_id INT NOT NULL DEFAULT 0);";
+  private static final String COPY_WITHOUT_KEY = "CREATE TABLE %1$s_new SELECT n, new_id FROM %1$s;";
+  private static final String ADD_KEY = "ALTER TABLE %1$s_new CHANGE new_id id INT PRIMARY KEY;";
+  private static final String EXCHANGE_TABLES =
+      "RENAME TABLE %1$s TO %1$s_old, %1$s_new TO %1$s, %1$s_old TO %1$s_new;";
   private static ReadInterfaces interfaces;
   private static int tableCount;
   private String table;
@@ -263,6 +271,107 @@ class KeyConversionIT {
     assertThat(readEverywhere(token, Key.of(2), "{\"id\": 2}")).containsOnly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ADD_KEY + SWAP_TABLES,
+        "ALTER TABLE %1$s_new RENAME COLUMN new_id TO id, ADD PRIMARY KEY (id);" + SWAP_TABLES,
+        "ALTER TABLE %1$s_new ADD `ID` INT AUTO_INCREMENT KEY;" + SWAP_TABLES,
+        "ALTER TABLE %1$s_new ADD COLUMN (c DECIMAL(4, 2), id INT DEFAULT (new_id) KEY);"
+            + SWAP_TABLES,
+        ADD_KEY + "RENAME TABLE %1$s_new TO %1$s_b;DROP TABLE %1$s;RENAME TABLE %1$s_b TO %1$s",
+        "DROP TABLE %1$s;ALTER TABLE %1$s_new RENAME %1$s, CHANGE new_id id INT KEY",
+        "DROP TABLE %1$s;CREATE TABLE %1$s TABLE %1$s_new;ALTER TABLE %1$s CHANGE new_id id INT KEY",
+        ADD_KEY + "DROP TABLE %1$s;CREATE TABLE %1$s (c INT);" + SWAP_TABLES
+      })
+  void refusesAKeyThatDdlAddedToACopy(String statements) throws Exception {
+    Token token =
+        executeScript(
+            CREATE_ORDERS + "INSERT %1$s VALUES (2, 1, 1), (3, 2, 2);" + COPY_WITHOUT_KEY + statements);
+
+    // AUTO_INCREMENT numbers quarantine the table until its repair.
+    List<String> outcomes;
+    do {
+      outcomes = readEverywhere(token, Key.of(2), "{\"id\": 2}");
+    } while (outcomes.contains("retryable"));
+    assertThat(outcomes).containsOnly("2");
+    assertThat(readBack(0)).containsOnly(MISMATCH);
+  }
+
+  @Test
+  void refusesAKeyAtEveryExchangeOfTablesWhoseKeysDiffer() throws Exception {
+    Token token =
+        executeScript(
+            CREATE_ORDERS + "INSERT %1$s VALUES (2, 1, 1), (3, 2, 2);" + COPY_WITHOUT_KEY + ADD_KEY);
+
+    for (int count = 0; count < 5; count++) {
+      Token nextToken = executeScript(EXCHANGE_TABLES);
+      assertThat(readOverHttp("s0-b", token.toString(), "{\"id\": 2}")).isEqualTo(MISMATCH);
+      token = nextToken;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DELETE FROM|" + REPLACE_KEY + "ALTER TABLE %1$s DROP id, CHANGE new_id id INT KEY;",
+        "DELETE FROM|" + REPLACE_KEY + EXCHANGE_TABLES + REPLACE_KEY,
+        "TRUNCATE|ALTER TABLE %1$s_new DROP PRIMARY KEY, DROP id, ADD id INT KEY FIRST;"
+      })
+  void givesTheRowAtLaterExchangesAfterAKeyReplacement(String deletion, String statements)
+      throws Exception {
+    String refresh = deletion + " %1$s_new;INSERT %1$s_new TABLE %1$s;" + EXCHANGE_TABLES;
+    executeScript(CREATE_ORDERS + CREATE_SHADOW + statements + refresh.repeat(2));
+    executeScript(
+        "INSERT %1$s (id, n) VALUES (1, 1), (2, 2);DELETE FROM %1$s WHERE n = 2;" + refresh.repeat(3));
+
+    assertThat(readBack(0)).containsOnly("1");
+    assertThat(readBack(1)).containsOnly("null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE %1$s ADD id INT DEFAULT 7 KEY",
+        CREATE_SHADOW
+            + "ALTER TABLE %1$s_new ADD id INT DEFAULT 7 KEY;INSERT %1$s_new (n) TABLE %1$s;"
+            + SWAP_TABLES,
+        "RENAME TABLE %1$s TO %1$s_b;ALTER TABLE %1$s_b ADD id INT DEFAULT 7 KEY;RENAME TABLE %1$s_b TO %1$s"
+      })
+  void readsANewKeyColumnWithAnEarlierToken(String statements) throws Exception {
+    Token token = executeScript("CREATE TABLE %1$s (n INT);INSERT %1$s VALUES (1)");
+    executeScript(statements);
+
+    assertThat(readOverHttp("s0-b", token.toString(), "{\"id\": 7}")).isEqualTo("1");
+    assertThat(readOverHttp("s0-b", token.toString(), "{\"id\": 8}")).isEqualTo("null");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CHAR(1), 1, null", "INT, KEY_MISMATCH, KEY_MISMATCH"})
+  void judgesASwapAmongManyRenames(String type, String expected, String expectedIfDeleted)
+      throws Exception {
+    // 68 names, whose columns have more conversions than one statement can log.
+    String columns = IntStream.range(0, 70).mapToObj("c%d INT"::formatted).collect(joining(","));
+    var rename = new StringBuilder("RENAME TABLE ");
+    var creation = new StringBuilder();
+    for (int index = 0; index < 34; index++) {
+      creation.append("CREATE TABLE %s_a%d (%s);".formatted(table, index, columns));
+      rename.append("%1$s_a%2$d TO %1$s_b%2$d, ".formatted(table, index));
+    }
+    executeScript(
+        creation
+            + "CREATE TABLE %1$s (id ENUM('2', '1', 'x') PRIMARY KEY, n INT);"
+            + "INSERT %1$s VALUES ('2', 1), ('1', 2), ('x', 3);DELETE FROM %1$s WHERE n = 3;"
+            + "CREATE TABLE %s_new (id %s PRIMARY KEY, n INT);".formatted(table, type)
+            + "INSERT %1$s_new TABLE %1$s;"
+            + rename
+            + "%1$s TO %1$s_old, %1$s_new TO %1$s");
+
+    assertThat(readBack(0)).containsOnly(expected);
+    assertThat(readBack(2)).containsOnly(expectedIfDeleted);
+  }
+
   @Test
   void refusesAKeyThatWasWrittenWhileAShadowTableWithAnotherKeyWasFilled() throws Exception {
     executeScript(
@@ -421,7 +530,7 @@ class KeyConversionIT {
 
   /** Executes statements that semicolons separate, and in which {@code %1$s} is the table name. */
   private Token executeScript(String statements) throws Exception {
-    return interfaces.executeSql(statements.replace("%1$s", table).split(";", -1));
+    return interfaces.executeSql(statements.replace("%1$s", table).split(";", 0));
   }
 
   private void createGeneratedKey(String expression) throws Exception {

@@ -54,7 +54,13 @@ public record ColumnConversion(
     /** The values can be computed or those of another column. */
     REPLACED,
     /** The name passes to the table {@code source}, or to none. It affects no column by itself. */
-    NAME_REASSIGNED
+    NAME_REASSIGNED,
+    /** The table had no column of this name. A table that had the name earlier can have had one. */
+    ADDED,
+    /** A table to which DDL added the column receives the name of a table that has it too. */
+    ADDED_IN_COPY,
+    /** TRUNCATE TABLE deletes all rows. It affects no column by itself. */
+    EMPTIED
   }
 
   /** Creates a conversion without a {@code source}. */
@@ -72,9 +78,15 @@ public record ColumnConversion(
     return new ColumnConversion(newTable, column, effect, before, after, source);
   }
 
+  /** Returns whether the column is new in its table. */
+  public boolean isAddition() {
+    return effect == Effect.ADDED || effect == Effect.ADDED_IN_COPY;
+  }
+
   /** Returns whether this conversion concerns the column {@code name}. */
   public boolean affectsColumn(String name) {
     return effect != Effect.NAME_REASSIGNED
+        && effect != Effect.EMPTIED
         && (column.equals(ALL_COLUMNS) || column.equalsIgnoreCase(name));
   }
 
@@ -84,6 +96,7 @@ public record ColumnConversion(
    */
   public boolean canReassignValues(ColumnType newType) {
     return effect == Effect.REPLACED
+        || effect == Effect.ADDED_IN_COPY
         || (before != null
             && ((after != null && after.isGenerated())
                 || reinterpretsValues(before.type(), newType)));

@@ -39,15 +39,15 @@ public final class TableSignature {
   public static Map<TableName, TableSignature> readTables(
       Connection connection, Set<TableName> tables) throws SQLException {
     Map<TableName, TableSignature> signatures = new TreeMap<>();
+    var definitions = TableDefinitionReader.readColumns(connection, tables);
     for (TableName table : tables) {
-      signatures.put(table, readTable(connection, table));
+      signatures.put(table, readTable(connection, table, definitions.getOrDefault(table, List.of())));
     }
     return signatures;
   }
 
-  private static TableSignature readTable(Connection connection, TableName table)
+  private static TableSignature readTable(Connection connection, TableName table, List<ColumnDefinition> definitions)
       throws SQLException {
-    List<ColumnDefinition> definitions = ColumnDefinition.readColumns(connection, table);
     boolean hasExpressions =
         definitions.stream().anyMatch(column -> column.isVirtual() || column.isStoredGenerated());
     return new TableSignature(

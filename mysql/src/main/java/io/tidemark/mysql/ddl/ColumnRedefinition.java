@@ -1,5 +1,6 @@
 package io.tidemark.mysql.ddl;
 
+import java.util.Comparator;
 import static io.tidemark.mysql.catalog.ColumnConversion.ALL_COLUMNS;
 import static java.util.Objects.requireNonNull;
 
@@ -28,16 +29,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link ColumnConversion}s of a statement. Immutable. */
 public final class ColumnRedefinition {
+  /** The most tables whose definitions are read for a statement. Commits wait meanwhile. */
+  public static final int MAX_TABLE_COUNT = 1_000;
+
+  /** The most conversions that are logged with a statement. */
+  public static final int MAX_CONVERSION_COUNT = 4_096;
+
   /** STRICT_TRANS_TABLES and STRICT_ALL_TABLES. */
   private static final long STRICT_MODES = 3L << 21;
 
   private static final long PAD_CHAR_TO_FULL_LENGTH = 1L << 31;
 
   private static final Set<String> NON_COLUMN_KEYWORDS =
-      Set.of("INDEX", "KEY", "PRIMARY", "FOREIGN", "CONSTRAINT", "CHECK", "PARTITION", "DEFAULT");
+      Set.of("INDEX", "KEY", "PRIMARY", "FOREIGN", "CONSTRAINT", "CHECK", "PARTITION", "DEFAULT", "UNIQUE", "FULLTEXT", "SPATIAL");
 
   private final Set<String> convertedColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final Set<String> replacedColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private final Set<String> addedColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final List<ColumnConversion> recomputations = new ArrayList<>();
   private final boolean isStrict;
   private final boolean padsCharValues;
@@ -49,6 +57,7 @@ public final class ColumnRedefinition {
 
   private boolean dropsTables;
   private boolean dropsDatabase;
+  private boolean emptiesTable;
   private boolean transcodesText;
   private boolean convertsTextToBytes;
 
@@ -62,6 +71,7 @@ public final class ColumnRedefinition {
       return;
     }
     SqlTokenizer tokens = query.createTokenizer();
+    emptiesTable = tokens.peekKeyword().equals("TRUNCATE");
     switch (tokens.readKeyword() + " " + tokens.readKeyword()) {
       case "ALTER TABLE" -> parseClauses(tokens);
       case "RENAME TABLE", "RENAME TABLES" -> parseRenames(tokens, query.getDatabase());
@@ -96,14 +106,8 @@ public final class ColumnRedefinition {
   /** Returns the conversions, given the {@code signatures} from before the statement. */
   public List<ColumnConversion> listConversions(Map<TableName, TableSignature> signatures) {
     List<ColumnConversion> conversions = new ArrayList<>(recomputations);
-    sourcesByName.forEach(
-        (table, source) ->
-            addMove(
-                table,
-                requireNonNull(signatures.get(table)).getColumns(),
-                source.map(signatures::get).map(TableSignature::getColumns).orElse(Map.of()),
-                conversions));
-    addNameChanges(conversions);
+    addMoves(signatures, conversions);
+    addUntypedChanges(conversions);
     if (altersColumns()) {
       TableSignature signature = requireNonNull(signatures.get(tables.get(0)));
       Map<String, Effect> effects = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -126,11 +130,12 @@ public final class ColumnRedefinition {
   /** Returns the conversions that the statement's text allows if the definitions are unknown. */
   public List<ColumnConversion> listPossibleConversions() {
     List<ColumnConversion> conversions = new ArrayList<>(recomputations);
-    Effect effect = dropsTables ? Effect.TABLE_REMOVED : Effect.TRUNCATED;
+    Effect renameEffect = sourcesByName.size() > MAX_TABLE_COUNT ? Effect.REPLACED : Effect.TRUNCATED;
+    Effect effect = dropsTables ? Effect.TABLE_REMOVED : renameEffect;
     sourcesByName
         .keySet()
         .forEach(table -> addColumns(table, Set.of(ALL_COLUMNS), effect, conversions));
-    addNameChanges(conversions);
+    addUntypedChanges(conversions);
     if (altersColumns()) {
       TableName table = getAlteredTableName();
       boolean affectsAll =
@@ -150,7 +155,8 @@ public final class ColumnRedefinition {
     return tables.get(sourcesByName.isEmpty() ? 0 : tables.size() - 1);
   }
 
-  private void addNameChanges(List<ColumnConversion> conversions) {
+  /** Adds the conversions that need no definitions. */
+  private void addUntypedChanges(List<ColumnConversion> conversions) {
     sourcesByName.forEach(
         (table, source) ->
             conversions.add(
@@ -158,6 +164,12 @@ public final class ColumnRedefinition {
                     table, ALL_COLUMNS, Effect.NAME_REASSIGNED, null, null, source.orElse(null))));
     if (dropsDatabase) {
       addColumns(tables.get(0), Set.of(ALL_COLUMNS), Effect.TABLE_REMOVED, conversions);
+    }
+    if (emptiesTable) {
+      addColumns(tables.get(0), Set.of(ALL_COLUMNS), Effect.EMPTIED, conversions);
+    }
+    if (!addedColumns.isEmpty()) {
+      addColumns(getAlteredTableName(), addedColumns, Effect.ADDED, conversions);
     }
   }
 
@@ -173,13 +185,37 @@ public final class ColumnRedefinition {
     columns.forEach(name -> conversions.add(new ColumnConversion(table, name, effect, null, null)));
   }
 
-  /** Adds the differences between the columns under the name {@code table}. */
-  private static void addMove(
+  /** Adds the differences under each name. The longest lists that exceed the limit become one entry. */
+  private void addMoves(Map<TableName, TableSignature> signatures, List<ColumnConversion> conversions) {
+    List<List<ColumnConversion>> moves = new ArrayList<>();
+    sourcesByName.forEach(
+        (table, source) ->
+            moves.add(listDifferences(
+                table,
+                requireNonNull(signatures.get(table)).getColumns(),
+                source.map(signatures::get).map(TableSignature::getColumns).orElse(Map.of()))));
+    moves.removeIf(List::isEmpty);
+    moves.sort(Comparator.comparingInt(List::size));
+    Effect effect = dropsTables ? Effect.TABLE_REMOVED : Effect.REPLACED;
+    // Each name can need one entry for all its columns, and one for its reassignment.
+    int maxCount = MAX_CONVERSION_COUNT - 2 * sourcesByName.size();
+    for (List<ColumnConversion> differences : moves) {
+      if (conversions.size() + differences.size() <= maxCount) {
+        conversions.addAll(differences);
+      } else {
+        addColumns(differences.get(0).table(), Set.of(ALL_COLUMNS), effect, conversions);
+      }
+    }
+  }
+
+  /** Returns the differences between the columns under the name {@code table}. */
+  private static List<ColumnConversion> listDifferences(
       TableName table,
       Map<String, ColumnSignature> formerColumns,
-      Map<String, ColumnSignature> newColumns,
-      List<ColumnConversion> conversions) {
-    for (String name : (formerColumns.isEmpty() ? newColumns : formerColumns).keySet()) {
+      Map<String, ColumnSignature> newColumns) {
+    List<ColumnConversion> conversions = new ArrayList<>();
+    Set<String> names = (formerColumns.isEmpty() ? newColumns : formerColumns).keySet();
+    for (String name : names) {
       ColumnSignature before = formerColumns.get(name);
       ColumnSignature after = newColumns.get(name);
       Effect removal = newColumns.isEmpty() ? Effect.TABLE_REMOVED : Effect.REPLACED;
@@ -189,6 +225,9 @@ public final class ColumnRedefinition {
                 table, name, after == null ? removal : Effect.TABLE_REPLACED, before, after));
       }
     }
+    List<String> newNames = newColumns.keySet().stream().filter(name -> !names.contains(name)).toList();
+    addColumns(table, newNames, Effect.ADDED, conversions);
+    return conversions;
   }
 
   private @Nullable Effect findEffect(String name, ColumnSignature column) {
@@ -230,8 +269,15 @@ public final class ColumnRedefinition {
       boolean isColumn = !NON_COLUMN_KEYWORDS.contains(tokens.peekKeyword());
       if (action.equals("CHANGE")) {
         tokens.skipToken();
+      } else if (action.equals("RENAME") && namesColumn) {
+        tokens.skipPastKeyword("TO");
       }
       boolean keepsName = name.equalsIgnoreCase(tokens.peekIdentifier());
+      if (action.equals("ADD")) {
+        parseAddedColumns(tokens);
+      } else if (!keepsName) {
+        addedColumns.add(tokens.peekIdentifier());
+      }
       Set<String> words = readClause(tokens);
       switch (action) {
         case "MODIFY", "CHANGE" ->
@@ -252,6 +298,29 @@ public final class ColumnRedefinition {
     }
   }
 
+  /** Records the name that follows ADD without consuming it, or consumes a list in parentheses. */
+  private void parseAddedColumns(SqlTokenizer tokens) {
+    int depth = tokens.acceptKeyword("(") ? 1 : 0;
+    recordAddedColumn(tokens);
+    while (depth > 0 && !tokens.isAtEnd()) {
+      String keyword = tokens.readKeyword();
+      depth += getDepthChange(keyword);
+      if (depth == 1 && keyword.equals(",")) {
+        recordAddedColumn(tokens);
+      }
+    }
+  }
+
+  private void recordAddedColumn(SqlTokenizer tokens) {
+    if (!NON_COLUMN_KEYWORDS.contains(tokens.peekKeyword())) {
+      addedColumns.add(tokens.peekIdentifier());
+    }
+  }
+
+  private static int getDepthChange(String keyword) {
+    return keyword.equals("(") ? 1 : keyword.equals(")") ? -1 : 0;
+  }
+
   /**
    * Consumes a clause and its comma, and returns its words outside parentheses. A string or quoted
    * identifier is returned in single quotes.
@@ -263,9 +332,7 @@ public final class ColumnRedefinition {
         String word = tokens.peekIdentifier();
         words.add(tokens.peekKeyword().isEmpty() ? "'" + word + "'" : word);
       }
-      String keyword = tokens.readKeyword();
-      depth += keyword.equals("(") ? 1 : 0;
-      depth -= keyword.equals(")") ? 1 : 0;
+      depth += getDepthChange(tokens.readKeyword());
     }
     return words;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.capture;
 
+import static io.tidemark.mysql.ddl.ColumnRedefinition.MAX_CONVERSION_COUNT;
 import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnDefinition;
@@ -42,11 +43,6 @@ final class WriterInspector {
 
   /** Only an unacknowledged account statement blocks a lookup for longer. */
   private static final Duration LOCK_WAIT_TIMEOUT = Duration.ofMillis(100);
-
-  /** Commits wait while the definitions are read. */
-  private static final int MAX_REDEFINED_TABLE_COUNT = 64;
-
-  private static final int MAX_CONVERSION_COUNT = 4_096;
 
   private static final String VARIABLES_SQL =
       "SELECT VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema.variables_by_thread"
@@ -247,7 +243,7 @@ final class WriterInspector {
       throws SQLException {
     Set<TableName> tables = statement.getRedefinedTables();
     Map<TableName, TableSignature> signatures =
-        tables.isEmpty() || tables.size() > MAX_REDEFINED_TABLE_COUNT
+        tables.isEmpty() || tables.size() > ColumnRedefinition.MAX_TABLE_COUNT
             ? null
             : tryQuery(connection -> TableSignature.readTables(connection, tables));
     List<ColumnConversion> conversions =

@@ -1,12 +1,10 @@
 package io.tidemark.server.log;
 
+import static io.tidemark.server.log.TableLineage.releasesName;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.log.ConversionSummary.Entry;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,8 +29,10 @@ public final class TableMoveTracker {
     List<ColumnConversion> result = new ArrayList<>();
     for (ColumnConversion move : conversions) {
       if (move.source() != null) {
-        findInheritedConversions(move.source(), move.table())
-            .forEach(conversion -> result.add(conversion.withTable(move.table())));
+        List<ColumnConversion> differences =
+            conversions.stream().filter(next -> next.table().equals(move.table()) && !next.equals(move)).toList();
+        findInheritedConversions(move.source(), move.table(), differences.isEmpty())
+            .forEach(conversion -> result.add(moveConversion(conversion, move.table(), differences)));
       }
     }
     conversions.stream().filter(conversion -> !isRedundant(conversion)).forEach(result::add);
@@ -40,8 +40,11 @@ public final class TableMoveTracker {
     return result;
   }
 
-  /** The release of a name without conversions would only evict entries from the summary. */
+  /** Returns whether {@code conversion} would only evict entries from the summary. */
   private boolean isRedundant(ColumnConversion conversion) {
+    if (conversion.effect() == Effect.EMPTIED) {
+      return !TableLineage.traceOwner(summary, conversion.table()).hasRowsFromBeforeLastRename();
+    }
     if (!releasesName(conversion)) {
       return false;
     }
@@ -49,42 +52,61 @@ public final class TableMoveTracker {
     return earlier.isEmpty() || releasesName(earlier.get(earlier.size() - 1));
   }
 
-  private static boolean releasesName(ColumnConversion conversion) {
-    return conversion.effect() == Effect.NAME_REASSIGNED && conversion.source() == null;
+  /**
+   * Returns {@code conversion} under the name {@code target}, whose former and new table have the
+   * {@code differences}.
+   */
+  private static ColumnConversion moveConversion(
+      ColumnConversion conversion, TableName target, List<ColumnConversion> differences) {
+    if (!conversion.isAddition()) {
+      return conversion.withTable(target);
+    }
+    String column = conversion.column();
+    boolean isNew =
+        differences.stream()
+            .anyMatch(next -> next.column().equalsIgnoreCase(column) && next.before() == null);
+    return new ColumnConversion(target, column, isNew ? Effect.ADDED : Effect.ADDED_IN_COPY, null, null);
   }
 
   /**
    * Returns the conversions of the table {@code source} since it last had the name {@code target}.
    * If it never had that name, its rows are copies, which a comparison of the signatures judges, so
-   * only its replaced columns are returned.
+   * only its replaced and added columns are returned.
+   *
+   * @param hasEqualColumns whether the table that has the name now defines all columns alike
    */
-  private Stream<ColumnConversion> findInheritedConversions(TableName source, TableName target) {
-    List<Entry> entries = summary.getEntries();
-    Deque<ColumnConversion> history = new ArrayDeque<>();
-    TableName name = source;
-    long movePosition = Long.MAX_VALUE;
-    for (int index = entries.size() - 1; index >= 0 && name != null; index--) {
-      Entry entry = entries.get(index);
-      ColumnConversion conversion = entry.conversion();
-      if (entry.position() >= movePosition || !conversion.table().equals(name)) {
-        continue;
-      }
-      if (conversion.effect() != Effect.NAME_REASSIGNED) {
-        history.addFirst(conversion);
-      } else if (target.equals(conversion.source())) {
-        // The rename also reverts the replacements in the tables that had the name meanwhile.
-        List<ColumnConversion> reverted =
-            summary.listConversions(target, entry.position() - 1, lastPosition);
-        return Stream.concat(selectReplacements(reverted.stream()), history.stream());
-      } else {
-        name = conversion.source();
-        movePosition = entry.position();
-      }
+  private Stream<ColumnConversion> findInheritedConversions(
+      TableName source, TableName target, boolean hasEqualColumns) {
+    TableLineage incoming = TableLineage.traceOwner(summary, source);
+    long departurePosition = incoming.findLastDeparture(target);
+    if (departurePosition == 0) {
+      return selectReplacements(incoming.listConversionsAfter(0));
     }
-    return selectReplacements(history.stream());
+    // The rename also reverts the replacements in the tables that had the name meanwhile.
+    List<ColumnConversion> reverted =
+        haveEqualKeys(incoming, target, hasEqualColumns)
+            ? List.of()
+            : summary.listConversions(target, departurePosition - 1, lastPosition);
+    return Stream.concat(
+        selectReplacements(reverted), incoming.listConversionsAfter(departurePosition).stream());
   }
 
-  private static Stream<ColumnConversion> selectReplacements(Stream<ColumnConversion> conversions) {
-    return conversions.filter(conversion -> conversion.effect() == Effect.REPLACED).distinct();
+  /**
+   * Returns whether earlier replacements no longer distinguish {@code incoming} from the table that
+   * last had the name {@code target}. The first exchange after a replacement, and its rollback,
+   * never count as equal.
+   */
+  private boolean haveEqualKeys(TableLineage incoming, TableName target, boolean hasEqualColumns) {
+    TableLineage outgoing = TableLineage.traceLastOwner(summary, target);
+    long arrivalPosition = incoming.findLastArrival(target);
+    return arrivalPosition > 0
+        && incoming.countReplacementsAfter(arrivalPosition).isEmpty()
+        && outgoing.countReplacementsAfter(arrivalPosition).isEmpty()
+        && (incoming.countReplacementsAfter(0).equals(outgoing.countReplacementsAfter(0))
+            || (hasEqualColumns && !incoming.hasRowsFromBeforeLastRename()));
+  }
+
+  private static Stream<ColumnConversion> selectReplacements(List<ColumnConversion> conversions) {
+    return conversions.stream().filter(TableLineage::isReplacement).distinct();
   }
 }

@@ -145,7 +145,7 @@ final class AbsenceVerifier {
       if (columnIndex >= 0
           && mayHaveOtherKey(
               request.table(),
-              conversions,
+              selectConversions(conversions, request, schema, schema.getColumn(columnIndex)),
               schema.getColumn(columnIndex),
               rows.hasAbsence(request.keyColumns()) ? values : null,
               position)) {
@@ -159,16 +159,25 @@ final class AbsenceVerifier {
     }
   }
 
+  /** Additions concern only columns that identify a row, and no other column of a where. */
+  private static List<ColumnConversion> selectConversions(
+      List<ColumnConversion> conversions, ReadRequest request, TableSchema schema, Column column) {
+    boolean isKey = !request.isWhere() || schema.getPrimaryKeyNames().contains(column.name());
+    return conversions.stream()
+        .filter(next -> next.affectsColumn(column.name()) && (isKey || !next.isAddition()))
+        .toList();
+  }
+
   /** Judges one key column; {@code absentValues} is null if every key has a row. */
   private boolean mayHaveOtherKey(
       TableName table,
-      List<ColumnConversion> tableConversions,
+      List<ColumnConversion> conversions,
       Column column,
       @Nullable List<@Nullable Object> absentValues,
       long position) {
-    List<ColumnConversion> conversions =
-        tableConversions.stream().filter(next -> next.affectsColumn(column.name())).toList();
     return hasLostConversions(table, position)
+        || KeyConversions.addsRemovedColumn(
+            conversions, isRetained(position) || log.getConversions().isCompleteAfter(position))
         || KeyConversions.mayReassignValue(conversions, column)
         || (absentValues != null
             && KeyConversions.mayChangeValue(

@@ -31,6 +31,18 @@ final class KeyConversions {
 
   private KeyConversions() {}
 
+  /**
+   * Returns whether {@code conversions} add their column to a table whose name another table with
+   * that column had before.
+   *
+   * @param isComplete false if the removal of a table can be missing from them
+   */
+  static boolean addsRemovedColumn(List<ColumnConversion> conversions, boolean isComplete) {
+    return conversions.stream()
+        .dropWhile(conversion -> isComplete && conversion.effect() != Effect.TABLE_REMOVED)
+        .anyMatch(ColumnConversion::isAddition);
+  }
+
   /** Returns whether one row can have the value that another had before {@code conversions}. */
   static boolean mayReassignValue(List<ColumnConversion> conversions, Column current) {
     ColumnType type = current.type();

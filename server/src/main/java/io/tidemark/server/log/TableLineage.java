@@ -1,0 +1,101 @@
+package io.tidemark.server.log;
+
+import io.tidemark.mysql.catalog.ColumnConversion;
+import io.tidemark.mysql.catalog.ColumnConversion.Effect;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.ConversionSummary.Entry;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The renames and conversions of one table under all of its names, without those that it inherited
+ * at a rename. A position of 0 means that the summary has no such entry. Immutable.
+ */
+final class TableLineage {
+  private static final TableName ANY_TABLE = new TableName("", "");
+
+  private final Deque<Entry> entries = new ArrayDeque<>();
+
+  private TableLineage(ConversionSummary summary, TableName table, boolean skipsRelease) {
+    List<Entry> allEntries = summary.getEntries();
+    TableName name = table;
+    long movePosition = Long.MAX_VALUE;
+    for (int index = allEntries.size() - 1; index >= 0; index--) {
+      Entry entry = allEntries.get(index);
+      ColumnConversion conversion = entry.conversion();
+      if (entry.position() >= movePosition || !conversion.table().equals(name)) {
+        continue;
+      }
+      if (!releasesName(conversion)) {
+        entries.addFirst(entry);
+      } else if (!skipsRelease || !entries.isEmpty()) {
+        break;
+      }
+      if (conversion.effect() == Effect.NAME_REASSIGNED) {
+        name = conversion.source() == null ? name : conversion.source();
+        movePosition = entry.position();
+      }
+    }
+  }
+
+  /** Returns the lineage of the table that has {@code name} now. */
+  static TableLineage traceOwner(ConversionSummary summary, TableName name) {
+    return new TableLineage(summary, name, false);
+  }
+
+  /** Like {@link #traceOwner}, but for a released {@code name} that of its last table. */
+  static TableLineage traceLastOwner(ConversionSummary summary, TableName name) {
+    return new TableLineage(summary, name, true);
+  }
+
+  static boolean releasesName(ColumnConversion conversion) {
+    return conversion.effect() == Effect.NAME_REASSIGNED && conversion.source() == null;
+  }
+
+  /** Returns whether the column's values can be unrelated to earlier ones under its name. */
+  static boolean isReplacement(ColumnConversion conversion) {
+    return conversion.effect() == Effect.REPLACED || conversion.isAddition();
+  }
+
+  long findLastArrival(TableName name) {
+    return findLastPosition(move -> move.source() != null && move.table().equals(name));
+  }
+
+  long findLastDeparture(TableName name) {
+    return findLastPosition(move -> name.equals(move.source()));
+  }
+
+  /** Returns whether the table was renamed, and no TRUNCATE TABLE has followed. */
+  boolean hasRowsFromBeforeLastRename() {
+    return findLastPosition(move -> move.source() != null)
+        > findLastPosition(conversion -> conversion.effect() == Effect.EMPTIED);
+  }
+
+  /** Returns the conversions of columns in log order. */
+  List<ColumnConversion> listConversionsAfter(long position) {
+    return entries.stream()
+        .filter(entry -> entry.position() > position)
+        .map(Entry::conversion)
+        .filter(conversion -> conversion.affectsColumn(conversion.column()))
+        .toList();
+  }
+
+  /** Returns how often each replacement has followed {@code position}, under any table name. */
+  Map<ColumnConversion, Long> countReplacementsAfter(long position) {
+    return listConversionsAfter(position).stream()
+        .filter(TableLineage::isReplacement)
+        .collect(Collectors.groupingBy(next -> next.withTable(ANY_TABLE), Collectors.counting()));
+  }
+
+  private long findLastPosition(Predicate<ColumnConversion> predicate) {
+    return entries.stream()
+        .filter(entry -> predicate.test(entry.conversion()))
+        .mapToLong(Entry::position)
+        .max()
+        .orElse(0);
+  }
+}
