@@ -1,7 +1,6 @@
 package io.tidemark.it.read;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,7 +41,8 @@ class KeyConversionIT {
       "RENAME TABLE %1$s TO %1$s_old, %1$s_new TO %1$s;DROP TABLE %1$s_old";
   private static final String CREATE_ORDERS =
       "CREATE TABLE %1$s (id INT PRIMARY KEY, n INT, new_id INT NOT NULL DEFAULT 0);";
-  private static final String COPY_WITHOUT_KEY = "CREATE TABLE %1$s_new SELECT n, new_id FROM %1$s;";
+  private static final String COPY_WITHOUT_KEY =
+      "CREATE TABLE %1$s_new SELECT n, new_id FROM %1$s;";
   private static final String ADD_KEY = "ALTER TABLE %1$s_new CHANGE new_id id INT PRIMARY KEY;";
   private static final String EXCHANGE_TABLES =
       "RENAME TABLE %1$s TO %1$s_old, %1$s_new TO %1$s, %1$s_old TO %1$s_new;";
@@ -287,7 +288,10 @@ class KeyConversionIT {
   void refusesAKeyThatDdlAddedToACopy(String statements) throws Exception {
     Token token =
         executeScript(
-            CREATE_ORDERS + "INSERT %1$s VALUES (2, 1, 1), (3, 2, 2);" + COPY_WITHOUT_KEY + statements);
+            CREATE_ORDERS
+                + "INSERT %1$s VALUES (2, 1, 1), (3, 2, 2);"
+                + COPY_WITHOUT_KEY
+                + statements);
 
     // AUTO_INCREMENT numbers quarantine the table until its repair.
     List<String> outcomes;
@@ -302,7 +306,10 @@ class KeyConversionIT {
   void refusesAKeyAtEveryExchangeOfTablesWhoseKeysDiffer() throws Exception {
     Token token =
         executeScript(
-            CREATE_ORDERS + "INSERT %1$s VALUES (2, 1, 1), (3, 2, 2);" + COPY_WITHOUT_KEY + ADD_KEY);
+            CREATE_ORDERS
+                + "INSERT %1$s VALUES (2, 1, 1), (3, 2, 2);"
+                + COPY_WITHOUT_KEY
+                + ADD_KEY);
 
     for (int count = 0; count < 5; count++) {
       Token nextToken = executeScript(EXCHANGE_TABLES);
@@ -324,7 +331,8 @@ class KeyConversionIT {
     String refresh = deletion + " %1$s_new;INSERT %1$s_new TABLE %1$s;" + EXCHANGE_TABLES;
     executeScript(CREATE_ORDERS + CREATE_SHADOW + statements + refresh.repeat(2));
     executeScript(
-        "INSERT %1$s (id, n) VALUES (1, 1), (2, 2);DELETE FROM %1$s WHERE n = 2;" + refresh.repeat(3));
+        "INSERT %1$s (id, n) VALUES (1, 1), (2, 2);DELETE FROM %1$s WHERE n = 2;"
+            + refresh.repeat(3));
 
     assertThat(readBack(0)).containsOnly("1");
     assertThat(readBack(1)).containsOnly("null");
@@ -558,56 +566,15 @@ class KeyConversionIT {
     return task;
   }
 
-  /** Reads the table's inserted row at {@code index} with its event's token, twice. */
   private List<String> readBack(int index) throws Exception {
-    ChangeEvent event =
-        ReadInterfaces.takeEvents(
-                interfaces.clients.get(0),
-                table,
-                StartPosition.earliest(),
-                Operation.CREATE,
-                index + 1)
-            .get(index);
-    String keyJson =
-        interfaces
-            .takeJsonEvents("s0-b", table, "earliest", Operation.CREATE, index + 1)
-            .get(index)
-            .get("key")
-            .toString();
-    // The gateway's cache then has the DDL.
-    Token latest = interfaces.executeSql();
-    for (TidemarkClient client : interfaces.clients) {
-      client.read(latest, event.table(), List.of());
-    }
-    List<String> outcomes = readEverywhere(event.token(), event.key(), keyJson);
-    outcomes.addAll(readEverywhere(event.token(), event.key(), keyJson));
-    return outcomes;
+    return interfaces.readBack(table, index);
   }
 
-  /** Returns the column {@code n}, "null", "retryable" or an error code from each interface. */
   private List<String> readEverywhere(Token token, Key key, String keyJson) throws Exception {
-    List<String> outcomes = new ArrayList<>();
-    for (TidemarkClient client : interfaces.clients) {
-      try {
-        Row row = client.readRow(token, table, key);
-        outcomes.add(row == null ? "null" : row.getString("n"));
-      } catch (TidemarkException e) {
-        outcomes.add(e.isRetryable() ? "retryable" : e.getCode().name());
-      }
-    }
-    for (String node : ReadInterfaces.HTTP_NODES) {
-      outcomes.add(readOverHttp(node, token.toString(), keyJson));
-    }
-    return outcomes;
+    return interfaces.readEverywhere(token, table, key, keyJson);
   }
 
   private String readOverHttp(String node, String token, String keyJson) throws Exception {
-    JsonNode reply = interfaces.readOverHttp(node, token, table, keyJson);
-    if (reply.has("error")) {
-      return reply.at("/error/retryable").asBoolean()
-          ? "retryable"
-          : reply.at("/error/code").asText();
-    }
-    return reply.at("/rows/0").isNull() ? "null" : reply.at("/rows/0/n").asText();
+    return interfaces.readOutcome(node, token, table, keyJson);
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.it.read;
 
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.Subscription;
@@ -97,6 +100,58 @@ final class ReadInterfaces implements AutoCloseable {
     String body =
         "{\"token\": \"%s\", \"table\": \"%s\", \"keys\": [%s]}".formatted(token, table, keyJson);
     return Json.MAPPER.readTree(cluster.postJson(node, "/v1/read", body).body());
+  }
+
+  /** Reads the table's inserted row at {@code index} with its event's token, twice. */
+  List<String> readBack(String table, int index) throws Exception {
+    ChangeEvent event =
+        takeEvents(
+                clients.get(0),
+                table,
+                StartPosition.earliest(),
+                Operation.CREATE,
+                index + 1)
+            .get(index);
+    String keyJson =
+        takeJsonEvents("s0-b", table, "earliest", Operation.CREATE, index + 1)
+            .get(index)
+            .get("key")
+            .toString();
+    // The gateway's cache then has the DDL.
+    Token latest = executeSql();
+    for (TidemarkClient client : clients) {
+      client.read(latest, event.table(), List.of());
+    }
+    List<String> outcomes = readEverywhere(event.token(), table, event.key(), keyJson);
+    outcomes.addAll(readEverywhere(event.token(), table, event.key(), keyJson));
+    return outcomes;
+  }
+
+  /** Returns the column {@code n}, "null", "retryable" or an error code from each interface. */
+  List<String> readEverywhere(Token token, String table, Key key, String keyJson) throws Exception {
+    List<String> outcomes = new ArrayList<>();
+    for (TidemarkClient client : clients) {
+      try {
+        Row row = client.readRow(token, table, key);
+        outcomes.add(row == null ? "null" : row.getString("n"));
+      } catch (TidemarkException e) {
+        outcomes.add(e.isRetryable() ? "retryable" : e.getCode().name());
+      }
+    }
+    for (String node : HTTP_NODES) {
+      outcomes.add(readOutcome(node, token.toString(), table, keyJson));
+    }
+    return outcomes;
+  }
+
+  String readOutcome(String node, String token, String table, String keyJson) throws Exception {
+    JsonNode reply = readOverHttp(node, token, table, keyJson);
+    if (reply.has("error")) {
+      return reply.at("/error/retryable").asBoolean()
+          ? "retryable"
+          : reply.at("/error/code").asText();
+    }
+    return reply.at("/rows/0").isNull() ? "null" : reply.at("/rows/0/n").asText();
   }
 
   @Override

@@ -41,12 +41,14 @@ public final class TableSignature {
     Map<TableName, TableSignature> signatures = new TreeMap<>();
     var definitions = TableDefinitionReader.readColumns(connection, tables);
     for (TableName table : tables) {
-      signatures.put(table, readTable(connection, table, definitions.getOrDefault(table, List.of())));
+      signatures.put(
+          table, readTable(connection, table, definitions.getOrDefault(table, List.of())));
     }
     return signatures;
   }
 
-  private static TableSignature readTable(Connection connection, TableName table, List<ColumnDefinition> definitions)
+  private static TableSignature readTable(
+      Connection connection, TableName table, List<ColumnDefinition> definitions)
       throws SQLException {
     boolean hasExpressions =
         definitions.stream().anyMatch(column -> column.isVirtual() || column.isStoredGenerated());

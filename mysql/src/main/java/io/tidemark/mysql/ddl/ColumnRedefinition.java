@@ -1,6 +1,5 @@
 package io.tidemark.mysql.ddl;
 
-import java.util.Comparator;
 import static io.tidemark.mysql.catalog.ColumnConversion.ALL_COLUMNS;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,7 +41,18 @@ public final class ColumnRedefinition {
   private static final long PAD_CHAR_TO_FULL_LENGTH = 1L << 31;
 
   private static final Set<String> NON_COLUMN_KEYWORDS =
-      Set.of("INDEX", "KEY", "PRIMARY", "FOREIGN", "CONSTRAINT", "CHECK", "PARTITION", "DEFAULT", "UNIQUE", "FULLTEXT", "SPATIAL");
+      Set.of(
+          "INDEX",
+          "KEY",
+          "PRIMARY",
+          "FOREIGN",
+          "CONSTRAINT",
+          "CHECK",
+          "PARTITION",
+          "DEFAULT",
+          "UNIQUE",
+          "FULLTEXT",
+          "SPATIAL");
 
   private final Set<String> convertedColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final Set<String> replacedColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -130,7 +141,8 @@ public final class ColumnRedefinition {
   /** Returns the conversions that the statement's text allows if the definitions are unknown. */
   public List<ColumnConversion> listPossibleConversions() {
     List<ColumnConversion> conversions = new ArrayList<>(recomputations);
-    Effect renameEffect = sourcesByName.size() > MAX_TABLE_COUNT ? Effect.REPLACED : Effect.TRUNCATED;
+    Effect renameEffect =
+        sourcesByName.size() > MAX_TABLE_COUNT ? Effect.REPLACED : Effect.TRUNCATED;
     Effect effect = dropsTables ? Effect.TABLE_REMOVED : renameEffect;
     sourcesByName
         .keySet()
@@ -185,15 +197,19 @@ public final class ColumnRedefinition {
     columns.forEach(name -> conversions.add(new ColumnConversion(table, name, effect, null, null)));
   }
 
-  /** Adds the differences under each name. The longest lists that exceed the limit become one entry. */
-  private void addMoves(Map<TableName, TableSignature> signatures, List<ColumnConversion> conversions) {
+  /**
+   * Adds the differences under each name. The longest lists that exceed the limit become one entry.
+   */
+  private void addMoves(
+      Map<TableName, TableSignature> signatures, List<ColumnConversion> conversions) {
     List<List<ColumnConversion>> moves = new ArrayList<>();
     sourcesByName.forEach(
         (table, source) ->
-            moves.add(listDifferences(
-                table,
-                requireNonNull(signatures.get(table)).getColumns(),
-                source.map(signatures::get).map(TableSignature::getColumns).orElse(Map.of()))));
+            moves.add(
+                listDifferences(
+                    table,
+                    requireNonNull(signatures.get(table)).getColumns(),
+                    source.map(signatures::get).map(TableSignature::getColumns).orElse(Map.of()))));
     moves.removeIf(List::isEmpty);
     moves.sort(Comparator.comparingInt(List::size));
     Effect effect = dropsTables ? Effect.TABLE_REMOVED : Effect.REPLACED;
@@ -225,7 +241,8 @@ public final class ColumnRedefinition {
                 table, name, after == null ? removal : Effect.TABLE_REPLACED, before, after));
       }
     }
-    List<String> newNames = newColumns.keySet().stream().filter(name -> !names.contains(name)).toList();
+    List<String> newNames =
+        newColumns.keySet().stream().filter(name -> !names.contains(name)).toList();
     addColumns(table, newNames, Effect.ADDED, conversions);
     return conversions;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.server.capture;
 
 import static io.tidemark.mysql.ddl.ColumnRedefinition.MAX_CONVERSION_COUNT;
+
 import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnDefinition;

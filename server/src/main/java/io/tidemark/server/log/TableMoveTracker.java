@@ -1,6 +1,7 @@
 package io.tidemark.server.log;
 
 import static io.tidemark.server.log.TableLineage.releasesName;
+
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.protocol.row.TableName;
@@ -30,9 +31,12 @@ public final class TableMoveTracker {
     for (ColumnConversion move : conversions) {
       if (move.source() != null) {
         List<ColumnConversion> differences =
-            conversions.stream().filter(next -> next.table().equals(move.table()) && !next.equals(move)).toList();
+            conversions.stream()
+                .filter(next -> next.table().equals(move.table()) && !next.equals(move))
+                .toList();
         findInheritedConversions(move.source(), move.table(), differences.isEmpty())
-            .forEach(conversion -> result.add(moveConversion(conversion, move.table(), differences)));
+            .forEach(
+                conversion -> result.add(moveConversion(conversion, move.table(), differences)));
       }
     }
     conversions.stream().filter(conversion -> !isRedundant(conversion)).forEach(result::add);
@@ -65,7 +69,8 @@ public final class TableMoveTracker {
     boolean isNew =
         differences.stream()
             .anyMatch(next -> next.column().equalsIgnoreCase(column) && next.before() == null);
-    return new ColumnConversion(target, column, isNew ? Effect.ADDED : Effect.ADDED_IN_COPY, null, null);
+    return new ColumnConversion(
+        target, column, isNew ? Effect.ADDED : Effect.ADDED_IN_COPY, null, null);
   }
 
   /**
