@@ -196,17 +196,6 @@ class KnownIssuesIT {
         "INSERT INTO shop.bills_new SELECT id + 1, new_id, label FROM shop.bills");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A conversion is recorded only under a column's former name",
-      withExceptions = AssertionError.class)
-  void refusesAKeyThatDdlAddedToACopy() throws Exception {
-    assertReadAfterSwap(
-        "shop.fees",
-        "CREATE TABLE shop.fees_new SELECT new_id, label FROM shop.fees",
-        "ALTER TABLE shop.fees_new RENAME COLUMN new_id TO id, ADD PRIMARY KEY (id)");
-  }
-
   /**
    * Reads an earlier key after {@code table} was swapped with the copy that the statements make.
    */

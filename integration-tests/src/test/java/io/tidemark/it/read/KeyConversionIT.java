@@ -5,17 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
-import io.tidemark.protocol.StartPosition;
-import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;

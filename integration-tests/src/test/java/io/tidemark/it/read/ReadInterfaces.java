@@ -1,8 +1,5 @@
 package io.tidemark.it.read;
 
-import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.Row;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.Subscription;
@@ -15,8 +12,11 @@ import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,12 +105,7 @@ final class ReadInterfaces implements AutoCloseable {
   /** Reads the table's inserted row at {@code index} with its event's token, twice. */
   List<String> readBack(String table, int index) throws Exception {
     ChangeEvent event =
-        takeEvents(
-                clients.get(0),
-                table,
-                StartPosition.earliest(),
-                Operation.CREATE,
-                index + 1)
+        takeEvents(clients.get(0), table, StartPosition.earliest(), Operation.CREATE, index + 1)
             .get(index);
     String keyJson =
         takeJsonEvents("s0-b", table, "earliest", Operation.CREATE, index + 1)
