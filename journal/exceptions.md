@@ -35,7 +35,7 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X24 | An administrative account bypasses the log | **Outside**: an administrator |
 | X25 | A second semi-synchronous replica releases commits without a quorum | **Outside**: it needs an administrator's grant of `REPLICATION SLAVE` |
 | X26 | A `mysqld` that gets SIGTERM confirms commits without a quorum | **Fixed** before 80b3936, whose manual was outdated: `RoleRecoveryIT.confirmsNothingWhenMysqlShutsDownWhileItsNodeIsFrozen` |
-| X27 | One bundle on two machines votes twice; a restored marker or memory snapshot hides an old disk | **Open**, not attempted. Expected failure for the marker: `KnownRecoveryIssuesIT.oldDiskWithItsMarkerDiscardsNoWrite` |
+| X27 | One bundle on two machines votes twice; a restored marker or memory snapshot hides an old disk | [**Fixed**](bug-restored-marker-votes.md) for bundles (`RaftIncarnationIT`) and markers (`RestoredMarkerIT`). **Open** for a memory snapshot, which no node can tell from a pause. Expected failure: `RestoredMarkerIT.memorySnapshotDiscardsNoWrite` |
 | X28 | A clone deletes the old data first on a small disk | **Fixed** for data that may hold the only version of a write: `ReturningNodeIT.neitherServesNorDeletesDiscardedWritesWhoseGtidsWereReused`. Corrupt or outdated data is still deleted first |
 | X29 | A scheduled event that is due while there is no primary is skipped | **Outside**: no write was acknowledged |
 | X30 | A restore erases offsets, and a restore of all shards erases keys and accounts | **Outside**: all copies are lost. **Fixed** for a group that skipped the events of a restored, trimmed shard 0: `GroupOriginTest.restoredAndTrimmedShardDoesNotDecideAlone` |

@@ -5,19 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.it.support.TestCluster;
-import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.protocol.NodeStatus;
-import io.tidemark.server.config.NodeConfig;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shows the known issues of failovers and restarts, each on a cluster of its own. */
@@ -76,49 +71,5 @@ class KnownRecoveryIssuesIT {
             });
 
     assertThat(nextPrimary.term()).isEqualTo(primary.term());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "An old disk with its old marker looks current, and elects a peer that lacks a write",
-      withExceptions = AssertionError.class)
-  void oldDiskWithItsMarkerDiscardsNoWrite(@TempDir Path directory) throws Exception {
-    List<String> databases =
-        runSetup(
-            () -> {
-              String primaryId = cluster.waitForPrimary(0).id();
-              String restoredId = cluster.getReplicas(0).get(0).id();
-              String laggingId = cluster.getReplicas(0).get(1).id();
-              NodeConfig node =
-                  NodeConfig.load(
-                      cluster.getLocalCluster().getDirectory().getConfigFile(), restoredId);
-              Map<Path, Path> copiesByDirectory =
-                  Map.of(
-                      node.self().dataDirectory(), directory.resolve("data"),
-                      node.getMarkerDirectory(), directory.resolve("marker"));
-              cluster.stopNode(restoredId);
-              for (Map.Entry<Path, Path> copy : copiesByDirectory.entrySet()) {
-                copyDirectory(copy.getKey(), copy.getValue());
-              }
-              cluster.start();
-              cluster.stopNode(laggingId);
-              cluster.executeSql(0, "CREATE DATABASE shop");
-              cluster.killNode(primaryId);
-              cluster.killNode(restoredId);
-              for (Map.Entry<Path, Path> copy : copiesByDirectory.entrySet()) {
-                copyDirectory(copy.getValue(), copy.getKey());
-              }
-              cluster.startNode(restoredId);
-              cluster.startNode(laggingId);
-              return cluster.queryRows(cluster.waitForPrimary(0), "SHOW DATABASES");
-            });
-
-    assertThat(databases).contains("shop");
-  }
-
-  private static void copyDirectory(Path source, Path target) throws Exception {
-    DurableFiles.deleteRecursively(target);
-    Process copy = new ProcessBuilder("cp", "-a", source.toString(), target.toString()).start();
-    assertThat(copy.waitFor()).as("exit status of cp").isZero();
   }
 }

@@ -130,7 +130,11 @@ final class RaftSupervisor {
         }
       } else if (failure != null) {
         handleFailure(failure);
+      } else if (context.transport().isIncarnationSuperseded()) {
+        current.votes().deleteMarker();
+        handleFailure("another machine has run as node " + context.config().nodeId());
       } else {
+        context.transport().storeIncarnations();
         if (context.capabilities().enableAgreedCapabilities()) {
           tracker.notifyListeners();
         }
@@ -157,6 +161,7 @@ final class RaftSupervisor {
     store.truncatePrefix(log.getBaseId().index());
     store.prepareSpareSegment();
     VoteStore votes = VoteStore.open(context.config(), store);
+    context.transport().setIncarnationId(votes.getIncarnationId());
     deletableIndex = 0;
     loggedFailure = "";
     session = new Session(store, votes, null);
@@ -187,6 +192,7 @@ final class RaftSupervisor {
     if (System.nanoTime() - deletionTimeNs >= 0) {
       current.store().truncatePrefix(deletableIndex);
       deletableIndex = log.getBaseId().index();
+      current.votes().invalidateMarkerCopies();
       visibleSamples.remove();
       visibleSamples.add(context.watermarks().visible().get());
       retentionGuard.storeSyncedPosition(getSyncedMysqlPosition());
@@ -220,6 +226,7 @@ final class RaftSupervisor {
     try (log) {
       if (current != null) {
         current.close();
+        context.transport().storeIncarnations();
       }
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("Cannot close Raft cleanly", e);

@@ -10,10 +10,8 @@ import io.tidemark.server.log.store.SegmentStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -27,23 +25,21 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("ByteBufferBackingArray") // encodeVote allocates its buffer.
 public final class VoteStore implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoteStore.class);
-
-  /** A fixed size within one page lets a single write replace the marker atomically. */
-  private static final int CONTENT_BYTES = 128;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Path voteFile;
-  private final Path markerFile;
+  private final MarkerFile markerFile;
   private final Path lossTermFile;
   private final AtomicLong lossTerm = new AtomicLong();
   private long storedLossTerm;
   private volatile Vote vote;
   private volatile @Nullable RecoveryRule recovery;
   private EntryId lastId;
-  private @Nullable FileChannel markerChannel;
+  private volatile long incarnationId = RANDOM.nextLong();
 
   private VoteStore(ConsensusConfig config, EntryId lastId) throws IOException {
     this.voteFile = config.logDirectory().resolve("vote");
-    this.markerFile = config.markerDirectory().resolve("raft-marker");
+    this.markerFile = new MarkerFile(config.markerDirectory().resolve("raft-marker"));
     this.lastId = lastId;
     ByteBuffer content = LogFiles.readEnvelope(voteFile);
     this.vote = content == null ? Vote.NONE : decodeVote(content);
@@ -57,10 +53,20 @@ public final class VoteStore implements Closeable {
   public static VoteStore open(ConsensusConfig config, SegmentStore store) throws IOException {
     PrivateFiles.createDirectories(config.markerDirectory());
     VoteStore votes = new VoteStore(config, store.getLastId());
-    RecoveryMarker marker = votes.readMarker();
-    if (marker != null && marker.isSatisfiedBy(votes.vote, store::hasEntry)) {
-      votes.createMarker();
-      return votes;
+    ByteBuffer content = votes.markerFile.readContent();
+    RecoveryMarker marker = null;
+    if (content != null) {
+      marker =
+          new RecoveryMarker(
+              decodeVote(content), new EntryId(content.getLong(), content.getLong()));
+      if (marker.isSatisfiedBy(votes.vote, store::hasEntry)) {
+        long storedId = content.getLong();
+        if (storedId != 0) {
+          votes.incarnationId = storedId;
+        }
+        votes.createMarker();
+        return votes;
+      }
     }
     LOGGER.info(
         "Recovering until {} have reported: the disk has {} and {}, and the marker is {}",
@@ -68,11 +74,28 @@ public final class VoteStore implements Closeable {
         votes.vote,
         store.getLastId(),
         marker == null ? "missing" : marker);
-    Files.deleteIfExists(votes.markerFile);
+    votes.deleteMarker();
     long localTerm = Math.max(votes.vote.term(), store.getLastId().term());
     votes.recovery =
         new RecoveryRule(config.nodeId(), config.peerIds(), localTerm, InstantSource.system());
     return votes;
+  }
+
+  /** Returns a random id that survives a restart, and changes when a recovery starts. */
+  public long getIncarnationId() {
+    return incarnationId;
+  }
+
+  /** Invalidates the copies of the marker that exist now. Call it periodically. */
+  public synchronized void invalidateMarkerCopies() {
+    if (markerFile.isOpen()) {
+      markerFile.replaceInode(encodeMarker());
+    }
+  }
+
+  /** Makes the next {@link #open} start a recovery. */
+  public synchronized void deleteMarker() throws IOException {
+    markerFile.delete();
   }
 
   /** Returns the state of the recovery, or null if the node is not recovering. */
@@ -143,40 +166,28 @@ public final class VoteStore implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    if (markerChannel != null) {
-      markerChannel.close();
-    }
-  }
-
-  private @Nullable RecoveryMarker readMarker() throws IOException {
-    ByteBuffer content = LogFiles.readEnvelope(markerFile);
-    return content == null
-        ? null
-        : new RecoveryMarker(
-            decodeVote(content), new EntryId(content.getLong(), content.getLong()));
+    markerFile.close();
   }
 
   private synchronized void createMarker() throws IOException {
-    markerChannel =
-        FileChannel.open(markerFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      writeMarker();
-    } catch (IOException e) {
-      close();
-      throw e;
-    }
+    markerFile.open(encodeMarker());
   }
 
   private void writeMarker() throws IOException {
-    if (markerChannel != null) {
-      byte[] content = encodeVote(vote).putLong(lastId.term()).putLong(lastId.index()).array();
-      LogFiles.writeFully(markerChannel, ByteBuffer.wrap(LogFiles.wrapInEnvelope(content)), 0);
-    }
+    markerFile.writeContent(encodeMarker());
+  }
+
+  private byte[] encodeMarker() {
+    return encodeVote(vote)
+        .putLong(lastId.term())
+        .putLong(lastId.index())
+        .putLong(incarnationId)
+        .array();
   }
 
   private static ByteBuffer encodeVote(Vote vote) {
     byte[] candidateId = vote.candidateId().getBytes(UTF_8);
-    return ByteBuffer.allocate(CONTENT_BYTES)
+    return ByteBuffer.allocate(MarkerFile.CONTENT_BYTES)
         .putLong(vote.term())
         .put((byte) candidateId.length)
         .put(candidateId);

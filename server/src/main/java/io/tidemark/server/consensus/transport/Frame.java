@@ -11,6 +11,6 @@ record Frame(byte kind, byte type, int requestId, byte[] body) {
   /** A message that has no response. */
   static final byte NOTICE = 4;
 
-  /** The type of a request that only keeps its connection from timing out. */
+  /** The type of a request that keeps its connection open and exchanges {@link Incarnations}. */
   static final byte KEEPALIVE_TYPE = 0;
 }

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.server.security.NodeTls;
+import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -19,9 +20,12 @@ final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
 
   private final Set<String> peerIds;
   private final MessageHandler handler;
+  private final Incarnations incarnations;
   private @Nullable String peerId;
+  private long incarnationId = Incarnations.UNKNOWN_ID;
 
-  InboundHandler(Set<String> peerIds, MessageHandler handler) {
+  InboundHandler(Set<String> peerIds, Incarnations incarnations, MessageHandler handler) {
+    this.incarnations = incarnations;
     this.peerIds = peerIds;
     this.handler = handler;
   }
@@ -55,7 +59,12 @@ final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
 
   private CompletableFuture<byte[]> dispatchFrame(String senderId, Frame frame) {
     if (frame.type() == Frame.KEEPALIVE_TYPE) {
-      return CompletableFuture.completedFuture(new byte[0]);
+      incarnationId = Incarnations.decodeId(frame.body(), 0);
+      return CompletableFuture.completedFuture(incarnations.encodeResponse(incarnationId));
+    }
+    if (!incarnations.isAccepted(senderId, incarnationId)) {
+      return CompletableFuture.failedFuture(
+          new IOException("another machine answers at the address of node " + senderId));
     }
     try {
       return handler.handleMessage(senderId, frame.type(), frame.body());

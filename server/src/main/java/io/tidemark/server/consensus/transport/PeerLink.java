@@ -31,6 +31,8 @@ final class PeerLink {
   private record PendingRequest(int id, long deadlineNs, CompletableFuture<byte[]> response) {}
 
   private final String peerId;
+  private final String description;
+  private final Incarnations incarnations;
   private final Map<Integer, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private @Nullable Channel channel;
   private boolean isIdle = true;
@@ -38,8 +40,10 @@ final class PeerLink {
   private String lastFailure = "";
   private int nextRequestId;
 
-  PeerLink(String peerId) {
+  PeerLink(String peerId, String descriptionSuffix, Incarnations incarnations) {
     this.peerId = peerId;
+    this.description = peerId + descriptionSuffix;
+    this.incarnations = incarnations;
   }
 
   /** Returns true, once per disconnection, if the caller should connect. */
@@ -65,13 +69,21 @@ final class PeerLink {
 
   void sendRequest(byte type, byte[] body, long deadlineNs, CompletableFuture<byte[]> response) {
     if (channel == null) {
-      response.completeExceptionally(new IOException("peer " + peerId + " is not connected"));
+      response.completeExceptionally(new IOException("peer " + description + " is not connected"));
     } else if (!channel.isWritable() || pendingRequests.size() == MAX_PENDING_REQUESTS) {
-      response.completeExceptionally(new IOException("peer " + peerId + " is not reading"));
+      response.completeExceptionally(new IOException("peer " + description + " is not reading"));
     } else {
       int id = nextRequestId++;
       pendingRequests.put(id, new PendingRequest(id, deadlineNs, response));
       channel.writeAndFlush(new Frame(Frame.REQUEST, type, id, body));
+    }
+  }
+
+  void sendKeepalive() {
+    if (channel != null && channel.isWritable()) {
+      channel.writeAndFlush(
+          new Frame(
+              Frame.REQUEST, Frame.KEEPALIVE_TYPE, nextRequestId++, incarnations.encodeRequest()));
     }
   }
 
@@ -90,7 +102,9 @@ final class PeerLink {
     for (PendingRequest request : requests) {
       if (filter.test(request)) {
         pendingRequests.remove(request.id());
-        request.response().completeExceptionally(new IOException("peer " + peerId + " " + reason));
+        request
+            .response()
+            .completeExceptionally(new IOException("peer " + description + " " + reason));
       }
     }
   }
@@ -98,12 +112,14 @@ final class PeerLink {
   /** Logs a repeated failure only once, since connecting is retried many times a second. */
   private void logFailure(String failure) {
     if (!failure.equals(lastFailure)) {
-      LOGGER.warn("No connection to peer {}: {}", peerId, failure);
+      LOGGER.warn("No connection to peer {}: {}", description, failure);
     }
     lastFailure = failure;
   }
 
   private final class ResponseHandler extends SimpleChannelInboundHandler<Frame> {
+    private long incarnationId = Incarnations.UNKNOWN_ID;
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
       isRefused = false;
@@ -113,20 +129,27 @@ final class PeerLink {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
         channel = context.channel();
+        sendKeepalive();
       }
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
+      if (frame.kind() == Frame.RESPONSE && frame.type() == Frame.KEEPALIVE_TYPE) {
+        incarnationId = incarnations.recordResponse(peerId, incarnationId, frame.body());
+      }
+      if (!incarnations.isAccepted(peerId, incarnationId)) {
+        throw new IOException("another incarnation has replaced the one on this connection");
+      }
       if (!lastFailure.isEmpty()) {
-        LOGGER.info("Connected to peer {}", peerId);
+        LOGGER.info("Connected to peer {}", description);
         lastFailure = "";
       }
       PendingRequest request = pendingRequests.remove(frame.requestId());
       if (request != null && frame.kind() == Frame.RESPONSE) {
         request.response().complete(frame.body());
       } else if (request != null) {
-        String message = "peer " + peerId + " failed: " + new String(frame.body(), UTF_8);
+        String message = "peer " + description + " failed: " + new String(frame.body(), UTF_8);
         request.response().completeExceptionally(new IOException(message));
       }
     }

@@ -49,6 +49,7 @@ public final class PeerTransport implements AutoCloseable {
 
   private final ConsensusConfig config;
   private final NodeTls tls;
+  private final Incarnations incarnations;
   private final Map<String, PeerLink> controlLinks = new LinkedHashMap<>();
   private final Map<String, PeerLink> entryLinks = new LinkedHashMap<>();
   private final Map<String, PeerLink> serviceLinks = new LinkedHashMap<>();
@@ -66,19 +67,20 @@ public final class PeerTransport implements AutoCloseable {
   public PeerTransport(ConsensusConfig config, NodeTls tls) {
     this.config = config;
     this.tls = tls;
+    incarnations = new Incarnations(config.logDirectory().resolve("incarnations"));
     for (String peerId : config.peerIds()) {
-      controlLinks.put(peerId, new PeerLink(peerId));
-      entryLinks.put(peerId, new PeerLink(peerId + " (log entries)"));
-      serviceLinks.put(peerId, new PeerLink(peerId + " (services)"));
+      controlLinks.put(peerId, new PeerLink(peerId, "", incarnations));
+      entryLinks.put(peerId, new PeerLink(peerId, " (log entries)", incarnations));
+      serviceLinks.put(peerId, new PeerLink(peerId, " (services)", incarnations));
     }
   }
 
-  /** Binds the listener and starts to connect. The caller must keep the control links busy. */
+  /** Binds the listener and starts to connect. */
   public void start(MessageHandler handler) throws IOException {
     ChannelHandler initializer =
         createInitializer(
             channel -> tls.newPeerServerHandler(channel.alloc()),
-            () -> new InboundHandler(controlLinks.keySet(), handler));
+            () -> new InboundHandler(controlLinks.keySet(), incarnations, handler));
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
@@ -123,6 +125,22 @@ public final class PeerTransport implements AutoCloseable {
     if (!submitTask(() -> link.sendRequest(type, body, deadlineNs, response))) {
       response.completeExceptionally(new IOException("the peer transport is closed"));
     }
+  }
+
+  /** Announces this node's {@linkplain Incarnations incarnation} before any later request. */
+  public void setIncarnationId(long id) {
+    incarnations.setLocalId(id);
+    submitTask(this::sendKeepalives);
+  }
+
+  /** Returns whether a peer has seen a later incarnation at this node's address. */
+  public boolean isIncarnationSuperseded() {
+    return incarnations.isLocalIdSuperseded();
+  }
+
+  /** Stores the peers' incarnations if they have changed. Call it periodically on one thread. */
+  public void storeIncarnations() {
+    incarnations.storeIds();
   }
 
   /** Keeps a {@link LinkType#SERVICES} connection to {@code peerId} open from now on. */
@@ -204,6 +222,8 @@ public final class PeerTransport implements AutoCloseable {
 
   private void maintainLinks() {
     controlLinks.forEach(this::maintainLink);
+    // A recovering peer gets no report until this node has seen its new incarnation.
+    controlLinks.values().forEach(PeerLink::sendKeepalive);
     entryLinks.forEach(this::maintainLink);
     servicePeerIds.forEach(peerId -> maintainLink(peerId, getLink(peerId, LinkType.SERVICES)));
   }
@@ -220,14 +240,9 @@ public final class PeerTransport implements AutoCloseable {
   }
 
   private void sendKeepalives() {
-    config.peerIds().forEach(peerId -> sendKeepalive(peerId, LinkType.ENTRIES));
-    servicePeerIds.forEach(peerId -> sendKeepalive(peerId, LinkType.SERVICES));
-  }
-
-  private void sendKeepalive(String peerId, LinkType linkType) {
-    Duration timeout = config.settings().electionTimeout();
-    sendRequest(
-        peerId, linkType, Frame.KEEPALIVE_TYPE, new byte[0], timeout, new CompletableFuture<>());
+    for (Map<String, PeerLink> links : List.of(controlLinks, entryLinks, serviceLinks)) {
+      links.values().forEach(PeerLink::sendKeepalive);
+    }
   }
 
   private void connectLink(String peerId, PeerLink link) {

@@ -1,0 +1,81 @@
+package io.tidemark.server.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.HostPort;
+import io.tidemark.server.consensus.ConsensusConfig;
+import io.tidemark.server.consensus.raft.TestRaftGroup.Member;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs one node's certificate with two disks and markers, as two machines would. */
+@Timeout(120)
+class RaftIncarnationIT extends RaftGroupFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void formerMachineElectsNoLaggingNode(boolean returnsToItsAddress) throws Exception {
+    follower.stop();
+    HostPort address = follower.config.bindAddress();
+    Member second = addMachine(address, directory.resolve("second"));
+    second.start();
+    verifyCopies(List.of(second));
+    otherFollower.stop();
+    appendTransactions(100, 500);
+    second.stop();
+    leader.stop();
+
+    Member former =
+        addMachine(
+            returnsToItsAddress ? address : reserveAddress(),
+            directory.resolve(follower.config.nodeId()));
+    former.start();
+    otherFollower.start();
+
+    group.waitUntil(
+        () -> former.getState().isRecovering() || otherFollower.getState().leaderId() != null);
+    assertThat(otherFollower.getState().leaderId()).isNull();
+    former.stop();
+    follower.start();
+    leader.start();
+    verifyCopies(List.of(leader, follower, otherFollower));
+  }
+
+  @Test
+  void machineAtAnotherAddressDoesNotReplaceTheNode() throws Exception {
+    addMachine(reserveAddress(), directory.resolve("second")).start();
+    Thread.sleep(ELECTION_TIMEOUT.toMillis());
+    otherFollower.stop();
+
+    follower.stop();
+    follower.start();
+
+    assertThat(follower.getState().isRecovering()).isFalse();
+    verifyCopies(List.of(leader, follower));
+  }
+
+  private static HostPort reserveAddress() throws Exception {
+    return new HostPort(TestRaftGroup.HOST, TestPorts.reserveRange(1));
+  }
+
+  private Member addMachine(HostPort address, Path machineDirectory) {
+    ConsensusConfig config = follower.config;
+    Member member =
+        new Member(
+            new ConsensusConfig(
+                config.nodeId(),
+                config.peerIds(),
+                address,
+                config.peerAddresses(),
+                machineDirectory.resolve("log"),
+                machineDirectory.resolve("marker"),
+                config.settings()),
+            follower.tls);
+    group.members.add(member);
+    return member;
+  }
+}
