@@ -7,8 +7,6 @@
 **Fix.** The member remembers the history of each shard that it has consumed. If that changes, the shard fails with `INVALID_TOKEN` until the status shows a reset.
 Detecting a lower epoch was rejected, because the new epoch can be higher too.
 
-**Limit.** By the code, a reassignment still clears the `INVALID_TOKEN` of a fork. That was not reproduced.
-
 **Test.** `test_consumed_shard_fails_from_its_restore_until_a_reset`.
 
 **Cost.** Such a member needs a reset or a restart, as in Java.

@@ -46,6 +46,7 @@ class GroupConsumer:
         executor = ThreadPoolExecutor(parallelism, "tidemark-handler")
         self._context = WorkerContext(tables, handler, executor, max_attempts, self._record_failure)
         self._workers: dict[int, ShardWorker] = {}
+        self._workers_awaiting_reset: dict[int, ShardWorker] = {}  # Ended, with a lost position.
         self._heartbeat_failures: dict[int, TidemarkError] = {}
         self._history_times_ms: dict[int, int] = {}  # Of the shards that were consumed.
         self._stop_requested = threading.Event()
@@ -81,7 +82,7 @@ class GroupConsumer:
     def get_shard_failures(self) -> dict[int, TidemarkError]:
         """Return the permanent error of each shard that this member cannot consume."""
         failures = dict(self._heartbeat_failures)
-        for shard, worker in self._workers.copy().items():
+        for shard, worker in {**self._workers, **self._workers_awaiting_reset}.items():
             if failure := worker.failure:
                 failures[shard] = failure
         return failures
@@ -94,7 +95,7 @@ class GroupConsumer:
         """Send one heartbeat, apply its response, and return the time of the next one."""
         # A worker that ends during the request stays listed, because the response can predate its
         # release and must not start another worker in the same epoch.
-        self._workers = {shard: each for shard, each in self._workers.items() if each.is_alive()}
+        self._remove_ended_workers()
         node = self._cluster_router.select_node()
         send_time = time.monotonic()
         try:
@@ -115,6 +116,9 @@ class GroupConsumer:
         }
         for status in response["groups"]:
             shard = status["shard"]
+            if self._needs_reset(status):
+                continue
+            self._workers_awaiting_reset.pop(shard, None)
             is_assigned = status["owner"] == self._membership["member"] and status["offset"]
             if is_assigned and not self._accept_history(status):
                 message = "the shard was restored and may have lost handled writes; reset the group"
@@ -132,6 +136,22 @@ class GroupConsumer:
             if shard in self._workers:
                 self._workers[shard].update_lease(status, send_time + SESSION_TIMEOUT_S)
         return send_time + HEARTBEAT_INTERVAL_S
+
+    def _remove_ended_workers(self) -> None:
+        for shard, worker in self._workers.copy().items():
+            if not worker.is_alive():
+                if worker.has_lost_position():
+                    self._workers_awaiting_reset[shard] = worker
+                del self._workers[shard]
+
+    def _needs_reset(self, status: JsonObject) -> bool:
+        """Return whether no reset has followed the start of a worker whose position was lost."""
+        worker = self._workers_awaiting_reset.get(status["shard"])
+        return (
+            worker is not None
+            and "reset_time_ms" in status  # A node of an earlier release does not report resets.
+            and status["reset_time_ms"] in (None, worker.reset_time_ms)
+        )
 
     def _accept_history(self, status: JsonObject) -> bool:
         """Record the shard's history, unless it has replaced a consumed one without a reset."""

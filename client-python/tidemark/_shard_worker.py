@@ -5,9 +5,10 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
+from typing import get_args
 
-from ._errors import SHARD_ERROR_CODES, TidemarkError
-from ._model import BatchHandler, Event, JsonObject
+from ._errors import SHARD_ERROR_CODES, ShardFailedError, TidemarkError
+from ._model import BatchHandler, Event, JsonObject, NamedStart
 from ._subscription import Subscription
 from ._transport import Router, generate_retry_delays, logger
 
@@ -35,6 +36,7 @@ class ShardWorker(threading.Thread):
     def __init__(self, context: WorkerContext, router: Router, status: JsonObject) -> None:
         super().__init__(name=f"tidemark-group-{status['shard']}", daemon=True)
         self.failure: TidemarkError | None = None
+        self.reset_time_ms: int | None = status.get("reset_time_ms")  # At the worker's start.
         self._context = context
         self._router = router
         self._shard: int = status["shard"]
@@ -56,6 +58,11 @@ class ShardWorker(threading.Thread):
         else:
             self.request_release()
 
+    def has_lost_position(self) -> bool:
+        """Return whether the handler may have received a write that a fork or restore lost."""
+        failure = self.failure
+        return failure is not None and failure.code == "INVALID_TOKEN"
+
     def request_release(self) -> None:
         """Make the worker finish its running batch, commit and end."""
         self._release_requested.set()
@@ -71,6 +78,8 @@ class ShardWorker(threading.Thread):
             while not self._send_offset("release"):
                 time.sleep(next(retry_delays))
         except Exception as error:
+            if isinstance(error, TidemarkError) and error.code == "INVALID_TOKEN":
+                self.failure = ShardFailedError(self._shard, error.code, error.message)
             logger.warning("Cannot release shard %d: %s", self._shard, error)
 
     def _consume_until_released(self) -> None:
@@ -83,7 +92,7 @@ class ShardWorker(threading.Thread):
                 self.failure = error
                 logger.error("Cannot consume shard %d: %s", self._shard, error)
                 # After INVALID_TOKEN the sink may hold a lost write, so only a reset resumes.
-                needs_reset = error.code == "INVALID_TOKEN"
+                needs_reset = self.has_lost_position()
                 self._release_requested.wait(None if needs_reset else FAILED_SHARD_RETRY_DELAY_S)
 
     def _consume_stream(self) -> None:
@@ -162,7 +171,10 @@ class ShardWorker(threading.Thread):
     def _send_offset(self, action: str) -> bool:
         """Return False if the outcome is unknown."""
         body = dict(self._ownership)
-        if self._has_offset_to_store():
+        # A release repeats a stored offset, so that the leader reports a fork that has lost it.
+        if self._has_offset_to_store() or (
+            self._offset not in get_args(NamedStart) and len(self._offset) <= MAX_OFFSET_LENGTH
+        ):
             body["offset"] = self._offset
         try:
             self._router.post_json(f"/v1/groups/{action}", body, COMMIT_TIMEOUT_S)
