@@ -7,6 +7,7 @@ import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.json.Json;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,7 +22,11 @@ class SnapshotKeyRemovalIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(1);
+    cluster =
+        TestCluster.builder()
+            .setting("consensus.segment_bytes", "64KiB")
+            .setting("consensus.retention_bytes", "2MiB")
+            .start();
   }
 
   @AfterAll
@@ -59,8 +64,45 @@ class SnapshotKeyRemovalIT {
         .containsExactly(-1, 1, 2, 3, 11, 12);
   }
 
+  @Test
+  void refusesToOmitADeleteAfterTheKeysRemovalHasExpired() throws Exception {
+    String cursor = startSnapshot();
+    commitAndWait(
+        "INSERT s.b VALUES (1)",
+        "ALTER TABLE s.b DROP PRIMARY KEY",
+        "CREATE TABLE s.filler (id SERIAL PRIMARY KEY, body BLOB)");
+    long ddlPosition = cluster.waitForPrimary(0).durablePosition();
+    while (cluster.readMetric(NODE, "tidemark_log_first_position ") <= ddlPosition) {
+      commitAndWait(
+          Collections.nCopies(8, "INSERT s.filler (body) VALUES (REPEAT('x', 60000))")
+              .toArray(String[]::new));
+      // Each resume takes one row, so this one keeps the scan inside s.a.
+      commitAndWait("INSERT s.a SELECT MAX(id) + 1 FROM s.a");
+      try (var stream = HttpEventStream.open(cluster, NODE, "from=" + cursor)) {
+        JsonNode event;
+        do {
+          event = stream.readEvent();
+        } while (!event.get("op").asText().equals("r"));
+        cursor = event.get("cursor").asText();
+      }
+    }
+    commitAndWait("DELETE FROM s.b", "ALTER TABLE s.b ADD PRIMARY KEY (id)", "DROP TABLE s.c");
+
+    List<JsonNode> lines = readRemainingLines(cursor);
+
+    assertThat(lines.get(lines.size() - 1).toString())
+        .contains("POSITION_EXPIRED", "start position");
+  }
+
   /** Runs {@code statements} after a snapshot's first row, and returns its remaining lines. */
   private static List<JsonNode> resumeSnapshotAfter(String... statements) throws Exception {
+    String cursor = startSnapshot();
+    commitAndWait(statements);
+    return readRemainingLines(cursor);
+  }
+
+  /** Creates the tables, and returns the cursor of a snapshot's first row. */
+  private static String startSnapshot() throws Exception {
     commitAndWait(
         "DROP DATABASE IF EXISTS s",
         "CREATE DATABASE s",
@@ -69,11 +111,12 @@ class SnapshotKeyRemovalIT {
         "CREATE TABLE s.c (id INT)",
         "INSERT s.a VALUES (1), (2), (3)",
         "INSERT s.c VALUES (10), (11)");
-    String cursor;
     try (var stream = HttpEventStream.open(cluster, NODE, "from=snapshot")) {
-      cursor = stream.readEvent().get("cursor").asText();
+      return stream.readEvent().get("cursor").asText();
     }
-    commitAndWait(statements);
+  }
+
+  private static List<JsonNode> readRemainingLines(String cursor) throws Exception {
     List<JsonNode> lines = new ArrayList<>();
     try (var stream = HttpEventStream.open(cluster, NODE, "from=" + cursor)) {
       do {

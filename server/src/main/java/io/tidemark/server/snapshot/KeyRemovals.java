@@ -42,9 +42,7 @@ final class KeyRemovals {
   boolean hasKeyedEvent(TableName table, long position) {
     updateHistories(position);
     if (hasExpiredStatements) {
-      throw TidemarkException.of(
-          ErrorCode.POSITION_EXPIRED,
-          "the snapshot's start position " + startPosition + " is no longer retained");
+      throw createExpiryError();
     }
     return hasKeyedEventUnderAnyName(getHistory(table), position);
   }
@@ -73,6 +71,34 @@ final class KeyRemovals {
                     .formatted(table));
           }
         });
+    // An expired statement can have removed the key of any table that had events.
+    if (hasExpiredStatements) {
+      windows.forEachChange(
+          afterPosition,
+          chunk.position(),
+          change -> {
+            if (removesKeylessRow(change)
+                && tableFilter.test(change.table())
+                && !chunk.startState().isComplete(change.table())
+                && !isInKeylessScan(delivered, change.table())) {
+              throw createExpiryError();
+            }
+          });
+    }
+  }
+
+  private TidemarkException createExpiryError() {
+    return TidemarkException.of(
+        ErrorCode.POSITION_EXPIRED,
+        "the snapshot's start position " + startPosition + " is no longer retained");
+  }
+
+  /** Such a scan has found no earlier keyed event, and checks its table's changes itself. */
+  private static boolean isInKeylessScan(ScanState state, TableName table) {
+    TableCursor cursor = state.current();
+    return cursor != null
+        && cursor.table().equals(table)
+        && cursor.orderFingerprint() == TableCursor.NO_PRIMARY_KEY;
   }
 
   private static boolean isPartlyDelivered(ScanState state, TableName table) {
