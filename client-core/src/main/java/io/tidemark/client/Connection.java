@@ -126,16 +126,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements SchemaLoo
 
   /**
    * Returns whether the server has {@code capability}. If not, exchange {@code id} later fails with
-   * a retryable error, because another node may already be upgraded.
+   * {@code errorCode}.
    */
-  boolean checkCapability(int id, Capability capability) {
+  boolean checkCapability(int id, Capability capability, ErrorCode errorCode) {
     if (serverCapabilities.hasCapability(capability)) {
       return true;
     }
     TidemarkException error =
         TidemarkException.of(
-            ErrorCode.UNAVAILABLE,
-            "the version of " + nodeId + " lacks " + capability + "; upgrade it");
+            errorCode, "the version of " + nodeId + " lacks " + capability + "; upgrade it");
     Objects.requireNonNull(context).executor().execute(() -> failExchange(id, error));
     return false;
   }

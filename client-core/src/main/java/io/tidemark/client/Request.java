@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.MultiReadResult;
@@ -100,7 +101,15 @@ interface Request<T> {
   record MultiRead(Token token, List<ReadRequest> requests) implements Request<MultiReadResult> {
     @Override
     public void writeTo(Connection connection, int id, int timeoutMs) {
-      if (connection.checkCapability(id, Capability.MULTI_READ)) {
+      // Key columns without keys ask whether DDL has converted them. A gateway caches the answer.
+      boolean isConversionProbe =
+          requests.stream().allMatch(read -> read.keys().isEmpty() && !read.keyColumns().isEmpty());
+      if (isConversionProbe
+          && !connection.checkCapability(id, Capability.KEY_CONVERSIONS, ErrorCode.KEY_MISMATCH)) {
+        return;
+      }
+      // Retryable, because another node may already be upgraded.
+      if (connection.checkCapability(id, Capability.MULTI_READ, ErrorCode.UNAVAILABLE)) {
         int[] tableIds = connection.getTableIds().defineTables(requests);
         MultiReadCodec.writeRequest(
             connection.getOutput(),

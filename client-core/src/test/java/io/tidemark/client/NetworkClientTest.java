@@ -10,6 +10,7 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.wire.ReadRequest;
@@ -85,6 +86,17 @@ class NetworkClientTest {
                 .read(EVENT.token(), List.of(ReadRequest.of("shop.orders", Key.of(5))))
                 .getRows(0))
         .hasSize(1);
+  }
+
+  @Test
+  void oldNodeDoesNotConfirmThatKeyColumnsAreUnconverted() {
+    var probe = new ReadRequest(EVENT.table(), List.of("id"), List.of(), false);
+
+    assertThatThrownBy(() -> client.read(EVENT.token(), List.of(probe)))
+        .isInstanceOfSatisfying(
+            TidemarkException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.KEY_MISMATCH))
+        .hasMessageContaining("lacks KEY_CONVERSIONS");
   }
 
   @Test

@@ -20,4 +20,7 @@ public enum Capability {
 
   /** The client accepts {@link Message.Schema#hasCommonKeyCollations}. */
   KEY_COLLATIONS,
+
+  /** The server refuses key columns without keys if DDL after the token has converted them. */
+  KEY_CONVERSIONS,
 }
