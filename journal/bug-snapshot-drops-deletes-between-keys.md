@@ -7,7 +7,7 @@
 **Fix.** Each chunk is checked. The snapshot fails if it would withhold an update or delete of a table of which the subscriber may have rows, from the scan or from events.
 Delivering those events was rejected, because the subscriber cannot match a row without a key against a partial copy. Refusing after every loss of a key was rejected, because the scan covers inserts.
 
-**Limit.** A snapshot that is resumed after the `DROP PRIMARY KEY` has left the retained log does not know of it.
+**Limit.** A snapshot that is resumed after the `DROP PRIMARY KEY` has left the retained log has [its own fix](bug-snapshot-misses-expired-key-removal.md).
 
 **Tests.** `SnapshotKeyRemovalIT.refusesToOmitADeleteBetweenTwoKeys` and `continuesAfterChangesWithoutAKeyThatTheScanCovers`.
 
