@@ -20,10 +20,12 @@ import io.tidemark.server.consensus.transport.PeerTransport;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.log.LoggedTransaction;
+import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.log.store.SegmentStore;
 import io.tidemark.server.log.store.TestFiles;
 import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.server.security.NodeTls;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -244,9 +246,23 @@ class RaftConsensusIT extends RaftGroupFixture {
 
     follower.start();
 
-    verifyCopies(group.members);
+    verifyCopies(List.of(follower));
+    // The follower can be complete while the former leader still replaces its own log.
     for (Member member : group.members) {
-      verifyContent(member.getLog().listPreparedTransactions().get(0));
+      group.waitUntil(() -> hasIntactPrepare(member));
+    }
+    verifyCopies(group.members);
+  }
+
+  private static boolean hasIntactPrepare(Member member) {
+    var prepares = member.getLog().listPreparedTransactions();
+    try {
+      for (var prepare : prepares) {
+        verifyContent(prepare);
+      }
+      return prepares.size() == 1;
+    } catch (IOException | PositionExpiredException e) {
+      return false;
     }
   }
 
