@@ -36,9 +36,6 @@ final class BackgroundComparison {
   /** A table stays active this long after a logged change, since unlogged ones occur near those. */
   private static final Duration ACTIVE_TIME = Duration.ofMinutes(10);
 
-  /** Small active tables may take this multiple of the share, to be compared once per interval. */
-  private static final int MAX_SPEEDUP = 10;
-
   /** While small active tables are due, the others get one turn in this time. */
   private static final Duration ORDINARY_TURN_INTERVAL = Duration.ofSeconds(2);
 
@@ -213,10 +210,14 @@ final class BackgroundComparison {
     if (state.needsLongScan) {
       nextLongScanNs = System.nanoTime() + pauseNs * LONG_SCAN_PAUSE_FACTOR;
     } else if (state.isSmall() && isActive(table, state)) {
-      long evenPauseNs = settings.tableInterval().toNanos() / 2 / statesByTable.size();
-      pauseNs = Math.min(pauseNs, Math.max(evenPauseNs, pauseNs / MAX_SPEEDUP));
+      pauseNs = limitPause(pauseNs, elapsedNs, statesByTable.size(), settings.tableInterval());
     }
     return Duration.ofNanos(Math.min(pauseNs, MAX_PAUSE.toNanos()));
+  }
+
+  /** Shortens {@code pauseNs} so that {@code tableCount} such turns fit into {@code interval}. */
+  static long limitPause(long pauseNs, long turnNs, int tableCount, Duration interval) {
+    return Math.min(pauseNs, Math.max(0, interval.toNanos() / tableCount - turnNs));
   }
 
   private void compareAspect(CopyGroup group, TableState state)
