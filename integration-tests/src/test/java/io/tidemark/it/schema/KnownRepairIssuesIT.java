@@ -10,8 +10,11 @@ import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.NodeStatus;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +127,103 @@ class KnownRepairIssuesIT {
             });
 
     assertThat(oldTotals).doesNotContain(99);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a cause in the log, the primary counts as right for every key of the table",
+      withExceptions = AssertionError.class)
+  void repairOfAKnownCauseKeepsARowThatThePrimaryLostEarlier() throws Exception {
+    List<String> ids =
+        runSetup(
+            () -> {
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.orders (id INT PRIMARY KEY)",
+                  "INSERT INTO shop.orders VALUES (1), (2)");
+              NodeStatus replica = cluster.getReplicas(0).get(0);
+              shard.damagePrimary("DELETE FROM shop.orders WHERE id = 1");
+              cluster.executeSql(
+                  0, "ALTER TABLE shop.orders ADD number INT NOT NULL AUTO_INCREMENT UNIQUE");
+              cluster.assertAllCopiesReturn("SELECT 1", "1");
+              cluster.waitUntil(
+                  "the repair has ended",
+                  () ->
+                      cluster.getStatus(replica.id()).quarantinedTables().isEmpty()
+                          || !shard.getComparisonStatus().undecidedTables().isEmpty());
+              return cluster.queryRows(replica, "SELECT id FROM shop.orders");
+            });
+
+    assertThat(ids).contains("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "MySQL keeps the row without its index entry",
+      withExceptions = AssertionError.class)
+  void whereReadFindsARowWhoseTriggerReplacedItsParent() throws Exception {
+    String response =
+        runSetup(
+            () -> {
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.orders (id INT PRIMARY KEY, n INT)",
+                  "CREATE TABLE shop.items (id INT PRIMARY KEY, order_id INT, quantity INT,"
+                      + " FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE)",
+                  "CREATE TRIGGER shop.t BEFORE UPDATE ON shop.items FOR EACH ROW REPLACE orders VALUES (4, 1)",
+                  "INSERT INTO shop.orders VALUES (4, 0)",
+                  "INSERT INTO shop.items VALUES (1, 4, 6)",
+                  "UPDATE shop.items SET quantity = 7 WHERE id = 1");
+              NodeStatus primary = cluster.waitForPrimary(0);
+              assertThat(cluster.queryRows(primary, "SELECT order_id FROM shop.items WHERE id = 1"))
+                  .containsExactly("4");
+              String body =
+                  "{\"token\": \"%s\", \"table\": \"shop.items\", \"where\": {\"order_id\": 4}}"
+                      .formatted(shard.getToken());
+              var reply = cluster.postJson(primary.id(), "/v1/read", body);
+              assertThat(reply.statusCode()).isEqualTo(200);
+              return reply.body();
+            });
+
+    assertThat(response).contains("quantity");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each write marks the replicas again before its predecessor's repair has ended",
+      withExceptions = AssertionError.class)
+  void switchesOverWhileQuarantinesRecur() throws Exception {
+    int exitStatus =
+        runSetup(
+            () -> {
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.shares (id INT KEY, share DECIMAL(30, 15) AS (id / 3) STORED, INDEX (share))",
+                  "INSERT INTO shop.shares SET id = 3",
+                  "CREATE PROCEDURE shop.write_shares() LOOP UPDATE shares SET id = id + 3; END LOOP");
+              try (Connection connection = cluster.openPrimaryConnection(0);
+                  Statement writer = connection.createStatement()) {
+                writer.execute("SET div_precision_increment = 15");
+                // The loop runs in MySQL, so that no pause of this JVM lets the repair end.
+                new Thread(new FutureTask<>(() -> writer.execute("CALL shop.write_shares()")))
+                    .start();
+                cluster.waitUntil(
+                    "the loop runs",
+                    () ->
+                        !cluster
+                            .queryRows(
+                                cluster.waitForPrimary(0),
+                                "SELECT 1 FROM shop.shares WHERE id > 300")
+                            .isEmpty());
+                try {
+                  return shard.runCommand("switchover", "--shard=0").exitStatus();
+                } finally {
+                  connection.abort(Runnable::run);
+                }
+              }
+            });
+
+    assertThat(exitStatus).isZero();
   }
 
   private boolean hasUpdatedNote(NodeStatus node) {
