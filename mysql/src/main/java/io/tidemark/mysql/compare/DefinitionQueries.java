@@ -22,7 +22,7 @@ public final class DefinitionQueries {
     STORAGE,
     /** Names and options. */
     STRUCTURE,
-    /** Expressions as MySQL prints them. */
+    /** Expressions and options as MySQL prints them. */
     PRINTED_TEXT
   }
 
@@ -36,13 +36,10 @@ public final class DefinitionQueries {
     /** Selects database, name, item count and checksum of {@code scope}, or of each object. */
     public String formatQuery(@Nullable TableName scope) {
       List<String> names = List.of(columnNames.split(" ", -1));
-      // Stored expressions have backticks only if the unlogged sql_quote_show_create was on.
-      String textFormat =
-          kind == Kind.PRINTED_TEXT ? "REPLACE(REPLACE(`%s`, '`', ''), '\"', '')" : "`%s`";
       String checksums =
           names.stream()
               .skip(2)
-              .map(column -> "IFNULL(CRC32(" + textFormat.formatted(column) + "), '')")
+              .map(column -> "IFNULL(CRC32(" + formatComparedValue(column) + "), '')")
               .collect(Collectors.joining(", "));
       return "SELECT %s, %s, COUNT(*), SUM(CRC32(CONCAT_WS(',', %s))) FROM information_schema.%s WHERE %s GROUP BY 1, 2"
           .formatted(
@@ -71,6 +68,11 @@ public final class DefinitionQueries {
               "TABLES",
               TABLE_KEY + "TABLE_TYPE ENGINE TABLE_COLLATION"),
           new Aspect(
+              "table attributes",
+              Kind.PRINTED_TEXT,
+              "TABLES",
+              TABLE_KEY + "CREATE_OPTIONS TABLE_COMMENT"),
+          new Aspect(
               "columns",
               Kind.STORAGE,
               TABLE_COLUMNS_VIEW,
@@ -87,7 +89,7 @@ public final class DefinitionQueries {
               "STATISTICS",
               TABLE_KEY
                   + "INDEX_NAME SEQ_IN_INDEX NON_UNIQUE COLUMN_NAME COLLATION SUB_PART"
-                  + " INDEX_TYPE IS_VISIBLE EXPRESSION"),
+                  + " INDEX_TYPE IS_VISIBLE EXPRESSION INDEX_COMMENT"),
           new Aspect(
               "key columns",
               Kind.STRUCTURE,
@@ -122,13 +124,13 @@ public final class DefinitionQueries {
               Kind.PRINTED_TEXT,
               "TRIGGERS",
               "TRIGGER_SCHEMA EVENT_OBJECT_TABLE TRIGGER_NAME EVENT_MANIPULATION ACTION_TIMING"
-                  + " ACTION_ORDER ACTION_STATEMENT DEFINER"),
+                  + " ACTION_ORDER ACTION_STATEMENT DEFINER SQL_MODE"),
           new Aspect(
               "routine definitions",
               Kind.PRINTED_TEXT,
               "ROUTINES",
               "ROUTINE_SCHEMA ROUTINE_NAME ROUTINE_TYPE DTD_IDENTIFIER ROUTINE_DEFINITION"
-                  + " SECURITY_TYPE DEFINER"),
+                  + " SECURITY_TYPE DEFINER SQL_MODE IS_DETERMINISTIC SQL_DATA_ACCESS"),
           new Aspect(
               "routine parameters",
               Kind.STRUCTURE,
@@ -139,7 +141,8 @@ public final class DefinitionQueries {
               "event definitions",
               Kind.PRINTED_TEXT,
               "EVENTS",
-              "EVENT_SCHEMA EVENT_NAME EVENT_DEFINITION INTERVAL_VALUE INTERVAL_FIELD"));
+              "EVENT_SCHEMA EVENT_NAME EVENT_DEFINITION INTERVAL_VALUE INTERVAL_FIELD"
+                  + " EXECUTE_AT STARTS ENDS ON_COMPLETION TIME_ZONE SQL_MODE"));
 
   private DefinitionQueries() {}
 
@@ -148,6 +151,31 @@ public final class DefinitionQueries {
     return "SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.TABLES"
         + " WHERE TABLE_TYPE = 'BASE TABLE' AND "
         + formatScope("TABLE_SCHEMA", "TABLE_NAME", scope);
+  }
+
+  /** Returns the value of {@code column} without the parts in which equal copies can differ. */
+  private static String formatComparedValue(String column) {
+    String value = TableName.quoteIdentifier(column);
+    // Stored expressions have backticks only if the unlogged sql_quote_show_create was on.
+    String unquotedValue = "REPLACE(REPLACE(" + value + ", '`', ''), '\"', '')";
+    return switch (column) {
+      case "GENERATION_EXPRESSION",
+          "EXPRESSION",
+          "CHECK_CLAUSE",
+          "PARTITION_EXPRESSION",
+          "SUBPARTITION_EXPRESSION",
+          "VIEW_DEFINITION" ->
+          unquotedValue;
+      case "COLUMN_DEFAULT" ->
+          "IF(INSTR(EXTRA, 'DEFAULT_GENERATED'), " + unquotedValue + ", " + value + ")";
+      // A view's comment is the error of the session that last resolved it.
+      case "TABLE_COMMENT" -> "IF(TABLE_TYPE = 'VIEW', '', " + value + ")";
+      // An applier ignores this flag of the logged mode.
+      case "SQL_MODE" -> "REPLACE(REPLACE(" + value + ", 'NO_DIR_IN_CREATE', ''), ',', '')";
+      // The zone SYSTEM can differ between machines.
+      case "EXECUTE_AT", "STARTS", "ENDS" -> "CONVERT_TZ(" + value + ", TIME_ZONE, '+00:00')";
+      default -> value;
+    };
   }
 
   private static String formatScope(

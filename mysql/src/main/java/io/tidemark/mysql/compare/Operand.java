@@ -82,6 +82,12 @@ public record Operand(ColumnDefinition definition, int prefixLength, @Nullable S
 
   /** Returns a short text that identifies the value. {@code hashFormat} shortens a string. */
   String formatHashInput(String hashFormat) {
+    if (getType() == ColumnType.JSON) {
+      // The text lacks the values' types, which differ in their stored size. JSON_INSERT changes
+      // nothing here, but encodes the document again, without the gaps of partial updates.
+      return "%s, JSON_STORAGE_SIZE(JSON_INSERT(%s, '$', 0))"
+          .formatted(hashFormat.formatted(formatText()), formatText());
+    }
     return isString() ? hashFormat.formatted(formatText()) : formatText();
   }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the comparison's SQL on one server. {@code -Dtidemark.seedCount} adds random tables. */
 @Timeout(60)
@@ -60,6 +61,9 @@ class TableQueriesIT {
     RandomTable table = new RandomTable(TABLE, (int) (seed % 4), random);
     server.execute(RandomTable.SESSION_SQL, table.getCreateSql(), table.nextInsert(30));
     TableQueries queries = new TableQueries(connection.readLayout(TABLE));
+    if (table.getCreateSql().contains("JSON")) {
+      reinsertFromLiterals(queries); // A literal keeps a document's text, but not its types.
+    }
     List<RawRow> rows = connection.queryRows(queries.formatKeyQuery("TRUE"));
 
     assertThat(listByRanges(queries))
@@ -102,6 +106,10 @@ class TableQueriesIT {
           a ENUM('', 'x')              | (0)                | (1)
           a TIMESTAMP(6)               | (20200101000000.1) | (20200101000000.2)
           a POINT                      | (POINT(1, 2))      | (POINT(2, 1))
+          a JSON | (JSON_ARRAY(DATE '2020-01-01')) | (JSON_ARRAY('2020-01-01'))
+          a JSON | (JSON_ARRAY(TIME '10:00:00'))   | (JSON_ARRAY('10:00:00.000000'))
+          a JSON | (JSON_ARRAY(x'01'))             | (JSON_ARRAY('base64:type15:AQ=='))
+          a JSON | (JSON_OBJECT('n', 1.5))         | (JSON_OBJECT('n', 1.5e0))
           """)
   void checksumsTellSimilarRowsApart(String columns, String firstRows, String secondRows)
       throws SQLException {
@@ -114,6 +122,63 @@ class TableQueriesIT {
     connection.execute("INSERT INTO compared.t VALUES " + secondRows);
 
     assertThat(connection.queryRows(sql)).isNotEqualTo(checksum);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Types inside JSON that have the same text and size give equal checksums",
+      withExceptions = AssertionError.class)
+  void checksumsTellSignedFromUnsignedJsonIntegers() throws SQLException {
+    checksumsTellSimilarRowsApart("a JSON", "(JSON_ARRAY(1))", "(JSON_ARRAY(CAST(1 AS UNSIGNED)))");
+  }
+
+  @Test
+  void checksumsIgnoreTheSpaceThatAPartialJsonUpdateFreed() throws SQLException {
+    connection.execute("CREATE TABLE compared.t SELECT JSON_ARRAY('x', 1, 0.50) a");
+    String sql = new TableQueries(connection.readLayout(TABLE)).formatChecksumQuery("TRUE");
+    List<RawRow> checksum = connection.queryRows(sql);
+
+    connection.execute("UPDATE compared.t SET a = JSON_ARRAY(REPEAT('x', 1e5), 9999999999, 0.50)");
+    connection.execute("UPDATE compared.t SET a = JSON_SET(a, '$[0]', 'x', '$[1]', 1)");
+
+    RawRow freeBytes = connection.queryRows("SELECT JSON_STORAGE_FREE(a) FROM compared.t").get(0);
+    assertThat(freeBytes.getLong(0)).isPositive();
+    assertThat(connection.queryRows(sql)).isEqualTo(checksum);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CREATE TABLE t (a INT) %s                                | ROW_FORMAT = COMPACT
+          CREATE TABLE t (a INT) %s                                | STATS_PERSISTENT = 0
+          CREATE TABLE t (a INT) COMMENT '5%s'                     | "
+          CREATE TABLE t (a INT, KEY (a) %s)                       | COMMENT 'k'
+          CREATE TABLE t (a ENUM('5', '5"') DEFAULT '5%s')         | "
+          CREATE FUNCTION f() RETURNS ENUM('5%s') RETURN 1         | "
+          CREATE PROCEDURE p() DO '5%s'                            | `
+          CREATE PROCEDURE p() %s DO 1                             | DETERMINISTIC
+          SET sql_mode = '%s'; CREATE PROCEDURE p() DO 1           | PIPES_AS_CONCAT
+          SET sql_mode = '%s'; CREATE TABLE t (a INT); CREATE TRIGGER g AFTER DELETE ON t FOR EACH ROW DO 1 | ANSI
+          SET sql_mode = '%s'; CREATE EVENT e ON SCHEDULE AT '2037-01-01' DO DO 1 | ANSI
+          CREATE EVENT e ON SCHEDULE AT '2037-01-01' %s DO DO 1    | + INTERVAL 1 DAY
+          CREATE EVENT e ON SCHEDULE AT '2037-01-01' %s DO DO 1    | ON COMPLETION PRESERVE
+          CREATE EVENT e ON SCHEDULE EVERY 1 DAY STARTS '2037-01-01' %s DO DO 1 | + INTERVAL 1 DAY
+          CREATE EVENT e ON SCHEDULE EVERY 1 DAY STARTS '2037-01-01' %s DO DO 1 | ENDS '2037-02-01'
+          """)
+  void definitionsTellSimilarObjectsApart(String script, String difference) throws SQLException {
+    Set<List<RawRow>> definitions = new HashSet<>();
+    for (String text : List.of("", difference)) {
+      server.execute(
+          ("DROP DATABASE compared; CREATE DATABASE compared; USE compared;"
+                  + script.formatted(text))
+              .split(";"));
+      connection.openSnapshot();
+      definitions.add(readDefinitions());
+    }
+    assertThat(definitions).hasSize(2);
   }
 
   @Test
