@@ -199,7 +199,7 @@ public final class Catalog {
         : CachePolicy.NONE;
   }
 
-  Set<TableName> getVirtualColumnTables() {
+  public Set<TableName> getVirtualColumnTables() {
     return Collections.unmodifiableSet(virtualColumnTables);
   }
 

@@ -43,8 +43,12 @@ final class CascadeResolver {
 
   private CascadeResolver() {}
 
-  /** Returns the cascades of updating {@code before} to {@code after}, or of deleting it. */
-  static Collection<Change> resolveCascades(Catalog catalog, Row before, @Nullable Row after) {
+  /**
+   * Returns the cascades of updating {@code before} to {@code after}, or of deleting it, and adds
+   * those that update rows to {@code recentCascades}.
+   */
+  static Collection<Change> resolveCascades(
+      Catalog catalog, Row before, @Nullable Row after, RecentCascades recentCascades) {
     Map<Change, Change> changes = new LinkedHashMap<>();
     Set<Effect> visitedEffects = new HashSet<>();
     Queue<Effect> pendingEffects = new ArrayDeque<>(2);
@@ -55,6 +59,11 @@ final class CascadeResolver {
         Effect child = propagateEffect(parent, foreignKey);
         if (child != null && visitedEffects.add(child)) {
           pendingEffects.add(child);
+          if (!child.isDelete) {
+            boolean isCertain = parent.isLoggedRow && reachesAllMatches(catalog, foreignKey);
+            recentCascades.addUpdate(
+                new RecentCascades.Update(child.columns, child.before, child.after, isCertain));
+          }
           boolean isComparable =
               parent.isLoggedRow
                   && child.before != null
@@ -84,13 +93,18 @@ final class CascadeResolver {
   }
 
   /**
-   * Returns whether the columns compare by bytes, no other cascade can change them first, and every
-   * server runs the action. Only the first level can be exact, because a later one skips orphans.
+   * Returns whether the columns compare by bytes, and the action reaches all matching rows. Only
+   * the first level can be exact, because a later one skips orphans.
    */
   private static boolean isExact(Catalog catalog, ForeignKey foreignKey) {
     return foreignKey.childColumns().getColumns().stream()
             .noneMatch(column -> column.type().isCollated() || column.type().isFloatingPoint())
-        && !catalog.hasSharedColumn(foreignKey)
+        && reachesAllMatches(catalog, foreignKey);
+  }
+
+  /** Returns whether no other cascade can change the columns first, and every server runs this. */
+  private static boolean reachesAllMatches(Catalog catalog, ForeignKey foreignKey) {
+    return !catalog.hasSharedColumn(foreignKey)
         && !catalog.getInexactParents().contains(foreignKey.parentTable());
   }
 

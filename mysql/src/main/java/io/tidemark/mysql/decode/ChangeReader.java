@@ -45,6 +45,7 @@ public final class ChangeReader implements AutoCloseable {
   private final Catalog catalog;
   private final StatementTracker statements;
   private final ValueDecoder valueDecoder;
+  private final RecentCascades recentCascades;
   private final Queue<Change> pendingChanges = new ArrayDeque<>(2);
   private @Nullable RowsEventReader rows;
   private @Nullable ColumnSelection selection;
@@ -68,6 +69,7 @@ public final class ChangeReader implements AutoCloseable {
     this.catalog = catalog;
     this.statements = new StatementTracker(catalog, tableMapCache);
     this.valueDecoder = valueDecoder;
+    this.recentCascades = new RecentCascades(catalog);
   }
 
   /** Converts only some columns. Call it before the first change is read. */
@@ -229,7 +231,9 @@ public final class ChangeReader implements AutoCloseable {
       byte[] body = statements.encodeTableMap(event);
       tableMap = TableMapParser.parseTableMap(new ByteCursor(body, 0, body.length));
     }
-    var reader = new RowsEventReader(cursor, tableMap, catalog, statements.getSuspects());
+    recentCascades.setStatementIndex(statements.getStatementIndex());
+    var reader =
+        new RowsEventReader(cursor, tableMap, catalog, statements.getSuspects(), recentCascades);
     if (selection != null) {
       reader.selectColumns(selection);
     }

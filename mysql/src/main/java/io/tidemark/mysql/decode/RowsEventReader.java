@@ -15,6 +15,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class RowsEventReader {
   private final TableMap tableMap;
   private final Catalog catalog;
   private final SuspectTracker suspects;
+  private final RecentCascades recentCascades;
   private final CachePolicy cachePolicy;
   private final @Nullable RowImage beforeImage;
   private final @Nullable RowImage afterImage;
@@ -36,12 +38,21 @@ final class RowsEventReader {
   /** The foreign key through which a cascade can have changed the current row, if any. */
   private @Nullable ForeignKey suspectKey;
 
+  /** The cascades that can have updated the current row after MySQL read it. */
+  private List<RecentCascades.Update> precedingUpdates = List.of();
+
   /** Creates a reader that presents {@code rows} as changes of the table of {@code tableMap}. */
-  RowsEventReader(RowCursor rows, TableMap tableMap, Catalog catalog, SuspectTracker suspects) {
+  RowsEventReader(
+      RowCursor rows,
+      TableMap tableMap,
+      Catalog catalog,
+      SuspectTracker suspects,
+      RecentCascades recentCascades) {
     this.rows = rows;
     this.tableMap = tableMap;
     this.catalog = catalog;
     this.suspects = suspects;
+    this.recentCascades = recentCascades;
     beforeImage = rows.getBeforeImage();
     afterImage = rows.getAfterImage();
     mayCascade = suspects.mayCascade(rows);
@@ -72,6 +83,7 @@ final class RowsEventReader {
       return false;
     }
     suspectKey = suspects.findSuspectKey(rows);
+    precedingUpdates = recentCascades.takeUpdates(rows.getTable());
     if (mayCascade) {
       suspects.addRow(rows);
     }
@@ -130,14 +142,18 @@ final class RowsEventReader {
         afterImage == null
             ? null
             : decoder.decodeRow(tableMap, afterImage, beforeImage, omittedAfterColumns);
+    RecentCascades.Images images =
+        before == null || precedingUpdates.isEmpty()
+            ? new RecentCascades.Images(before, after, true)
+            : recentCascades.correctImages(tableMap, before, after, precedingUpdates);
     if (before != null && after != null && !rows.isKeyChanged()) {
-      changes.add(createChange(Operation.UPDATE, after, before, after));
+      changes.add(createChange(Operation.UPDATE, after, images));
     } else {
       if (before != null) {
-        changes.add(createChange(Operation.DELETE, before, before, null));
+        changes.add(createChange(Operation.DELETE, before, images));
       }
       if (after != null) {
-        changes.add(createChange(Operation.CREATE, after, null, after));
+        changes.add(createChange(Operation.CREATE, after, images));
       }
     }
     // A version 1 catalog marks a log whose event indexes earlier releases share.
@@ -145,18 +161,21 @@ final class RowsEventReader {
       changes.add(createUndeterminedCascade(suspectKey.childColumns()));
     }
     if (mayCascade && before != null) {
-      changes.addAll(CascadeResolver.resolveCascades(catalog, before, after));
+      changes.addAll(CascadeResolver.resolveCascades(catalog, before, after, recentCascades));
     }
   }
 
-  private Change createChange(
-      Operation operation, Row keyRow, @Nullable Row before, @Nullable Row after) {
+  /** A change without values takes the index of the row's, so that tokens stay the same. */
+  private Change createChange(Operation operation, Row keyRow, RecentCascades.Images images) {
+    if (!images.areKnown()) {
+      return createUndeterminedCascade(new TableSchema(getTable(), List.of(), List.of()));
+    }
     return new Change(
         operation,
         tableMap.schema(),
         keyRow.getKey(),
-        before,
-        after,
+        operation == Operation.CREATE ? null : images.before(),
+        operation == Operation.DELETE ? null : images.after(),
         null,
         suspectKey == null ? cachePolicy : CachePolicy.NONE);
   }

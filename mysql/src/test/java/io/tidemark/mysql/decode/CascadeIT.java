@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the changes that stand for rows which foreign key actions modify without logging them. */
 class CascadeIT extends RecordingTest {
@@ -107,6 +109,77 @@ class CascadeIT extends RecordingTest {
         .containsExactly("d shop.tree [1, null]", "cascade shop.tree [1]", "cascade shop.tree");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          KEY | DELETE FROM orders                     | UPDATE item SET n = 1 | u shop.item [7, null, 0] [7, null, 1]
+          KEY | UPDATE orders SET id = 3 WHERE id = 1  | UPDATE item SET n = 1 | u shop.item [7, 3, 0] [7, 3, 1]
+          KEY | DELETE FROM orders WHERE id = 1        | UPDATE item SET o = 2 | u shop.item [7, null, 0] [7, 2, 0]
+          KEY | DELETE FROM orders WHERE id = 2        | UPDATE item SET n = 1 | u shop.item [7, 1, 0] [7, 1, 1]
+          NULL | DELETE FROM orders                    | UPDATE item SET n = 1 | u shop.item [7, null, 0] [7, null, 1]
+          NULL | DELETE FROM orders                    | DELETE FROM item      | d shop.item [7, null, 0]
+          KEY | UPDATE orders SET id = id - 1          | UPDATE item SET n = 1 | cascade shop.item
+          KEY | UPDATE orders SET id = id - 1          | DELETE FROM item      | d shop.item [7, 1, 0]
+          """)
+  void appliesATriggersCascadeToTheRowThatItsStatementHasRead(
+      String idOption, String triggerSql, String sql, String expectedChange) throws Exception {
+    createItem(idOption);
+    session.recordChanges(
+        "CREATE TRIGGER on_update BEFORE UPDATE ON item FOR EACH ROW " + triggerSql,
+        "CREATE TRIGGER on_delete BEFORE DELETE ON item FOR EACH ROW " + triggerSql);
+
+    assertThat(summarizeChanges(sql)).endsWith(expectedChange, "cascade shop.item");
+    if (expectedChange.startsWith("u")) {
+      assertThat(expectedChange).endsWith(session.selectRows("item").get(0).getValues().toString());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a | u shop.item [7, null, 0] [7, null, 1]
+          A | u shop.item [7, null, 0] [7, null, 1]
+          b | u shop.item [7, b, 0] [7, b, 1]
+          ä | cascade shop.item
+          """)
+  void comparesTheTextOfARowThatItsStatementHasReadByCollation(String code, String expectedChange)
+      throws Exception {
+    createTable("codes (code VARCHAR(9) KEY)");
+    createTable(
+        "item (id INT KEY, c VARCHAR(20), n INT, FOREIGN KEY (c) REFERENCES codes (code) ON DELETE SET NULL)");
+    session.recordChanges(
+        "INSERT INTO codes VALUES ('a'), ('b')",
+        "INSERT INTO item VALUES (7, '" + code + "', 0)",
+        "CREATE TRIGGER on_update BEFORE UPDATE ON item FOR EACH ROW DELETE FROM codes WHERE code = 'a'");
+
+    assertThat(summarizeChanges("UPDATE item SET n = 1"))
+        .endsWith(expectedChange, "cascade shop.item");
+  }
+
+  @Test
+  void keepsTheValuesOfARowThatWasReadAfterTheCascade() throws Exception {
+    createItem("KEY");
+    assertThat(
+            summarizeChanges(
+                "UPDATE orders JOIN item SET orders.id = 3, n = 1 WHERE orders.id = 2"))
+        .contains("u shop.item [7, 1, 0] [7, 1, 1]");
+    session.recordChanges(
+        "CREATE TRIGGER on_delete AFTER DELETE ON orders FOR EACH ROW UPDATE item SET n = 2");
+
+    assertThat(
+            summarizeChanges(
+                "BEGIN",
+                "UPDATE orders SET id = 4 WHERE id = 1",
+                "UPDATE orders SET id = 1 WHERE id = 4",
+                "DELETE FROM orders WHERE id = 3",
+                "COMMIT"))
+        .contains("u shop.item [7, 1, 1] [7, 1, 2]");
+  }
+
   @Test
   void trustsLoggedRowsUnlessAVirtualColumnDependsOnTheSession() throws Exception {
     createTable("restricted (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id))");
@@ -153,6 +226,15 @@ class CascadeIT extends RecordingTest {
         .map(Change::cachePolicy)
         .containsExactly(expectedPolicy);
     assertThat(session.describeTable(table).getCachePolicy()).isEqualTo(expectedPolicy);
+  }
+
+  private void createItem(String idOption) throws Exception {
+    createTable(
+        "item (id INT "
+            + idOption
+            + ", o INT, n INT, FOREIGN KEY (o) REFERENCES orders (id) ON DELETE SET NULL ON UPDATE CASCADE)");
+    session.recordChanges(
+        "INSERT INTO orders VALUES (2, 'b')", "INSERT INTO item VALUES (7, 1, 0)");
   }
 
   private void createTable(String definition) throws Exception {

@@ -29,6 +29,7 @@ public final class StatementTracker {
   private final List<TableName> mappedTables = new ArrayList<>(2);
   private final Set<TableName> malformedTables = new LinkedHashSet<>();
   private @Nullable RowCursor previousRows;
+  private long statementIndex;
   private @Nullable TableName repairTarget;
   private boolean isFirstRowsEvent;
   private boolean lacksTableMap;
@@ -126,12 +127,18 @@ public final class StatementTracker {
     return previousRows == null ? !mappedTables.isEmpty() : !previousRows.isStatementEnd();
   }
 
+  /** Returns a number that differs between the statements of the transaction. */
+  public long getStatementIndex() {
+    return statementIndex;
+  }
+
   private void endStatement() {
     if (isInsideStatement()) {
       malformedTables.addAll(mappedTables);
     }
     mappedTables.clear();
     suspects.endStatement();
+    statementIndex++;
     previousRows = null;
   }
 
