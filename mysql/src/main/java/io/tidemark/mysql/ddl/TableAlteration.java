@@ -88,7 +88,9 @@ public final class TableAlteration {
       return;
     }
     String action = tokens.readKeyword();
-    canRebuild |= !Set.of("INDEX", "KEY").contains(tokens.peekKeyword());
+    canRebuild |=
+        !Set.of("RENAME", "ALTER").contains(action)
+            && !Set.of("INDEX", "KEY", "FOREIGN").contains(tokens.peekKeyword());
     importsTablespace |=
         action.equals("IMPORT") && Set.of("TABLESPACE", "PARTITION").contains(tokens.peekKeyword());
     tokens.acceptKeyword("COLUMN");

@@ -63,6 +63,7 @@ public final class BinlogCapture extends ReplicationTask {
   private final TransactionAnnotator annotator;
   private final CheckpointWriter checkpointWriter;
   private final ForeignKeyReloader foreignKeyReloader;
+  private final RebuildMarker rebuildMarker;
   private final WriterInspector inspector;
   private final Timer acknowledgmentTimer;
   private final Counter capturedBytes;
@@ -98,6 +99,7 @@ public final class BinlogCapture extends ReplicationTask {
             .register(registry);
     capturedBytes = Counter.builder("tidemark.capture.binlog").baseUnit("bytes").register(registry);
     loggedCatalog = Objects.requireNonNull(log.getCatalog(), "the log has no genesis");
+    rebuildMarker = new RebuildMarker(watermarks.quarantine(), log.getLastPosition());
     try {
       Connection connection = openConnection(endpoint);
       checkpointWriter = new CheckpointWriter(checkpoint, connection);
@@ -179,17 +181,18 @@ public final class BinlogCapture extends ReplicationTask {
 
   private void addTransaction(CapturedTransaction captured, BinlogTransaction scanned)
       throws IOException, SQLException {
-    if (captured.lacksXid()) {
-      addTransaction(
-          new CapturedTransaction(recentMaps),
-          RolledBackRows.removeRows(captured, scanned, inspector));
-      return;
-    }
     TransactionInfo info = scanned.info();
     byte[] bytes = scanned.bytes();
-    capturedBytes.increment((double) info.sizeBytes());
     boolean isChunked = bytes.length < info.sizeBytes();
     ByteBuf leadingBytes = isChunked ? buffer.takeLeadingBytes() : Unpooled.wrappedBuffer(bytes);
+    if (captured.lacksXid()) {
+      var prefix = new BinlogTransaction(info, ByteBufUtil.getBytes(leadingBytes));
+      addTransaction(
+          new CapturedTransaction(recentMaps),
+          RolledBackRows.removeRows(captured, prefix, inspector));
+      return;
+    }
+    capturedBytes.increment((double) info.sizeBytes());
     DdlStatement statement =
         info.kind() == TransactionKind.DDL ? parseStatement(info, leadingBytes) : null;
     boolean restoresMaps = !isChunked && !captured.getUnmappedIds().isEmpty();
@@ -199,6 +202,7 @@ public final class BinlogCapture extends ReplicationTask {
     if (isChunked) {
       TransactionInfo annotated =
           annotator.annotateBatch(List.of(captured), loggedCatalog).get(0).info();
+      rebuildMarker.addTransaction(captured, annotated);
       checkpointWriter.recordTransaction(info, dump.getOffset()); // Its chunks are not analyzed.
       awaitThrottle(1);
       proposeAndAcknowledge(
@@ -235,6 +239,9 @@ public final class BinlogCapture extends ReplicationTask {
         catalogTracker.hasPendingDdl() && batch.stream().anyMatch(this::needsNewCatalog));
     List<BinlogTransaction> transactions = annotator.annotateBatch(batch, loggedCatalog);
     proposeCatalog(); // A later leader cannot read the inexact parents from MySQL.
+    for (int index = 0; index < batch.size(); index++) {
+      rebuildMarker.addTransaction(batch.get(index), transactions.get(index).info());
+    }
     checkpointWriter.recordBatch(transactions, batchEnd, loggedCatalog);
     awaitThrottle(transactions.size());
     proposeAndAcknowledge(batchBytes, batchEnd, () -> writer.appendTransactions(transactions));

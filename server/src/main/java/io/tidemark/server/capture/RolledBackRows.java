@@ -15,10 +15,10 @@ final class RolledBackRows {
   private RolledBackRows() {}
 
   /**
-   * Returns {@code scanned}, which lacks an XID event, as an empty transaction.
+   * Returns {@code scanned}, which lacks an XID event, as an empty transaction. Only its leading
+   * bytes are needed. In the log, the result voids the chunks that precede it.
    *
-   * @throws UnsupportedTransactionException if a table may have another engine, or if the log
-   *     already has chunks of the rows
+   * @throws UnsupportedTransactionException if a table may have another engine
    */
   static BinlogTransaction removeRows(
       CapturedTransaction captured, BinlogTransaction scanned, WriterInspector inspector)
@@ -26,10 +26,6 @@ final class RolledBackRows {
     TransactionInfo info = scanned.info();
     if (captured.hasUnknownTables() || !inspector.usesOnlyInnodb(captured.getTables())) {
       throw new UnsupportedTransactionException(info.gtid(), TransactionScanner.NON_TRANSACTIONAL);
-    }
-    if (scanned.bytes().length < info.sizeBytes()) {
-      throw new UnsupportedTransactionException(
-          info.gtid(), "MySQL logged %d bytes of rolled-back rows".formatted(info.sizeBytes()));
     }
     return RepeatedPrepares.removeChanges(info, scanned.bytes());
   }

@@ -10,14 +10,13 @@ import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.watermark.QuarantineMark;
 import io.tidemark.server.watermark.QuarantineSet;
+import io.tidemark.server.watermark.QuarantineState;
 import io.tidemark.server.watermark.QuarantinedException;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Refuses the queries and waits that a replica's quarantined tables could make wrong. Thread-safe.
- */
+/** Refuses the queries and waits that a copy's quarantined tables could make wrong. Thread-safe. */
 final class QuarantineGate {
   private final ShardCopy copy;
   private final QuarantineSet quarantine;
@@ -31,9 +30,12 @@ final class QuarantineGate {
    * Throws if this copy's MySQL must not be offered for SQL. Call it after reading {@code visible}.
    */
   void checkWait() {
-    if ((!quarantine.isEmpty() || quarantine.getState().cloneReason() != null) && !isPrimary()) {
+    QuarantineState state = quarantine.getState();
+    if ((!state.marks().isEmpty() || state.cloneReason() != null)
+        && (!isPrimary()
+            || state.marks().values().stream().anyMatch(QuarantineMark::appliesToPrimary))) {
       // The API key need not allow the table, so the error does not name it.
-      throw QuarantinedException.createError("a table");
+      throw QuarantinedException.createError("a table", isPrimary());
     }
   }
 
@@ -91,11 +93,11 @@ final class QuarantineGate {
   private @Nullable Set<Key> findQuarantinedKeys(ReadRequest request) {
     TableName table = request.table();
     QuarantineMark mark = quarantine.findMark(table);
-    if (mark == null || isPrimary()) {
+    if (mark == null || (isPrimary() && !mark.appliesToPrimary())) {
       return null;
     }
     if (mark.keys() == null || request.isWhere()) {
-      throw QuarantinedException.createError("table " + table);
+      throw QuarantinedException.createError("table " + table, isPrimary());
     }
     return mark.keys();
   }
@@ -105,8 +107,8 @@ final class QuarantineGate {
         .allMatch(column -> column.type().getValueKind() == ValueKind.INTEGER);
   }
 
-  private static TidemarkException createRowError(TableName table) {
-    return QuarantinedException.createError("a requested row of table " + table);
+  private TidemarkException createRowError(TableName table) {
+    return QuarantinedException.createError("a requested row of table " + table, isPrimary());
   }
 
   private boolean isPrimary() {

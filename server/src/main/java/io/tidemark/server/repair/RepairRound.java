@@ -202,11 +202,16 @@ record RepairRound(
       }
     }
     // A primary with a mark may lack what only the missing node has, and so may its equal replica.
+    // That does not hold for a rebuild, in which no replica loses rows.
     boolean needsAllNodes =
-        isPrimary
-            || equalTables.stream()
-                .map(table -> marks.getMarksByNode(table).get(copies.getPrimaryId()))
-                .anyMatch(CopyTrust::hasKnownCause);
+        equalTables.stream()
+            .map(table -> marks.getMarksByNode(table).get(copies.getPrimaryId()))
+            .filter(Objects::nonNull)
+            .anyMatch(
+                mark ->
+                    isPrimary
+                        ? !MarkRequest.Mark.isPrecautionary(mark)
+                        : CopyTrust.hasKnownCause(mark));
     if (equalTables.isEmpty() || (needsAllNodes && !copies.listMissingNodeIds().isEmpty())) {
       return false;
     }

@@ -45,6 +45,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -250,17 +251,17 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     }
   }
 
-  /**
-   * Throws on a replica if a selected table may have been quarantined since {@code releaseCount}.
-   */
+  /** Throws if a selected table may have been quarantined since {@code releaseCount}. */
   private void checkQuarantine(Predicate<TableName> tableFilter, long releaseCount) {
     QuarantineSet quarantine = watermarks.quarantine();
+    boolean isPrimary = watermarks.isPrimary();
     boolean isQuarantined =
-        quarantine.getState().marks().keySet().stream()
+        quarantine.getState().marks().entrySet().stream()
+            .filter(entry -> !isPrimary || entry.getValue().appliesToPrimary())
+            .map(Map.Entry::getKey)
             .anyMatch(tableFilter.or(QuarantineState.ALL_TABLES::equals));
-    if ((isQuarantined || quarantine.getReleaseCount() != releaseCount)
-        && !watermarks.isPrimary()) {
-      throw QuarantinedException.createError("a table of the snapshot");
+    if (isQuarantined || (quarantine.getReleaseCount() != releaseCount && !isPrimary)) {
+      throw QuarantinedException.createError("a table of the snapshot", isPrimary);
     }
   }
 

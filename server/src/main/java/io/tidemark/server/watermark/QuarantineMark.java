@@ -25,6 +25,11 @@ public record QuarantineMark(
     return reasons.equals(Set.of(QuarantineReason.IN_PLACE_REBUILD));
   }
 
+  /** Returns whether even the primary may lack rows of the table, so that it must not answer. */
+  public boolean appliesToPrimary() {
+    return reasons.contains(QuarantineReason.IN_PLACE_REBUILD);
+  }
+
   /** Returns whether this copy failed to reproduce a change, as opposed to merely differing. */
   public boolean hasKnownCause() {
     return reasons.stream().anyMatch(QuarantineReason::isKnownCause);

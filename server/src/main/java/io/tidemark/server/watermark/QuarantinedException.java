@@ -14,7 +14,19 @@ public final class QuarantinedException extends RuntimeException {
     super(null, null, false, false);
   }
 
-  /** Returns the error for a request that needs {@code subject}, such as "table shop.orders". */
+  /**
+   * Returns the error for a request that needs {@code subject}, such as "table shop.orders". If
+   * {@code isPrimary}, it lacks this cause, so that the request is not forwarded.
+   */
+  public static TidemarkException createError(String subject, boolean isPrimary) {
+    return isPrimary
+        ? TidemarkException.of(
+            ErrorCode.UNAVAILABLE,
+            subject + " is quarantined after an in-place rebuild until its copies are equal")
+        : createError(subject);
+  }
+
+  /** Returns a replica's error for a request that needs {@code subject}. */
   public static TidemarkException createError(String subject) {
     return TidemarkException.of(
         ErrorCode.UNAVAILABLE,

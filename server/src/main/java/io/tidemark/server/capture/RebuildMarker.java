@@ -1,0 +1,39 @@
+package io.tidemark.server.capture;
+
+import io.tidemark.mysql.binlog.DivergenceRisk;
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.watermark.QuarantineMark;
+import io.tidemark.server.watermark.QuarantineReason;
+import io.tidemark.server.watermark.QuarantineSet;
+
+/**
+ * Quarantines the primary's own copy of a table whose in-place rebuild can have lost rows. The mark
+ * is durable before the statement is logged, and follows the rows through later DDL. Not
+ * thread-safe.
+ */
+final class RebuildMarker {
+  private final QuarantineSet quarantine;
+  private long position;
+
+  /** Creates a marker of the transactions after {@code lastPosition}. */
+  RebuildMarker(QuarantineSet quarantine, long lastPosition) {
+    this.quarantine = quarantine;
+    position = lastPosition;
+  }
+
+  /** Call it for each transaction, in order, before it is appended with {@code info}. */
+  void addTransaction(CapturedTransaction captured, TransactionInfo info) {
+    position++;
+    if (captured.getStatement() != null
+        && (info.attributes().divergenceRisk() == DivergenceRisk.IN_PLACE_REBUILD
+            || captured.getTables().stream().anyMatch(this::isMarked))) {
+      quarantine.markTables(captured.getTables(), QuarantineReason.IN_PLACE_REBUILD, position);
+    }
+  }
+
+  private boolean isMarked(TableName table) {
+    QuarantineMark mark = quarantine.findMark(table);
+    return mark != null && mark.appliesToPrimary();
+  }
+}
