@@ -141,48 +141,66 @@ class KnownIssuesIT {
 
   @Test
   @ExpectedToFail(
-      value = "MySQL logs a row as it was before a cascade of the same statement",
+      value = "A read by key searches only the partition in which the row belongs",
       withExceptions = AssertionError.class)
-  void eventHasTheValuesAfterItsStatementsOwnCascade() throws Exception {
-    JsonNode event =
+  void readsARowThatWasExchangedIntoAnotherPartition() throws Exception {
+    String script = "exchange_partition_misplaced_row";
+    String total =
         runSetup(
             () -> {
-              cluster.executeSql(
-                  0,
-                  "CREATE TABLE shop.parts (id INT PRIMARY KEY)",
-                  "CREATE TABLE shop.labels (id INT PRIMARY KEY, part_id INT, n INT,"
-                      + " FOREIGN KEY (part_id) REFERENCES shop.parts (id) ON DELETE SET NULL)",
-                  "INSERT INTO shop.parts VALUES (1)",
-                  "INSERT INTO shop.labels VALUES (1, 1, 0)",
-                  "CREATE TRIGGER shop.delete_part BEFORE UPDATE ON shop.labels FOR EACH ROW"
-                      + " DELETE FROM shop.parts");
-              String start = waitForCommitToken();
-              cluster.executeSql(0, "UPDATE shop.labels SET n = 1");
-              assertThat(queryPrimary("SELECT id FROM shop.labels WHERE part_id IS NULL"))
-                  .hasSize(1);
-              return readFirstUpdate("shop.labels", start);
+              DefectScripts.runScript(cluster, script);
+              assertThat(queryPrimary("SELECT id FROM " + script + ".orders")).contains("500");
+              JsonNode key = Json.MAPPER.createObjectNode().put("id", 500);
+              return readColumn(waitForCommitToken(), script + ".orders", key, "total");
             });
 
-    assertThat(event.at("/after/part_id").isNull()).as("%s", event).isTrue();
+    assertThat(total).isEqualTo("30");
   }
 
   @Test
   @ExpectedToFail(
-      value = "The CREATE TABLE that MySQL generates under ANSI has no table options",
+      value = "An index of a virtual column has the value of its writer's time zone",
       withExceptions = AssertionError.class)
-  void ddlEventOfCreateTableSelectHasTheTableOptions() throws Exception {
-    JsonNode event =
+  void indexOfAVirtualColumnAgreesWithItsRows() throws Exception {
+    String query = "SELECT day FROM shop.visits %s INDEX (day)";
+    List<String> indexedDays =
         runSetup(
             () -> {
-              String start = waitForCommitToken();
               cluster.executeSql(
                   0,
-                  "SET sql_mode = ANSI",
-                  "CREATE TABLE shop.copied COMMENT 'monthly' SELECT 1 id");
-              return readFirstEvent("shop.copied", start);
+                  "CREATE TABLE shop.visits (id INT PRIMARY KEY, time TIMESTAMP,"
+                      + " day DATE AS (DATE(time)), INDEX (day))",
+                  "SET time_zone = '+09:00'",
+                  "INSERT INTO shop.visits (id, time) VALUES (1, '2027-01-02 02:00:00')");
+              return queryPrimary(query.formatted("FORCE"));
             });
 
-    assertThat(event.toString()).contains("monthly");
+    assertThat(indexedDays).isEqualTo(runSetup(() -> queryPrimary(query.formatted("IGNORE"))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "At its commit, MySQL shows no hint of a transaction's earlier statements",
+      withExceptions = AssertionError.class)
+  void readsAnIndexedColumnThatAHintChangedBeforeTheLastStatement() throws Exception {
+    String actual =
+        runSetup(
+            () -> {
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.hinted_shares (id INT PRIMARY KEY,"
+                      + " share DECIMAL(20, 15) AS (id / 3) STORED, INDEX (share))",
+                  "BEGIN",
+                  "INSERT /*+ SET_VAR(div_precision_increment = 15) */ INTO shop.hinted_shares"
+                      + " SET id = 1",
+                  "COMMIT",
+                  "ALTER TABLE shop.hinted_shares COMMENT 'uncached'");
+              JsonNode key = Json.MAPPER.createObjectNode().put("id", 1);
+              return readColumn(waitForCommitToken(), "shop.hinted_shares", key, "share");
+            });
+
+    assertThat(runSetup(() -> queryPrimary("SELECT share FROM shop.hinted_shares")))
+        .containsExactly(actual);
   }
 
   @Test

@@ -161,13 +161,16 @@ class DefectQuarantineIT {
     cluster.assertAllCopiesReturn("SELECT id FROM shop.items", "20");
   }
 
-  @Test
-  void readsAnUncheckedRowThatAConcurrentCascadeMissed() throws Exception {
-    executeScript(writer, CREATE_ITEMS + "; SET transaction_isolation = 'READ-COMMITTED'");
+  @ParameterizedTest
+  @ValueSource(strings = {"SESSION TRANSACTION", "TRANSACTION"})
+  void readsAnUncheckedRowThatAConcurrentCascadeMissed(String scope) throws Exception {
+    String isolationSql = "SET " + scope + " ISOLATION LEVEL READ COMMITTED";
+    executeScript(writer, CREATE_ITEMS + ";" + isolationSql);
     double quarantineCount = countQuarantines();
     commitAfterUncheckedInsert("UPDATE orders SET total = 5 WHERE id = 2", "(20, 2)");
     assertThat(countQuarantines()).as("without a cascade").isEqualTo(quarantineCount);
 
+    executeStatement(writer, isolationSql);
     commitAfterUncheckedInsert("DELETE FROM orders WHERE id = 1", "(10, 1)");
 
     assertReads("items", 10, "{\"id\":10,\"order_id\":1}");
@@ -175,18 +178,33 @@ class DefectQuarantineIT {
   }
 
   @Test
-  void readsTheWritersValueOfAnIndexedColumn() throws Exception {
+  void readsAnUncheckedRowOutsideTheGapLocksOfAConcurrentCascade() throws Exception {
+    executeScript(writer, CREATE_ITEMS + "; INSERT INTO items VALUES (15, 1)");
+
+    commitAfterUncheckedInsert("DELETE FROM orders WHERE id = 1", "(10, 1)");
+
+    assertReads("items", 10, "{\"id\":10,\"order_id\":1}");
+    assertRepairedRows("SELECT id FROM shop.items", "10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET div_precision_increment = 15; INSERT",
+        "INSERT /*+ SET_VAR(DIV_PRECISION_INCREMENT = 15) */"
+      })
+  void readsTheWritersValueOfAnIndexedColumn(String insertPrefix) throws Exception {
     double quarantineCount = countQuarantines();
     executeScript(
         writer,
         """
         CREATE TABLE shares (id INT KEY, share DECIMAL(20, 15) AS (id / 3) STORED, INDEX (share));
-        SET lc_time_names = 'de_DE'; INSERT INTO shares SET id = 3;
+        SET lc_time_names = 'de_DE'; INSERT /*+ SET_VAR(sort_buffer_size = 1M) */ INTO shares SET id = 3;
         RENAME TABLE shares TO closed, closed TO shares
         """);
     assertThat(countQuarantines()).as("with an unrelated variable").isEqualTo(quarantineCount);
 
-    executeScript(writer, "SET div_precision_increment = 15; INSERT INTO shares SET id = 1");
+    executeScript(writer, insertPrefix + " INTO shares SET id = 1");
 
     assertThat(countQuarantines()).isEqualTo(quarantineCount + 1);
     assertReads(

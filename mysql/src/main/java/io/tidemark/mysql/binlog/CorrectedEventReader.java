@@ -1,23 +1,32 @@
 package io.tidemark.mysql.binlog;
 
 import java.nio.ByteBuffer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a DDL transaction with its generated {@code CREATE TABLE} replaced. Not thread-safe. */
 public final class CorrectedEventReader implements BinlogEventReader {
   private final BinlogEventReader events;
-  private final byte[] statement;
+  private final UnaryOperator<byte[]> corrector;
 
-  private CorrectedEventReader(BinlogEventReader events, byte[] statement) {
+  private CorrectedEventReader(BinlogEventReader events, UnaryOperator<byte[]> corrector) {
     this.events = events;
-    this.statement = statement;
+    this.corrector = corrector;
   }
 
   /**
-   * Returns a reader of {@code events} with {@code statement}, or {@code events} if it is empty.
+   * Returns a reader of {@code events} with {@code statement}. If that is empty, the logged
+   * statement gets {@code tableOptions}.
    */
-  public static BinlogEventReader wrap(BinlogEventReader events, byte[] statement) {
-    return statement.length == 0 ? events : new CorrectedEventReader(events, statement);
+  public static BinlogEventReader wrap(
+      BinlogEventReader events, byte[] statement, @Nullable String tableOptions) {
+    if (statement.length > 0) {
+      return new CorrectedEventReader(events, logged -> statement);
+    }
+    return tableOptions == null
+        ? events
+        : new CorrectedEventReader(
+            events, logged -> GeneratedStatements.addTableOptions(logged, tableOptions));
   }
 
   @Override
@@ -46,6 +55,7 @@ public final class CorrectedEventReader implements BinlogEventReader {
         || QueryEvent.parse(event).isTransactionControl()) {
       return event;
     }
+    byte[] statement = corrector.apply(QueryEvent.parse(event).getStatementBytes());
     byte[] body = QueryEvent.correctBody(event, statement);
     byte[] array =
         ByteBuffer.allocate(BinlogEvent.HEADER_BYTES + body.length)

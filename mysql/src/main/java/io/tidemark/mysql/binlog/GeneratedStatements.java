@@ -32,7 +32,26 @@ final class GeneratedStatements {
       Pattern.compile("(?s)(?:(?:CREATE|ALTER) USER |GRANT .*? ON ).*+");
   private static final Pattern NON_ASCII_BYTES = Pattern.compile("[\\x80-\\xff]++");
 
+  /** The text through the column list, if it ends as generated text does. */
+  private static final Pattern THROUGH_COLUMNS =
+      Pattern.compile(
+          "(?s)(?:[^`\"'\\n]++|`[^`]*+`|\"[^\"]*+\"|'(?:[^'\\\\]++|\\\\.)*+'|\\n(?!\\)))*+\\n\\)"
+              + "(?=\\z| START TRANSACTION| ENGINE=|\\s/\\*!)");
+
   private GeneratedStatements() {}
+
+  /** Returns {@code createTable} with {@code options} before those that it has. */
+  static byte[] addTableOptions(byte[] createTable, String options) {
+    String text = new String(createTable, ISO_8859_1);
+    Matcher columns = THROUGH_COLUMNS.matcher(text);
+    if (!columns.lookingAt()) {
+      return createTable;
+    }
+    return new StringBuilder(text)
+        .insert(columns.end(), " " + new String(options.getBytes(UTF_8), ISO_8859_1))
+        .toString()
+        .getBytes(ISO_8859_1);
+  }
 
   /**
    * Returns whether {@code createTable} looks like the text for {@code CREATE TABLE ... SELECT},

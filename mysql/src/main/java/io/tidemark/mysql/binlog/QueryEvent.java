@@ -217,6 +217,11 @@ public final class QueryEvent {
     return mayBeGeneratedCreateTable;
   }
 
+  /** Like {@link #mayBeGeneratedCreateTable}, but false for text that is not UTF-8. */
+  public boolean isGeneratedCreateTable() {
+    return isGeneratedCreateTable;
+  }
+
   /** Returns the kind of transaction control statement, or {@link Control#NONE}. */
   public Control getControl() {
     for (Control control : Control.ALL) {

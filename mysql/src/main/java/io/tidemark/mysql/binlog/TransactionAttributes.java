@@ -15,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param divergenceRisk why the copies of {@code tables} must be compared, or null
  * @param awaitsCorrection whether a later log entry replaces its generated {@code CREATE TABLE}
  * @param conversions what DDL does to the values of existing columns, or null if unknown
+ * @param tableOptions the options that its generated {@code CREATE TABLE} lacks, or null. They
+ *     apply if the term ends without a correction
  */
 public record TransactionAttributes(
     @Nullable List<TableName> tables,
     @Nullable String timeZone,
     @Nullable DivergenceRisk divergenceRisk,
     boolean awaitsCorrection,
-    @Nullable List<ColumnConversion> conversions) {
+    @Nullable List<ColumnConversion> conversions,
+    @Nullable String tableOptions) {
 
   /** The attributes of a transaction in log format 1. */
   public static final TransactionAttributes NONE =
@@ -32,12 +35,12 @@ public record TransactionAttributes(
     conversions = conversions == null ? null : List.copyOf(conversions);
   }
 
-  /** Creates attributes without conversions. */
+  /** Creates attributes without conversions and table options. */
   public TransactionAttributes(
       @Nullable List<TableName> tables,
       @Nullable String timeZone,
       @Nullable DivergenceRisk divergenceRisk,
       boolean awaitsCorrection) {
-    this(tables, timeZone, divergenceRisk, awaitsCorrection, null);
+    this(tables, timeZone, divergenceRisk, awaitsCorrection, null, null);
   }
 }

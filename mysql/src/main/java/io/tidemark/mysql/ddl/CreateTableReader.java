@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -22,6 +23,9 @@ import java.util.regex.Pattern;
 public final class CreateTableReader {
   private static final String SESSION_SQL =
       "SET sql_mode = '', sql_quote_show_create = 1, character_set_results = NULL";
+  private static final String OPTIONS_SQL =
+      "SELECT TABLE_COLLATION, CREATE_OPTIONS, QUOTE(TABLE_COMMENT) FROM information_schema.TABLES"
+          + " WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND TABLE_TYPE = 'BASE TABLE'";
   private static final String COLUMNS_START = " (\n  ";
   private static final String ROWS_FOLLOW = " START TRANSACTION";
   private static final String LITERAL = "(?:'[^']*+')++";
@@ -68,6 +72,30 @@ public final class CreateTableReader {
     // It is a table option, so it must precede a partition clause.
     String option = startsTransaction(ddl.getQuery().createTokenizer()) ? ROWS_FOLLOW : "";
     return THROUGH_COLUMNS.matcher(sql).replaceFirst("$0" + option).getBytes(ISO_8859_1);
+  }
+
+  /**
+   * Returns the options of {@code table} as ordinary text, or none if it does not exist. Unlike
+   * {@link #readStatement}, it sees a table whose creation has not committed yet.
+   */
+  public static String readUncommittedOptions(Connection connection, TableName table)
+      throws SQLException {
+    int isolationLevel = connection.getTransactionIsolation();
+    connection.setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
+    try (PreparedStatement statement = connection.prepareStatement(OPTIONS_SQL)) {
+      statement.setString(1, table.database());
+      statement.setString(2, table.table());
+      ResultSet result = statement.executeQuery();
+      if (!result.next()) {
+        return "";
+      }
+      String options = result.getString(2).replace("partitioned", "").replace('"', '\'');
+      return "COLLATE=%s COMMENT=%s %s"
+          .formatted(result.getString(1), result.getString(3), options)
+          .strip();
+    } finally {
+      connection.setTransactionIsolation(isolationLevel);
+    }
   }
 
   private static boolean startsTransaction(SqlTokenizer tokens) {

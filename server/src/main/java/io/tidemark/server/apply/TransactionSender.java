@@ -2,7 +2,7 @@ package io.tidemark.server.apply;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
-import io.tidemark.mysql.binlog.CorrectedEventReader;
+import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.rewrite.EventSink;
 import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
@@ -41,6 +41,7 @@ final class TransactionSender {
       FeedMode mode) {}
 
   private final SourceSession session;
+  private final MysqlEndpoint endpoint;
   private final ApplierControl applier;
   private final FeedPolicy policy;
   private final ScheduledEventMarker eventMarker;
@@ -59,6 +60,7 @@ final class TransactionSender {
       FeedPolicy policy)
       throws SQLException {
     this.session = session;
+    this.endpoint = endpoint;
     this.policy = policy;
     applier = new ApplierControl(session, connection);
     eventMarker = new ScheduledEventMarker(endpoint, applier);
@@ -117,6 +119,20 @@ final class TransactionSender {
   }
 
   void sendTransaction(Plan plan) throws IOException, SQLException {
+    if (plan.transaction.getInfo().attributes().divergenceRisk() != DivergenceRisk.IN_PLACE_REBUILD
+        || !version.hasInPlaceRebuildBug()) {
+      sendEvents(plan);
+      return;
+    }
+    applier.awaitApplied();
+    PurgePause pause = new PurgePause(endpoint);
+    try (pause) {
+      sendEvents(plan);
+      applier.awaitApplied();
+    }
+  }
+
+  private void sendEvents(Plan plan) throws IOException, SQLException {
     LoggedTransaction transaction = plan.transaction;
     if (plan.content == null) {
       session.sendEmptyTransaction(transaction.getPosition(), readGtidEvent(transaction));
@@ -154,13 +170,8 @@ final class TransactionSender {
             plan.mode.omittedTables(),
             smallTables,
             version.hasHashScanBug());
-    byte[] correction = Objects.requireNonNull(content.pollCorrection(), "correction");
     rewriter.rewriteTransaction(
-        () -> CorrectedEventReader.wrap(content.openEvents(), correction),
-        content.getCatalog(),
-        plan.analysis,
-        options,
-        sink);
+        content::openCorrectedEvents, content.getCatalog(), plan.analysis, options, sink);
   }
 
   private static boolean isStrict(TransactionAnalysis analysis, FeedMode mode) {

@@ -7,7 +7,6 @@ import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ForeignKey;
 import io.tidemark.protocol.row.TableName;
-import java.sql.SQLException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,8 +20,8 @@ import java.util.concurrent.TimeUnit;
  * <ul>
  *   <li>Only some servers may run the cascades of an {@linkplain Catalog#getInexactParents inexact
  *       parent}.
- *   <li>Without gap locks, another session can write a child row with {@code foreign_key_checks=0}
- *       between a cascade and its commit. That row precedes the cascade in the log.
+ *   <li>Another session can write a child row with {@code foreign_key_checks=0} between a cascade
+ *       and its commit, at any isolation level. That row precedes the cascade in the log.
  * </ul>
  */
 final class InexactCascadeDetector {
@@ -37,16 +36,11 @@ final class InexactCascadeDetector {
     }
   }
 
-  private final WriterInspector inspector;
   private final TransactionRewriter rewriter = new TransactionRewriter();
   private final Map<TableName, LastWrite> lastWritesByTable = new HashMap<>();
 
-  InexactCascadeDetector(WriterInspector inspector) {
-    this.inspector = inspector;
-  }
-
   /** Adds the next transaction of the binlog, and returns whether it is such a transaction. */
-  boolean addTransaction(CapturedTransaction captured, Catalog catalog) throws SQLException {
+  boolean addTransaction(CapturedTransaction captured, Catalog catalog) {
     if (!captured.hasWriter()) {
       return false;
     }
@@ -57,8 +51,7 @@ final class InexactCascadeDetector {
         || (!lastWritesByTable.isEmpty() && mayMissUncheckedRow(captured, catalog));
   }
 
-  private boolean mayMissUncheckedRow(CapturedTransaction captured, Catalog catalog)
-      throws SQLException {
+  private boolean mayMissUncheckedRow(CapturedTransaction captured, Catalog catalog) {
     long connectionId = captured.getConnectionId();
     Set<TableName> children = findDescendants(captured.getTables(), catalog);
     children.removeIf(
@@ -67,7 +60,7 @@ final class InexactCascadeDetector {
           return write == null
               || write.getSecondsExcluding(connectionId) < captured.getStartSeconds();
         });
-    return mayCascadeInto(children, captured, catalog) && !inspector.usesGapLocks(connectionId);
+    return mayCascadeInto(children, captured, catalog);
   }
 
   private void recordUncheckedWrites(CapturedTransaction captured, Catalog catalog) {

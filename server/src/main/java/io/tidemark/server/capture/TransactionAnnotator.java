@@ -33,7 +33,7 @@ final class TransactionAnnotator {
   private final WriterInspector inspector;
   private final StatementCorrector corrector;
   private final FailedStatementDetector failedStatements;
-  private final InexactCascadeDetector inexactCascades;
+  private final InexactCascadeDetector inexactCascades = new InexactCascadeDetector();
   private final TableMoveTracker tableMoves;
   private final Map<Gtid, CompletableFuture<byte[]>> corrections = new LinkedHashMap<>();
 
@@ -48,7 +48,6 @@ final class TransactionAnnotator {
     this.catalogTracker = catalogTracker;
     this.inspector = inspector;
     this.corrector = corrector;
-    inexactCascades = new InexactCascadeDetector(inspector);
   }
 
   /**
@@ -161,6 +160,10 @@ final class TransactionAnnotator {
                 .map(catalogTracker.getCatalog()::getTableDefinition)
                 .anyMatch(TableDefinition::hasExpressions);
     DivergenceRisk risk = inspector.assessDdl(statement, hasExpressions);
+    String tableOptions =
+        statement.getQuery().isGeneratedCreateTable() && !tables.isEmpty()
+            ? inspector.readTableOptions(tables.get(0))
+            : null;
     if (!catalog.hasTableDefinitions()) {
       if (risk != null && risk != DivergenceRisk.IN_PLACE_REBUILD) {
         throw new UnsupportedTransactionException(
@@ -187,7 +190,8 @@ final class TransactionAnnotator {
         null,
         risk,
         corrections.containsKey(gtid),
-        conversions == null ? null : tableMoves.addStatement(conversions));
+        conversions == null ? null : tableMoves.addStatement(conversions),
+        tableOptions);
   }
 
   private static @Nullable List<TableName> limitTables(Collection<TableName> tables) {

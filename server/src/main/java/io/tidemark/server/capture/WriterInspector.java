@@ -9,6 +9,7 @@ import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.mysql.catalog.TableSignature;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.ddl.ColumnRedefinition;
+import io.tidemark.mysql.ddl.CreateTableReader;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.ddl.TableAlteration;
 import io.tidemark.mysql.gtid.Gtid;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -69,6 +71,14 @@ final class WriterInspector {
       FROM performance_schema.metadata_locks
       WHERE OBJECT_TYPE = 'TABLE' AND OWNER_THREAD_ID = PS_THREAD_ID(%d)
       """;
+
+  /** MySQL restores a variable of a SET_VAR hint before the statement commits. */
+  private static final String STATEMENT_SQL =
+      "SELECT 'text', CAST(PROCESSLIST_INFO AS BINARY) FROM performance_schema.threads"
+          + " WHERE PROCESSLIST_ID = %d";
+
+  private static final Pattern VARIABLE_HINT =
+      Pattern.compile("SET_VAR\\s*\\(\\s*[`\"]?(\\w+)", Pattern.CASE_INSENSITIVE);
 
   private static final String INNODB_TABLE_SQL =
       "SELECT 1 FROM information_schema.TABLES"
@@ -134,27 +144,19 @@ final class WriterInspector {
   }
 
   /**
-   * Returns whether a writer has changed one of the variables {@code names}, or the lookup is
-   * blocked or fails. MySQL lists no variables for a scheduled event.
+   * Returns whether a writer has changed one of the variables {@code names} for its session or its
+   * committing statement, or the lookup is blocked or fails. MySQL lists no variables for a
+   * scheduled event.
    */
   boolean mayHaveChangedVariables(long connectionId, Set<String> names) throws SQLException {
     String namesSql = names.stream().collect(Collectors.joining("', '", "'", "'"));
     return !isKnownTrue(
         connection ->
             readVariables(connection, "CONNECTION_ID()", namesSql)
-                .entrySet()
-                .containsAll(
-                    readVariables(connection, Long.toString(connectionId), namesSql).entrySet()));
-  }
-
-  /** Returns whether a writer's session is known to have an isolation level with gap locks. */
-  boolean usesGapLocks(long connectionId) throws SQLException {
-    return isKnownTrue(
-        connection ->
-            readVariables(connection, Long.toString(connectionId), "'transaction_isolation'")
-                .values()
-                .stream()
-                .anyMatch(level -> !level.startsWith("READ-")));
+                    .entrySet()
+                    .containsAll(
+                        readVariables(connection, Long.toString(connectionId), namesSql).entrySet())
+                && !hasVariableHint(connection, connectionId, names));
   }
 
   /**
@@ -181,6 +183,11 @@ final class WriterInspector {
             return true;
           }
         });
+  }
+
+  /** Returns the options of the {@code table} that a waiting writer creates, or null. */
+  @Nullable String readTableOptions(TableName table) throws SQLException {
+    return tryQuery(connection -> CreateTableReader.readUncommittedOptions(connection, table));
   }
 
   /** Returns the locks by connection id, or no entry if the lookup is blocked or fails. */
@@ -291,6 +298,16 @@ final class WriterInspector {
       LOGGER.warn("Cannot inspect the session of a writer: {}", e.getMessage());
       return null;
     }
+  }
+
+  private static boolean hasVariableHint(
+      Connection connection, long connectionId, Set<String> names) throws SQLException {
+    String sql = queryVariables(connection, STATEMENT_SQL.formatted(connectionId)).get("text");
+    return sql != null
+        && VARIABLE_HINT
+            .matcher(sql)
+            .results()
+            .anyMatch(hint -> names.contains(hint.group(1).toLowerCase(Locale.ROOT)));
   }
 
   private static Map<String, String> readVariables(

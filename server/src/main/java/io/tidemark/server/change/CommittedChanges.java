@@ -21,7 +21,7 @@ public final class CommittedChanges {
     return source == null
         ? decoder.openChanges(BinlogEventReader.of(new byte[0]), transaction.getCatalog())
         : decoder
-            .openChanges(source.openEvents(), source.getCatalog())
+            .openChanges(source.openCorrectedEvents(), source.getCatalog())
             .enableFallback(transaction.getTables(), transaction.getGtid());
   }
 

@@ -20,6 +20,7 @@ final class AppliedLog implements CommittedLog {
   private final SeekIndex seekIndex;
   private final EntryReader entryReader;
   private final ForkStore forkStore = new ForkStore(this);
+  private final List<Runnable> correctionListeners = new CopyOnWriteArrayList<>();
   private final List<Consumer<UnfinishedTransaction>> chunkListeners = new CopyOnWriteArrayList<>();
   private LogReplayer replayer;
   private @Nullable UnfinishedTransaction unfinishedTransaction;
@@ -67,14 +68,23 @@ final class AppliedLog implements CommittedLog {
       throw e;
     }
     tail.addEntry(entry, transactions, isStored);
+    boolean isNewTerm = entry.term() != state.lastId().term();
     state = replayer.getState();
     trackChunks(entry, isAccepted, transactions);
+    if (isNewTerm || EntryCodec.getType(entry.payload()) == EntryCodec.CORRECTION) {
+      TaskGuard.forEachGuarded(correctionListeners, Runnable::run);
+    }
     return isAccepted;
   }
 
   @Override
   public void addChunkListener(Consumer<UnfinishedTransaction> listener) {
     chunkListeners.add(listener);
+  }
+
+  @Override
+  public void addCorrectionListener(Runnable listener) {
+    correctionListeners.add(listener);
   }
 
   @Override

@@ -24,6 +24,7 @@ final class AttributeCodec {
   private static final int DIVERGENCE_RISK_TAG = 3;
   private static final int AWAITS_CORRECTION_TAG = 4;
   private static final int CONVERSIONS_TAG = 5;
+  private static final int TABLE_OPTIONS_TAG = 6;
 
   private AttributeCodec() {}
 
@@ -52,6 +53,10 @@ final class AttributeCodec {
       FieldCodec.writeBytes(
           output.writeByte(CONVERSIONS_TAG), ColumnConversion.encodeList(attributes.conversions()));
     }
+    if (attributes.tableOptions() != null) {
+      FieldCodec.writeBytes(
+          output.writeByte(TABLE_OPTIONS_TAG), attributes.tableOptions().getBytes(UTF_8));
+    }
     output.writeByte(END_TAG);
   }
 
@@ -61,6 +66,7 @@ final class AttributeCodec {
     DivergenceRisk risk = null;
     boolean awaitsCorrection = false;
     List<ColumnConversion> conversions = null;
+    String tableOptions = null;
     for (int tag = input.readUnsignedByte(); tag != END_TAG; tag = input.readUnsignedByte()) {
       ByteBuf value = input.readSlice(input.readInt());
       switch (tag) {
@@ -70,10 +76,12 @@ final class AttributeCodec {
         case AWAITS_CORRECTION_TAG -> awaitsCorrection = true;
         case CONVERSIONS_TAG ->
             conversions = ColumnConversion.decodeList(ByteBufUtil.getBytes(value));
+        case TABLE_OPTIONS_TAG -> tableOptions = value.toString(UTF_8);
         default -> {}
       }
     }
-    return new TransactionAttributes(tables, timeZone, risk, awaitsCorrection, conversions);
+    return new TransactionAttributes(
+        tables, timeZone, risk, awaitsCorrection, conversions, tableOptions);
   }
 
   private static List<TableName> readTables(ByteBuf value) {

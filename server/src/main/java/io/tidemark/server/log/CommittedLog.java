@@ -90,4 +90,10 @@ public interface CommittedLog {
    * thread that applies the log. The listener must not block.
    */
   default void addChunkListener(Consumer<UnfinishedTransaction> listener) {}
+
+  /**
+   * Runs {@code listener}, which must not block, after each entry that can decide a {@link
+   * LoggedTransaction#pollCorrection}.
+   */
+  default void addCorrectionListener(Runnable listener) {}
 }

@@ -1,6 +1,7 @@
 package io.tidemark.server.log;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
+import io.tidemark.mysql.binlog.CorrectedEventReader;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.Catalog;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A committed transaction. Immutable and thread-safe; it stays usable after its cursor moves. */
@@ -69,6 +71,26 @@ public interface LoggedTransaction {
    */
   default byte @Nullable [] pollCorrection() throws IOException {
     return new byte[0];
+  }
+
+  /** Returns whether {@link #pollCorrection} still returns null. */
+  default boolean isCorrectionPending() {
+    try {
+      return pollCorrection() == null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Like {@link #openEvents}, with the best known text of a generated {@code CREATE TABLE}. */
+  default BinlogEventReader openCorrectedEvents() {
+    try {
+      byte[] correction = Objects.requireNonNullElse(pollCorrection(), new byte[0]);
+      return CorrectedEventReader.wrap(
+          openEvents(), correction, getInfo().attributes().tableOptions());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the transaction's GTID. */

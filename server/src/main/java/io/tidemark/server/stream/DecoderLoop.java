@@ -100,6 +100,6 @@ final class DecoderLoop implements VisibilityObserver, Executor {
     do {
       tail.decodeNext(lastPosition);
       watermarks.publishDecoded(tail.getLastPosition());
-    } while (tail.getLastPosition() < lastPosition);
+    } while (tail.getLastPosition() < lastPosition && !tail.awaitsCorrection());
   }
 }

@@ -125,6 +125,7 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
             tail.getMaxTransactionBytes(),
             executors.early());
     log.addChunkListener(earlyDecoder::handleChunk);
+    log.addCorrectionListener(decoderLoop::requestPass);
     watermarks.addObserver(decoderLoop);
     watermarks.setDecoder(decoderLoop::requestPass);
   }

@@ -38,6 +38,7 @@ final class EventTail {
       new AtomicReferenceArray<>(CAPACITY);
   private final TransactionDecoder decoder;
   private @Nullable LogCursor cursor;
+  private boolean awaitsCorrection;
   private volatile long entryBytes;
 
   // Every entry's position is in (evictedPosition, lastPosition].
@@ -96,6 +97,7 @@ final class EventTail {
   /** Decodes the next position up to {@code committedPosition}, or skips a long backlog. */
   void decodeNext(long committedPosition) {
     long position = lastPosition + 1;
+    awaitsCorrection = false;
     if (position > committedPosition) {
       return;
     }
@@ -107,6 +109,10 @@ final class EventTail {
     evictThrough(position - CAPACITY);
     batches.evictThrough(position - CAPACITY);
     Entry entry = decodePosition(position);
+    if (entry == null) {
+      awaitsCorrection = true;
+      return;
+    }
     replaceEntry(position, entry);
     while (entryBytes > maxBytes / 2 && evictedPosition < position - 1) {
       evictThrough(evictedPosition + 1);
@@ -114,14 +120,23 @@ final class EventTail {
     lastPosition = position;
   }
 
+  /**
+   * Returns whether the last {@link #decodeNext} stopped before a statement without its final text.
+   */
+  boolean awaitsCorrection() {
+    return awaitsCorrection;
+  }
+
   private @Nullable Entry findEntry(long position) {
     Entry entry = entries.get(getSlot(position));
     return entry != null && entry.decoded().position() == position ? entry : null;
   }
 
-  private Entry decodePosition(long position) {
+  /** Returns null while the transaction awaits its correction. */
+  private @Nullable Entry decodePosition(long position) {
     try {
-      return decodeTransaction(readTransaction(position));
+      LoggedTransaction transaction = readTransaction(position);
+      return transaction.isCorrectionPending() ? null : decodeTransaction(transaction);
     } catch (RuntimeException | StackOverflowError e) {
       // The row cache is cleared. Subscribers replay the position and get that attempt's error.
       failures.handleFailure(e, position);

@@ -14,15 +14,17 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that DDL whose text MySQL generates gives equal definitions and rightly named events. */
 class GeneratedStatementsIT extends ReplicationFixture {
   private static final List<String> DICTIONARY_QUERIES =
       List.of(
-          "TABLE_NAME, TABLE_COLLATION, TABLE_COMMENT FROM %s.TABLES WHERE TABLE_SCHEMA",
+          "TABLE_NAME, TABLE_COLLATION, CREATE_OPTIONS, TABLE_COMMENT FROM %s.TABLES WHERE TABLE_SCHEMA",
           "TABLE_NAME, COLUMN_NAME, COLUMN_TYPE, COLUMN_DEFAULT, COLLATION_NAME, EXTRA, GENERATION_EXPRESSION FROM %s.COLUMNS WHERE TABLE_SCHEMA",
           "TABLE_NAME, VIEW_DEFINITION, CHARACTER_SET_CLIENT FROM %s.VIEWS WHERE TABLE_SCHEMA",
           "ROUTINE_NAME, DTD_IDENTIFIER, ROUTINE_DEFINITION, ROUTINE_COMMENT FROM %s.ROUTINES WHERE ROUTINE_SCHEMA",
@@ -31,6 +33,7 @@ class GeneratedStatementsIT extends ReplicationFixture {
 
   @BeforeEach
   void createDatabase() throws SQLException {
+    log.losesCorrections = false;
     write("DROP DATABASE shop", "CREATE DATABASE shop");
   }
 
@@ -53,6 +56,36 @@ class GeneratedStatementsIT extends ReplicationFixture {
 
     assertDefinitionsEqual();
     assertThat(replica.query("TABLE shop.t")).hasSize(1).isEqualTo(primary.query("TABLE shop.t"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (s TEXT, \"'\n)\" INT) CHARSET latin1 COMMENT 'é''\\\\' COMPRESSION 'zlib' SELECT 'é' s",
+        "CREATE TABLE t (s LONGTEXT) COLLATE latin1_bin ROW_FORMAT COMPACT MAX_ROWS 9 PARTITION BY KEY (n) SELECT REPEAT('é', 600000) s, 1 n",
+        "SET sql_generate_invisible_primary_key = 1; CREATE TABLE t (s TEXT) CHARSET latin1; INSERT INTO t VALUES ('é')",
+        "CREATE TEMPORARY TABLE x (s TEXT) CHARSET latin1; CREATE TABLE t LIKE x; INSERT INTO t VALUES ('é')",
+        "SET sql_mode = ''; CREATE TABLE t (s TEXT) COLLATE latin1_bin MAX_ROWS 9 SELECT 'é' s",
+        "SET sql_mode = ''; CREATE TEMPORARY TABLE x (s TEXT) CHARSET latin1 COMMENT 'é'; CREATE TABLE t LIKE x; INSERT INTO t VALUES ('é')"
+      })
+  void keepsTheTableOptionsWithoutACorrection(String script) throws Exception {
+    log.losesCorrections = true;
+
+    correctsAGeneratedCreateTable("SET sql_mode = ANSI;" + script);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Under ANSI, only the correction has the options of indexes",
+      withExceptions = AssertionError.class)
+  void keepsTheIndexOptionsWithoutACorrection() throws Exception {
+    log.losesCorrections = true;
+
+    write("SET sql_mode = ANSI", "CREATE TABLE shop.t (KEY (n) INVISIBLE) SELECT 1 n");
+
+    replica.awaitCaughtUp();
+    String sql = "SHOW CREATE TABLE shop.t";
+    assertThat(replica.query(sql)).isEqualTo(primary.query(sql));
   }
 
   @ParameterizedTest

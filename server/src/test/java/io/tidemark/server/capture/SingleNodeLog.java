@@ -35,6 +35,9 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
   private int maxFormatVersion;
   volatile boolean supportsFormat2 = true;
 
+  /** Whether each correction is empty, as after a term that ended without it. */
+  volatile boolean losesCorrections;
+
   SingleNodeLog(Path directory) throws IOException {
     log = new TestLog(directory, new LogSettings(16 << 20, 1 << 30, Duration.ofDays(1), 1 << 20));
   }
@@ -127,7 +130,8 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> appendCorrection(Gtid gtid, byte[] statement) {
-    return CompletableFuture.allOf(propose(EntryCodec.encodeCorrection(gtid, statement), 0));
+    return CompletableFuture.allOf(
+        propose(EntryCodec.encodeCorrection(gtid, losesCorrections ? new byte[0] : statement), 0));
   }
 
   @Override

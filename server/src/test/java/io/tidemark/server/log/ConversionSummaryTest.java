@@ -64,7 +64,8 @@ class ConversionSummaryTest {
     try (var log = new TestLog(directory, settings)) {
       log.appendPayload(EntryCodec.encodeGenesis(TestTransactions.GENESIS));
       BinlogTransaction ddl = TestTransactions.createTransaction(1, 100, TransactionKind.DDL, null);
-      var attributes = new TransactionAttributes(null, null, null, false, List.of(CONVERSION));
+      var attributes =
+          new TransactionAttributes(null, null, null, false, List.of(CONVERSION), null);
       log.appendTransaction(
           new BinlogTransaction(ddl.info().withAttributes(attributes), ddl.bytes()));
       for (int number = 2; number < 8; number++) {
