@@ -175,6 +175,19 @@ class MysqlUpgradeIT {
     cluster.assertAllCopiesReturn("SELECT shop.echo(7)", "7");
   }
 
+  @Test
+  void clonesDamagedDataOfTheOlderSeries() throws Exception {
+    String nodeId = cluster.getReplicas(0).get(0).id();
+    cluster.stopNode(nodeId);
+    Path dataDirectory = cluster.getConfig().getNode(nodeId).dataDirectory();
+    Files.write(dataDirectory.resolve("mysql/ibdata1"), new byte[0]);
+
+    startUpgraded(nodeId);
+
+    assertThat(readLog(nodeId)).contains("cloning");
+    cluster.assertAllCopiesReturn("SHOW DATABASES LIKE 'shop'", "shop");
+  }
+
   private void assertAppliesStatementThatCannotCopy() throws Exception {
     List<String> nodes = cluster.describeNodes();
     cluster.executeSql(

@@ -34,6 +34,8 @@ public final class MysqlProcess {
   private static final String PAGE_CORRUPTION_ERROR_CODE = "[MY-011906]";
   private static final String MISSING_TABLESPACE_WARNING_CODE = "[MY-012351]";
   private static final String INVALID_TABLESPACE_ERROR_CODE = "[MY-012131]";
+  private static final String INNODB_STARTED_CODE = "[MY-013577]";
+  private static final Pattern UPGRADE_ERROR = Pattern.compile("(?i) upgrad");
 
   private static final int EXIT_LINE_COUNT = 100;
   private static final Pattern RESOURCE_ERROR =
@@ -209,6 +211,12 @@ public final class MysqlProcess {
   public boolean hasLoggedMissingTablespace() throws IOException {
     return !readLogLines(MISSING_TABLESPACE_WARNING_CODE).isEmpty()
         || !readLogLines(INVALID_TABLESPACE_ERROR_CODE).isEmpty();
+  }
+
+  /** Returns whether a failed process ended before InnoDB had started, and not over an upgrade. */
+  public boolean hasFailedToOpenDataFiles() throws IOException {
+    return readLogLines(INNODB_STARTED_CODE).isEmpty()
+        && readLogLines("[ERROR]").stream().noneMatch(UPGRADE_ERROR.asPredicate());
   }
 
   /** Returns the exit status and the first logged errors of a process that has ended. */

@@ -62,9 +62,10 @@ final class MysqlLauncher {
       return DatabaseException.Kind.DIVERGED;
     }
     // A peer's data would fail the same upgrade.
-    if (MysqlVersion.readDataVersion(directory.getPath())
-        .filter(version -> version.hasOlderSeriesThan(config.installation().version()))
-        .isPresent()) {
+    if (!failed.hasFailedToOpenDataFiles()
+        && MysqlVersion.readDataVersion(directory.getPath())
+            .filter(version -> version.hasOlderSeriesThan(config.installation().version()))
+            .isPresent()) {
       return DatabaseException.Kind.FAILED;
     }
     try {
