@@ -13,6 +13,7 @@ import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.Gateways;
 import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.mysql.testing.TestPorts;
@@ -22,8 +23,10 @@ import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.PrivateFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -38,6 +41,23 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("procedures")
 @Timeout(600)
 class ConfigReloadIT {
+  @Test
+  void nodeWritesNothingToALockedDataDirectory() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().create()) {
+      Path directory = Files.createDirectories(cluster.getConfig().getNode("s0-a").dataDirectory());
+      Path configFile = cluster.getLocalCluster().getDirectory().getConfigFile();
+      try (FileChannel channel =
+          FileChannel.open(
+              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        assertThat(channel.tryLock()).isNotNull();
+
+        assertThat(Launcher.runCommand("node", "--config", configFile, "--node-id=s0-a").stderr())
+            .contains("is in use by another node process");
+      }
+      assertThat(directory.toFile().list()).containsExactly("lock");
+    }
+  }
+
   @Test
   void rotatesAuthorityAndMovesPeerWithoutRestart() throws Exception {
     try (TestCluster cluster = TestCluster.builder().clientTls().start()) {

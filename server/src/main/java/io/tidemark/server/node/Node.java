@@ -82,7 +82,6 @@ public final class Node implements AutoCloseable {
     this.config = config;
     settings = config.bindSettings(NodeSettings.class);
     tls = NodeTls.load(CertificateFiles.of(config));
-    tls.writeCopies(CertificateFiles.forMysql(config));
     admin = addComponent(new AdminServices(config, tls, registry));
     monitor = addComponent(new ShardMonitor(config.self(), admin::getClientConfig, registry));
   }
@@ -101,6 +100,7 @@ public final class Node implements AutoCloseable {
 
   private void startComponents() throws IOException {
     lockDataDirectory();
+    tls.writeCopies(CertificateFiles.forMysql(config));
     ConsensusConfig consensusConfig =
         ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
     Consensus consensus =

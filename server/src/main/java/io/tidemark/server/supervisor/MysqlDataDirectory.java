@@ -4,7 +4,7 @@ import io.tidemark.mysql.adoption.StagingDirectories;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.server.role.DatabaseState;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -69,8 +69,13 @@ public final class MysqlDataDirectory {
       return new DatabaseState(DatabaseState.Origin.ADOPTED, 0, 0);
     }
     Properties values = new Properties();
-    try (Reader reader = Files.newBufferedReader(file)) {
-      values.load(reader);
+    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+    try {
+      values.load(new StringReader(text));
+      // A truncated number would still parse.
+      if (!text.endsWith("\n") || !values.containsKey("version")) {
+        throw new IllegalArgumentException("the version or the last line break is missing");
+      }
       if (!STATE_VERSION.equals(values.getProperty("version"))) {
         throw new IOException(file + " has unknown version " + values.getProperty("version"));
       }
@@ -79,7 +84,12 @@ public final class MysqlDataDirectory {
           Long.parseLong(values.getProperty("history_id")),
           Long.parseLong(values.getProperty("primary_term")));
     } catch (IllegalArgumentException e) {
-      throw new IOException(file + " is malformed: " + e.getMessage(), e);
+      throw new IOException(
+          file
+              + " is empty, truncated or malformed, so the history of the data is unknown; once the shard has a primary, stop the node, move "
+              + path
+              + " away and start it again",
+          e);
     }
   }
 

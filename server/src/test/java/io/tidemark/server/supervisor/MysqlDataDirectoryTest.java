@@ -54,6 +54,19 @@ class MysqlDataDirectoryTest {
   }
 
   @Test
+  void refusesEveryTruncationOfTheStateFile() throws IOException {
+    directory.writeState(DatabaseState.createJoined(42, 1234));
+    Path file = path.resolve(MysqlDataDirectory.STATE_FILE_NAME);
+    String text = Files.readString(file);
+    for (int length = 0; length < text.length(); length++) {
+      Files.writeString(file, text.substring(0, length));
+      assertThatIOException()
+          .isThrownBy(directory::readState)
+          .withMessageContainingAll(file + " is empty, truncated", "move " + path + " away");
+    }
+  }
+
+  @Test
   void replacesDataAndStateTogether() throws IOException {
     Files.createFile(path.resolve("old.ibd"));
     Path staging = directory.createStagingDirectory();
