@@ -10,5 +10,4 @@
 
 **Test.** `MysqlUpgradeIT.refusedUpgradeKeepsTheData`.
 
-**Cost (open).** Damaged data of an older series, such as a truncated `ibdata1`, is no longer replaced by a clone while the newer series is configured. An independent
-tester of the fixes showed that once (`damaged_node_never_clones_during_upgrade.py`). Recognizing MySQL's own upgrade errors instead was not tried.
+**Cost.** Damaged data of an older series was no longer cloned, until [a later fix](bug-damaged-node-during-upgrade.md).

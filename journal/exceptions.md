@@ -56,9 +56,9 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X45 | The primary takes reads during a quarantine, and a quarantining replica refuses all waits | **Outside**: a retryable refusal by the replica |
 | X46 | After a node's loss at full load, the other replica barely clears its backlog | **Outside**: a delay. The 48-shard run was not repeated |
 | X47 | Consumers stop without gateways, and a node without a leader refuses service keys | **Outside**: a retryable refusal |
-| X48 | An isolated shard accepts revoked keys and dropped logins | **Outside**: the brief has no promise on access. Not attempted |
-| X49 | One machine's secrets open every shard; data at rest is unencrypted; MySQL's TLS is optional | **Outside**, as X48 |
-| X50 | Any key sees statuses and metrics, and connections outlive a password | **Outside**, as X48 |
+| X48 | An isolated shard accepts revoked keys and dropped logins | **Open**: [any limit makes a shard depend on the others](bug-isolated-shard-accepts-revoked-key.md). The brief has no promise on access. Expected failure: `AddedShardIT.isolatedShardRefusesARevokedKey` |
+| X49 | One machine's secrets open every shard; data at rest is unencrypted; MySQL's TLS is optional | **Outside**: the brief has no promise on access |
+| X50 | Any key sees statuses and metrics, and connections outlive a password | **Outside**, as X49 |
 | X51 | Repair files, and the database of an interrupted `bench`, stay | **Outside**: they only take space |
 | X52 | MySQL's defects were called the only exceptions | **Fixed**: `concepts.md`, `mysql-defects.md` |
 | X53 | "No transaction stops a shard or its events", despite X39 to X41 | **Fixed**: the changelog |

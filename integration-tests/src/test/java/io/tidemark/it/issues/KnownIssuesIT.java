@@ -8,10 +8,6 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.json.Json;
-import io.tidemark.server.config.Credentials;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -119,24 +115,6 @@ class KnownIssuesIT {
       withExceptions = AssertionError.class)
   void readsTheEventsValueOfAVirtualColumn() throws Exception {
     assertReadOfGeneratedColumn("shop.virtual_shares", "VIRTUAL");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A login can change its own password, which locks out its other users",
-      withExceptions = AssertionError.class)
-  void applicationAccountCannotChangeItsPassword() throws Exception {
-    String address = runSetup(() -> cluster.waitForPrimary(0).mysqlAddress());
-    String password =
-        Credentials.load(cluster.getConfig().credentialsDirectory()).applicationPassword();
-    try (Connection connection = cluster.openConnection(address)) {
-      boolean isChanged = trySetPassword(connection, "another-password");
-      if (isChanged && !trySetPassword(connection, password)) {
-        throw new IllegalStateException("cannot restore the application's password");
-      }
-
-      assertThat(isChanged).as("ALTER USER USER() succeeded").isFalse();
-    }
   }
 
   @Test
@@ -298,17 +276,6 @@ class KnownIssuesIT {
       event = readFirstEvent(table, event.get("token").asText());
     }
     return event;
-  }
-
-  private static boolean trySetPassword(Connection connection, String password) {
-    try (PreparedStatement statement =
-        connection.prepareStatement("ALTER USER USER() IDENTIFIED BY ?")) {
-      statement.setString(1, password);
-      statement.execute();
-      return true;
-    } catch (SQLException e) {
-      return false;
-    }
   }
 
   /** Asserts that a token read of {@code column} on a replica equals the primary's value. */

@@ -1,7 +1,9 @@
 package io.tidemark.it.operator;
 
+import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.it.support.CommandResult;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Services' MySQL logins in a cluster whose second shard is added, killed and restored. */
 @Timeout(600)
@@ -98,6 +101,45 @@ class AccountsIT {
         assertDenied(writer, sql);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER USER USER() IDENTIFIED BY 'other'", "SET PASSWORD TO RANDOM"})
+  void sessionCannotChangeItsPassword(String sql) throws Exception {
+    try (Connection application = cluster.openPrimaryConnection(0);
+        Connection service = openConnection(cluster.waitForPrimary(0), "reports")) {
+      for (Connection connection : List.of(application, service)) {
+        assertThatThrownBy(() -> executeSql(connection, sql)).hasMessageContaining("REPLACE");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "MySQL lets any login that gives its current password change it",
+      withExceptions = AssertionError.class)
+  void loginCannotReplaceItsPassword() throws Exception {
+    boolean isAccepted =
+        runSetup(
+            () -> {
+              createAccount("changed", "reader");
+              String password =
+                  Json.MAPPER
+                      .readTree(outputDirectory.resolve("changed").toFile())
+                      .path("password")
+                      .asText();
+              NodeStatus primary = cluster.waitForPrimary(0);
+              try (Connection connection = openConnection(primary, "changed")) {
+                var unused =
+                    catchThrowable(
+                        () ->
+                            executeSql(
+                                connection, "SET PASSWORD = 'other' REPLACE '" + password + "'"));
+              }
+              return canLogIn(primary, "changed");
+            });
+
+    assertThat(isAccepted).isTrue();
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.tidemark.it.operator;
 
 import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -27,6 +26,7 @@ import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
@@ -34,6 +34,7 @@ import java.net.ConnectException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -263,32 +264,75 @@ class AddedShardIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new shard starts with only the passwords of secrets.yaml",
-      withExceptions = AssertionError.class)
   void shardAddedDuringARotationAcceptsTheOldPassword() throws Exception {
     try (TestCluster rotating = createClusterWithSparePorts()) {
       Credentials previous = Credentials.load(rotating.getConfig().credentialsDirectory());
-      NodeSpec node =
-          runSetup(
-              () -> {
-                startNodes(rotating);
-                rotating.waitForPrimary(0);
-                rotating.runCommand("passwords", "rotate", "--application-only").assertSuccess();
-                rotating.runCommand("cluster", "add-shard").assertSuccess();
-                Path file = rotating.getLocalCluster().getDirectory().getConfigFile();
-                return NodeConfig.load(file, "s1-a").self();
-              });
-      var endpoint =
-          new MysqlEndpoint(
-              node.host(),
-              node.ports().mysql(),
-              previous.applicationUser(),
-              previous.applicationPassword(),
-              true);
+      startNodes(rotating);
+      rotating.waitForPrimary(0);
+      rotating.runCommand("passwords", "rotate", "--application-only").assertSuccess();
+      Credentials current = Credentials.load(rotating.getConfig().credentialsDirectory());
 
-      assertThatCode(() -> endpoint.openConnection().close()).doesNotThrowAnyException();
+      rotating.runCommand("cluster", "add-shard").assertSuccess();
+
+      assertAcceptsBothPasswords(rotating, previous, current);
+      rotating.runCommand("passwords", "discard-old").assertSuccess();
+      for (String nodeId : ADDED_NODE_IDS) {
+        assertThat(canLogIn(rotating, nodeId, previous)).isFalse();
+        assertThat(canLogIn(rotating, nodeId, current)).isTrue();
+      }
     }
+  }
+
+  @Test
+  void shardRestoredDuringARotationAcceptsTheOldPassword(@TempDir Path directory) throws Exception {
+    try (TestCluster rotating = TestCluster.builder().shardCount(2).start()) {
+      Credentials previous = Credentials.load(rotating.getConfig().credentialsDirectory());
+      String configOption = "--config=" + rotating.getLocalCluster().getDirectory().getConfigFile();
+      Path backup = directory.resolve("backup");
+      Launcher.runCommand("backup", configOption, "--node-id=s1-b", "--output-dir", backup)
+          .assertSuccess();
+      rotating.runCommand("passwords", "rotate").assertSuccess();
+      for (String nodeId : ADDED_NODE_IDS) {
+        rotating.killNode(nodeId);
+        DurableFiles.deleteRecursively(rotating.getConfig().getNode(nodeId).dataDirectory());
+      }
+
+      Launcher.runCommand("restore", configOption, "--shard=1", "--backup-dir", backup)
+          .assertSuccess();
+      rotating.start();
+
+      assertAcceptsBothPasswords(
+          rotating, previous, Credentials.load(rotating.getConfig().credentialsDirectory()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard that reaches no other shard cannot learn of a revocation that it missed",
+      withExceptions = AssertionError.class)
+  void isolatedShardRefusesARevokedKey() throws Exception {
+    int statusCode =
+        runSetup(
+            () -> {
+              String key = createKey("isolated");
+              for (String nodeId : ADDED_NODE_IDS) {
+                cluster.killNode(nodeId);
+              }
+              cluster.runCommand("keys", "revoke", "isolated").assertSuccess();
+              for (String nodeId : List.of("s0-a", "s0-b", "s0-c")) {
+                cluster.killNode(nodeId);
+              }
+              for (String nodeId : ADDED_NODE_IDS) {
+                cluster.startNode(nodeId);
+              }
+              String primaryId = cluster.waitForPrimary(1).id();
+              Thread.sleep(ApiKeys.MAX_STALENESS.toMillis());
+              int result = fetchStatusCode(primaryId, key);
+              cluster.start();
+              return result;
+            });
+
+    assertThat(statusCode).isNotEqualTo(200);
   }
 
   @Test
@@ -307,6 +351,33 @@ class AddedShardIT {
     assertThat(node.self().ports().mysql()).isEqualTo(3356);
     assertThat(NodeTls.load(CertificateFiles.of(node)).getExpiryTime()).isAfter(Instant.now());
     assertThat(ClientConfig.load(directory.resolve("client.json")).shards()).hasSize(2);
+  }
+
+  private static void assertAcceptsBothPasswords(
+      TestCluster target, Credentials previous, Credentials current) throws Exception {
+    for (String nodeId : ADDED_NODE_IDS) {
+      target.waitUntil(
+          nodeId + " accepts the old password", () -> canLogIn(target, nodeId, previous));
+      assertThat(canLogIn(target, nodeId, current)).isTrue();
+    }
+  }
+
+  private static boolean canLogIn(TestCluster target, String nodeId, Credentials credentials) {
+    NodeSpec node =
+        NodeConfig.load(target.getLocalCluster().getDirectory().getConfigFile(), nodeId).self();
+    try {
+      new MysqlEndpoint(
+              node.host(),
+              node.ports().mysql(),
+              credentials.applicationUser(),
+              credentials.applicationPassword(),
+              true)
+          .openConnection()
+          .close();
+      return true;
+    } catch (SQLException e) {
+      return false;
+    }
   }
 
   private static void waitUntilHandled(Set<Long> handledIds, long orderId) throws Exception {

@@ -1,6 +1,7 @@
 package io.tidemark.mysql.control;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -34,6 +35,7 @@ public record MysqlAccounts(
     // Without CONNECTION_ADMIN, the offline mode of each promotion would end a running clone.
     statements.add("GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO " + CLONE_ACCOUNT);
     statements.add(formatCreateUser(application, applicationPassword, ""));
+    statements.add(getPasswordPolicyStatement());
     statements.addAll(
         formatGrants(application, SCHEMA_PRIVILEGES, AccountRole.WRITER.getGlobalPrivileges()));
     statements.add(
@@ -69,6 +71,19 @@ public record MysqlAccounts(
     return Stream.of(formatApplicationAccount(), NODE_ACCOUNT, CLONE_ACCOUNT)
         .map(account -> account + " DISCARD OLD PASSWORD")
         .collect(Collectors.joining(", ", "ALTER USER IF EXISTS ", ""));
+  }
+
+  /** Returns the statement after which a session needs the application's password to change it. */
+  String getPasswordPolicyStatement() {
+    return "ALTER USER IF EXISTS " + formatApplicationAccount() + " PASSWORD REQUIRE CURRENT";
+  }
+
+  /** Returns one atomic statement that gives the application {@code hash} as its old password. */
+  String getOldPasswordStatement(byte[] hash) {
+    String account = formatApplicationAccount();
+    return "ALTER USER %s IDENTIFIED WITH caching_sha2_password AS 0x%s, %s IDENTIFIED BY %s"
+            .formatted(account, HexFormat.of().formatHex(hash), account, quote(applicationPassword))
+        + " RETAIN CURRENT PASSWORD";
   }
 
   String getNodePasswordStatement() {

@@ -49,7 +49,7 @@ public record MysqlLogins(AdminSession session) {
         "CREATE USER IF NOT EXISTS "
             + user
             + " IDENTIFIED WITH caching_sha2_password AS ?"
-            + " PASSWORD EXPIRE NEVER ACCOUNT LOCK ATTRIBUTE ?",
+            + " PASSWORD EXPIRE NEVER PASSWORD REQUIRE CURRENT ACCOUNT LOCK ATTRIBUTE ?",
         account.passwordHash(),
         "{\"tidemark_account\": \"" + account.id() + "\"}");
     AccountRole role = account.role();

@@ -2,6 +2,7 @@ package io.tidemark.server.admin;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.PasswordRotation;
 import io.tidemark.protocol.HostPort;
@@ -27,8 +28,10 @@ public final class AdminServices implements AutoCloseable {
   private final OverviewCollector collector;
   private final MeterRegistry registry;
   private final int shard;
+  private final MysqlAccounts accounts;
   private volatile @Nullable ServiceKeySynchronizer keySynchronizer;
   private volatile @Nullable AccountReconciler accountReconciler;
+  private volatile @Nullable OldPasswordCopier oldPasswordCopier;
 
   /** Creates the parts that the consensus layer needs. Starts no thread. */
   public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) {
@@ -39,6 +42,7 @@ public final class AdminServices implements AutoCloseable {
     this.collector = new OverviewCollector(reloader::getClientConfig);
     this.registry = registry;
     this.shard = config.self().shard();
+    this.accounts = config.credentials().toMysqlAccounts();
     apiKeys.setCurrentCondition(() -> false);
   }
 
@@ -80,7 +84,15 @@ public final class AdminServices implements AutoCloseable {
             () -> control.getStatus().role() == NodeRole.PRIMARY && synchronizer.isCurrent());
     accountReconciler = reconciler;
     new AccountRoutes(keyRoutes, passwordRoutes, reconciler).addTo(router);
-    passwordRoutes.addTo(router, new PasswordRotation(mysql));
+    var rotation = new PasswordRotation(mysql);
+    passwordRoutes.addTo(router, rotation);
+    oldPasswordCopier =
+        new OldPasswordCopier(
+            shard,
+            this::getClientConfig,
+            accounts,
+            rotation,
+            () -> control.getStatus().role() == NodeRole.PRIMARY);
     new ConsoleRoutes(control, registry, collector).addTo(router);
     reloader.start(mysql);
   }
@@ -92,6 +104,9 @@ public final class AdminServices implements AutoCloseable {
     }
     if (accountReconciler != null) {
       accountReconciler.close();
+    }
+    if (oldPasswordCopier != null) {
+      oldPasswordCopier.close();
     }
     reloader.close();
     passwordRoutes.close();

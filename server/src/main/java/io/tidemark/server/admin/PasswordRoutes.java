@@ -15,6 +15,7 @@ import io.tidemark.server.security.ApiKeys;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -34,12 +35,17 @@ final class PasswordRoutes implements AutoCloseable {
   static final String VERIFY_PATH = "/v1/admin/passwords/verify";
   static final String ADD_PATH = "/v1/admin/passwords/add";
   static final String DISCARD_PATH = "/v1/admin/passwords/discard-old";
+  static final String OLD_HASH_PATH = "/v1/admin/passwords/old-hash";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PasswordRoutes.class);
   private static final int MAX_QUEUED_REQUESTS = 8;
 
   private interface AccountChange {
     void run() throws SQLException;
+  }
+
+  private interface AccountRequest {
+    Map<String, String> call() throws SQLException;
   }
 
   private final Credentials credentials;
@@ -66,6 +72,12 @@ final class PasswordRoutes implements AutoCloseable {
     return ApiKeys.hashKey(credentials.nodePassword() + "\n" + credentials.feedPassword());
   }
 
+  /** Returns the id of the rotation that sets the passwords of {@code accounts}. */
+  static UUID computeRotationId(MysqlAccounts accounts) {
+    String hash = ApiKeys.hashKey(accounts.nodePassword() + "\n" + accounts.applicationPassword());
+    return UUID.nameUUIDFromBytes(hash.getBytes(StandardCharsets.UTF_8));
+  }
+
   void addTo(HttpRouter router, PasswordRotation rotation) {
     HttpRouter.Access access = HttpRouter.Access.ADMIN_KEY;
     router.addRoute(
@@ -77,6 +89,8 @@ final class PasswordRoutes implements AutoCloseable {
           return ApiResponse.ofJson(Map.of()).toFuture();
         });
     router.addRoute(HttpMethod.POST, ADD_PATH, access, request -> addPasswords(request, rotation));
+    router.addRoute(
+        HttpMethod.POST, OLD_HASH_PATH, access, request -> readOldHash(request, rotation));
     router.addRoute(
         HttpMethod.POST,
         DISCARD_PATH,
@@ -99,10 +113,22 @@ final class PasswordRoutes implements AutoCloseable {
             credentials.applicationUser(),
             body.getString("application_password"));
     ApiRequest.parseValue("body", accounts::getCreationStatements);
-    String hash = ApiKeys.hashKey(accounts.nodePassword() + "\n" + accounts.applicationPassword());
-    UUID rotationId = UUID.nameUUIDFromBytes(hash.getBytes(StandardCharsets.UTF_8));
+    UUID rotationId = computeRotationId(accounts);
     return submitChange(
         () -> rotation.addPasswords(accounts, rotationId), "Added new MySQL passwords");
+  }
+
+  /** The rotation's id is the proof here, because this node may still use the old passwords. */
+  private CompletableFuture<ApiResponse> readOldHash(
+      ApiRequest request, PasswordRotation rotation) {
+    String idText = request.parseBody(List.of("rotation_id")).getString("rotation_id");
+    UUID rotationId = ApiRequest.parseValue("rotation_id", () -> UUID.fromString(idText));
+    return submitRequest(
+        () ->
+            rotation
+                .readOldPasswordHash(credentials.toMysqlAccounts(), rotationId)
+                .map(hash -> Map.of("hash", HexFormat.of().formatHex(hash)))
+                .orElse(Map.of()));
   }
 
   void checkProof(JsonBody body) {
@@ -116,16 +142,23 @@ final class PasswordRoutes implements AutoCloseable {
   }
 
   private CompletableFuture<ApiResponse> submitChange(AccountChange change, String auditMessage) {
+    return submitRequest(
+        () -> {
+          change.run();
+          LOGGER.info(auditMessage);
+          return Map.of();
+        });
+  }
+
+  private CompletableFuture<ApiResponse> submitRequest(AccountRequest request) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            change.run();
+            return ApiResponse.ofJson(request.call());
           } catch (SQLException e) {
             throw TidemarkException.of(
-                ErrorCode.UNAVAILABLE, "MySQL did not confirm the change: " + e.getMessage(), e);
+                ErrorCode.UNAVAILABLE, "MySQL did not confirm the request: " + e.getMessage(), e);
           }
-          LOGGER.info(auditMessage);
-          return ApiResponse.ofJson(Map.of());
         },
         executor);
   }
