@@ -31,6 +31,8 @@ public record MysqlEndpoint(
     properties.setProperty("sslMode", prefersTls ? "PREFERRED" : "DISABLED");
     properties.setProperty("allowPublicKeyRetrieval", "true");
     properties.setProperty("connectTimeout", "5000");
+    // With the server default CHAIN, COMMIT would leave a transaction and its read view open.
+    properties.setProperty("sessionVariables", "completion_type=NO_CHAIN");
     return properties;
   }
 

@@ -11,6 +11,25 @@ import org.junit.jupiter.api.Test;
 
 class ReadTransactionIT {
   @Test
+  void leavesNoReadViewIfTheServerChainsTransactions() throws Exception {
+    try (TestMysqlServer mysql = TestMysqlServer.start()) {
+      mysql.execute(
+          "CREATE DATABASE shop",
+          "CREATE TABLE shop.orders (id INT)",
+          "SET GLOBAL completion_type = CHAIN");
+      try (Connection connection = mysql.openConnection();
+          Statement statement = connection.createStatement()) {
+        new ReadTransaction(connection).close();
+        assertThat(statement.executeQuery("TABLE shop.orders").next()).isFalse();
+
+        mysql.execute("INSERT INTO shop.orders VALUES (1)");
+
+        assertThat(statement.executeQuery("TABLE shop.orders").next()).isTrue();
+      }
+    }
+  }
+
+  @Test
   void closesAConnectionWhoseCommitFails() throws Exception {
     try (TestMysqlServer mysql = TestMysqlServer.start();
         Connection connection = mysql.openConnection()) {
