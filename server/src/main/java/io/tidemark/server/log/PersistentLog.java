@@ -1,5 +1,6 @@
 package io.tidemark.server.log;
 
+import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.log.store.CorruptLogException;
@@ -35,6 +36,7 @@ public final class PersistentLog implements Closeable {
   private final CheckpointFiles files;
   private final SeekIndex seekIndex = new SeekIndex();
   private final AtomicReference<@Nullable CorruptLogException> corruption = new AtomicReference<>();
+  private volatile long storedGenesisId;
   private final EntryReader entryReader;
   private final AppliedLog appliedLog;
   private final LogApplier applier;
@@ -80,7 +82,14 @@ public final class PersistentLog implements Closeable {
     if (newestIndex > 0) {
       applier.restoreCheckpoint(files.readCheckpoint(newestIndex));
     }
+    storedGenesisId = newestIndex > 0 ? 0 : readGenesisId();
     return getStore();
+  }
+
+  /** Returns the history id of the genesis entry, even if that is not applied yet, or else 0. */
+  public long getGenesisId() {
+    Genesis genesis = appliedLog.getGenesis();
+    return genesis == null ? storedGenesisId : genesis.historyId();
   }
 
   /** Returns the view for readers. */
@@ -245,6 +254,19 @@ public final class PersistentLog implements Closeable {
     }
     // All entries after the restart point must be verified.
     return getLast(usable).getIndex() == newest.getIndex() ? usable : openStore(usable);
+  }
+
+  private long readGenesisId() throws IOException {
+    for (long index = getStore().getFirstIndex();
+        index <= getStore().getLastId().index();
+        index++) {
+      byte[] payload = getStore().readEntries(index).get(0).payload();
+      if (EntryCodec.getType(payload) == EntryCodec.GENESIS) {
+        return FieldCodec.readGenesis(EntryCodec.openBody(payload), Catalog::fromByteArray)
+            .historyId();
+      }
+    }
+    return 0;
   }
 
   private void saveCheckpoints() throws IOException {

@@ -111,10 +111,13 @@ final class StateTracker {
    * the node must not serve. Returns the failure.
    */
   String setDiverged(long index) {
-    String message =
-        "the shard has discarded committed entry "
-            + index
-            + ", as after force-recover; stop the node, move its data directory away and start it again";
+    return setDiverged(
+        "the shard has discarded committed entry " + index + ", as after force-recover");
+  }
+
+  /** Stops the node for good because of {@code cause}, and returns the message for the operator. */
+  String setDiverged(String cause) {
+    String message = cause + "; stop the node, move its data directory away and start it again";
     hasDiverged = true;
     setFailure(message);
     return message;

@@ -39,6 +39,7 @@ final class StatusExchange {
 
   private static final String RECOVERING_ATTRIBUTE = "recovering";
   private static final String LOSS_TERM_ATTRIBUTE = "loss_term";
+  private static final String GENESIS_ID_ATTRIBUTE = "genesis_id";
 
   private record LocalStatus(NodeRole role, boolean hasBase, boolean isStarting) {}
 
@@ -48,6 +49,10 @@ final class StatusExchange {
       NodeRole role,
       Map<String, String> attributes,
       long timeNs) {
+    long getGenesisId() {
+      return Long.parseLong(attributes.getOrDefault(GENESIS_ID_ATTRIBUTE, "0"));
+    }
+
     PeerStatus toPeerStatus(String peerId) {
       long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timeNs);
       return new PeerStatus(peerId, role, hasBase, visiblePosition, ageMillis, attributes);
@@ -126,6 +131,7 @@ final class StatusExchange {
       if (report != null) {
         attributes.put(RECOVERING_ATTRIBUTE, Boolean.toString(report.isRecovering()));
         attributes.put(LOSS_TERM_ATTRIBUTE, Long.toString(report.lossTerm()));
+        attributes.put(GENESIS_ID_ATTRIBUTE, Long.toString(context.log().getGenesisId()));
       }
       byte[] description =
           Json.toBytes(
@@ -157,10 +163,19 @@ final class StatusExchange {
               ByteBuf input = Unpooled.wrappedBuffer(body);
               NodeDescription description = decodeDescription(input);
               PeerReport report = decodeReport(input, description.attributes());
-              statusesByPeer.put(peerId, decodeStatus(input, description.attributes()));
+              ReceivedStatus status = decodeStatus(input, description.attributes());
+              statusesByPeer.put(peerId, status);
               context.capabilities().recordDescription(peerId, description);
               if (description.supported().contains(Capability.PEER_SERVICES.name())) {
                 context.transport().openServiceLink(peerId);
+              }
+              if (hasOtherGenesis(status)) {
+                if (recovery != null && isGenesisOfAllPeers(status.getGenesisId())) {
+                  context
+                      .tracker()
+                      .setDiverged("the log belongs to another history than both peers' logs");
+                }
+                return null;
               }
               if (report != null) {
                 supervisor.raiseLossTerm(report.lossTerm());
@@ -170,6 +185,19 @@ final class StatusExchange {
               }
               return report;
             });
+  }
+
+  /** The terms and entries of such a peer say nothing about this node's log. */
+  private boolean hasOtherGenesis(ReceivedStatus status) {
+    long localId = context.log().getGenesisId();
+    return localId != 0 && status.getGenesisId() != 0 && status.getGenesisId() != localId;
+  }
+
+  private boolean isGenesisOfAllPeers(long genesisId) {
+    return statusesByPeer.values().stream()
+            .filter(status -> status.getGenesisId() == genesisId)
+            .count()
+        == context.config().peerIds().size();
   }
 
   private static NodeDescription decodeDescription(ByteBuf input) {
