@@ -8,6 +8,7 @@ import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.config.TextFiles;
 import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.server.security.CertificateFiles;
 import java.io.IOException;
@@ -164,7 +165,7 @@ public record ClusterDirectory(Path path) {
   }
 
   private void saveConfig(ClusterConfig config) throws IOException {
-    PrivateFiles.write(Path.of(getConfigFile() + ".previous"), Files.readString(getConfigFile()));
+    PrivateFiles.write(Path.of(getConfigFile() + ".previous"), TextFiles.readText(getConfigFile()));
     config.save(getConfigFile());
   }
 
@@ -224,7 +225,7 @@ public record ClusterDirectory(Path path) {
             certificateFiles.identityFile())) {
       PrivateFiles.write(
           getBundlesDirectory().resolve(nodeId).resolve(path.relativize(file)),
-          Files.readString(file));
+          TextFiles.readText(file));
     }
   }
 }

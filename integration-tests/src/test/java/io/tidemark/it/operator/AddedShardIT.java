@@ -32,6 +32,7 @@ import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpRequest;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -335,11 +336,16 @@ class AddedShardIT {
     assertThat(statusCode).isNotEqualTo(200);
   }
 
-  @Test
-  void addsShardToBundles(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16"})
+  void addsShardToBundles(Charset charset, @TempDir Path directory) throws Exception {
     Path hosts = Files.writeString(directory.resolve("hosts"), "127.0.0.1 127.0.0.2 127.0.0.3");
     Launcher.runCommand("cluster", "init", "--hosts", hosts, "--output-dir", directory)
         .assertSuccess();
+    for (String name : List.of("cluster.yaml", "credentials/secrets.yaml")) {
+      Files.writeString(
+          directory.resolve(name), Files.readString(directory.resolve(name)), charset);
+    }
     String configOption = "--client-config=" + directory.resolve("client.json");
 
     assertThat(Launcher.runCommand("cluster", "add-shard", "127.0.0.4", configOption).exitStatus())
