@@ -22,11 +22,12 @@ A quarantine alone was rejected, because it would recur for as long as the table
 
 ## An unchecked write beside a cascade
 
-Under `READ COMMITTED`, a session inserted a child with `foreign_key_checks=0` between another's cascade and its commit. The replicas' cascade deleted that confirmed row, and their reads missed it.
+A session inserted a child with `foreign_key_checks=0` between another's cascade and its commit. The replicas' cascade deleted that confirmed row, and their reads missed it.
 
-**Fix.** `InexactCascadeDetector` marks a transaction that cascades into a table which another connection wrote unchecked since the transaction's start, unless its session has gap locks.
-Ignoring the isolation level was rejected: a bulk load beside ordinary deletes would be quarantined throughout.
+**Fix.** `InexactCascadeDetector` marks a transaction that cascades into a table which another connection wrote unchecked since the transaction's start, if the primary
+still has a row that the cascade matches. Its `cascade` events have no values. The first fix trusted the gap locks of `REPEATABLE READ`, but they do not cover a row that sorts before an existing child.
+Marking without the lookup was rejected: a bulk load beside ordinary deletes would be quarantined throughout. That still happens for cascades without known values, temporal or floating-point keys, and transactions above 256 KiB.
 
 **Test.** `DefectQuarantineIT.readsAnUncheckedRowThatAConcurrentCascadeMissed`.
 
-**Open,** by reading: MySQL does not show the level of `SET TRANSACTION` without `SESSION`, and `SET timestamp` falsifies the start. The `cascade` event covers the row, whose `create` the repair sends again.
+**Open,** by reading: `SET timestamp` to a later time falsifies the start.

@@ -16,7 +16,7 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X5 | A rollback of a prefix key's update after an instant `ADD COLUMN` truncates the primary's value | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.copiesAgreeAfterARollbackOfAPrefixKey` |
 | X6 | A rollback of `JSON_SET` on a large document with a changed key keeps the new value | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.rollbackUndoesAPartialJsonUpdate` |
 | X7 | After an `ALTER TABLE` rebuilds and renames a parent, each server ignores its cascades until it restarts | [**Fixed**](bug-inexact-cascades.md): `DefectQuarantineIT` |
-| X8 | An unchecked insert beside a cascading delete under `READ COMMITTED` leaves differing copies | [**Fixed**](bug-inexact-cascades.md): `DefectQuarantineIT`. **Open** if only the transaction has that level, which MySQL does not show |
+| X8 | An unchecked insert beside a cascading delete leaves differing copies | [**Fixed**](bug-inexact-cascades.md) at every isolation level: `DefectQuarantineIT` |
 | X9 | Stored or indexed expressions written under differing session settings differ on a replica | [**Fixed**](bug-stored-column-with-unlogged-variable.md) for the writer's own variables: `DefectQuarantineIT`. **Open** for settings that MySQL does not show. Expected failure: `KnownIssuesIT.readsAnIndexedColumnOfATableOpenedWithAnotherPrecision` |
 | X10 | An in-place rebuild on MySQL 8.4.0 to 8.4.4, 9.0 or 9.1 can lose rows | **Open** for DDL that overrides the default of copying: [reproduced on plain MySQL](bug-mysql-defects-without-a-cure.md). Withholding the primary's answers was not built, and its mark does not block a failover |
 | X11 | A read by key misses a row of a table that fails `CHECK TABLE` | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md) |

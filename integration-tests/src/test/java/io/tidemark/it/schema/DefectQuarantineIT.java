@@ -3,12 +3,19 @@ package io.tidemark.it.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
@@ -18,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -30,6 +38,8 @@ class DefectQuarantineIT {
       "CREATE TEMPORARY TABLE IF NOT EXISTS staging (n INT)";
   private static final String ORDER_TRIGGER =
       "CREATE TRIGGER on_order AFTER INSERT ON orders FOR EACH ROW ";
+  private static final String TOGGLE_CHECKS =
+      "SET foreign_key_checks = %d; DELETE FROM notes WHERE id = 0; SET foreign_key_checks = %d";
   private static final String CREATE_ITEMS =
       """
       INSERT INTO orders VALUES (1, 0), (2, 0);
@@ -162,29 +172,97 @@ class DefectQuarantineIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SESSION TRANSACTION", "TRANSACTION"})
-  void readsAnUncheckedRowThatAConcurrentCascadeMissed(String scope) throws Exception {
-    String isolationSql = "SET " + scope + " ISOLATION LEVEL READ COMMITTED";
-    executeScript(writer, CREATE_ITEMS + ";" + isolationSql);
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void readsAnUncheckedRowThatAConcurrentCascadeMissed(String level) throws Exception {
+    String isolationSql = "SET TRANSACTION ISOLATION LEVEL " + level;
+    executeScript(writer, CREATE_ITEMS + "; INSERT INTO items VALUES (11, 1);" + isolationSql);
     double quarantineCount = countQuarantines();
     commitAfterUncheckedInsert("UPDATE orders SET total = 5 WHERE id = 2", "(20, 2)");
     assertThat(countQuarantines()).as("without a cascade").isEqualTo(quarantineCount);
+    Token startToken = shard.getToken();
 
     executeStatement(writer, isolationSql);
     commitAfterUncheckedInsert("DELETE FROM orders WHERE id = 1", "(10, 1)");
 
     assertReads("items", 10, "{\"id\":10,\"order_id\":1}");
     assertRepairedRows("SELECT id FROM shop.items ORDER BY id", "10", "20");
+    assertCascadesHaveNoValues(startToken);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TRIGGER t BEFORE DELETE ON orders FOR EACH ROW BEGIN %s; END | 1 | 1   | 0
+          TRIGGER t BEFORE DELETE ON orders FOR EACH ROW BEGIN %s; END | 0 | 1   | 0
+          TRIGGER t BEFORE DELETE ON orders FOR EACH ROW CALL p()      | 1 | 1   | 50000
+          FUNCTION f() RETURNS INT DETERMINISTIC BEGIN %s; RETURN 1; END | 1 | f() | 0
+          """)
+  void readsTheChildrenAfterAProgramHasSetForeignKeyChecks(
+      String program, int checks, String orderId, int noteCount) throws Exception {
+    String body = TOGGLE_CHECKS.formatted(1 - checks, checks);
+    executeScript(writer, CREATE_ITEMS + "; INSERT INTO items VALUES (10, 1), (20, 2)");
+    executeStatement(writer, "CREATE PROCEDURE p() BEGIN " + body + "; END");
+    executeStatement(writer, "CREATE " + program.formatted(body));
+    double quarantineCount = countQuarantines();
+    executeStatement(writer, "UPDATE orders SET total = 5 WHERE id = " + orderId);
+    assertThat(countQuarantines()).as("without a cascade").isEqualTo(quarantineCount);
+    Token startToken = shard.getToken();
+
+    executeScript(
+        writer,
+        """
+        SET foreign_key_checks = %d, cte_max_recursion_depth = 100000; BEGIN;
+        DELETE FROM orders WHERE id = %s;
+        INSERT INTO notes WITH RECURSIVE n (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n WHERE id < %d) TABLE n;
+        DELETE FROM notes; COMMIT
+        """
+            .formatted(checks, orderId, noteCount));
+
+    // InnoDB has kept the program's value, which is the opposite of the session's.
+    assertReads("items", 10, checks == 1 ? "{\"id\":10,\"order_id\":1}" : "null");
+    assertRepairedRows("SELECT COUNT(*) FROM shop.items", Integer.toString(1 + checks));
+    assertCascadesHaveNoValues(startToken);
   }
 
   @Test
-  void readsAnUncheckedRowOutsideTheGapLocksOfAConcurrentCascade() throws Exception {
-    executeScript(writer, CREATE_ITEMS + "; INSERT INTO items VALUES (15, 1)");
+  void appliesAnOrphanThatIsLoggedAsCheckedWhileAnotherTableIsQuarantined() throws Exception {
+    executeScript(writer, CREATE_ITEMS + "; CREATE TABLE rates (id INT KEY) SELECT 1 id");
+    executeStatement(
+        writer,
+        "CREATE TRIGGER t BEFORE INSERT ON items FOR EACH ROW BEGIN %s; END"
+            .formatted(TOGGLE_CHECKS.formatted(0, 1)));
+    shard.damagePrimary("DELETE FROM shop.rates");
+    shard.runCommand("check");
+    shard.waitUntilUndecided("shop.rates");
 
-    commitAfterUncheckedInsert("DELETE FROM orders WHERE id = 1", "(10, 1)");
+    executeScript(writer, "INSERT INTO items VALUES (90, 9)");
 
-    assertReads("items", 10, "{\"id\":10,\"order_id\":1}");
-    assertRepairedRows("SELECT id FROM shop.items", "10");
+    cluster.assertAllCopiesReturn("SELECT id FROM shop.items", "90");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; %s | %s; COMMIT",
+        "XA START 'x'; %s | %s; XA END 'x'; XA PREPARE 'x'; XA COMMIT 'x'",
+        "SET timestamp = UNIX_TIMESTAMP(); %s | %s"
+      })
+  void cascadeBesideAnUncheckedChildOfAnotherParentQuarantinesNothing(String script)
+      throws Exception {
+    executeScript(writer, CREATE_ITEMS);
+    double quarantineCount = countQuarantines();
+    String[] parts =
+        script
+            .formatted("INSERT INTO notes VALUES (1)", "DELETE FROM orders WHERE id = 1")
+            .split("\\|", -1);
+
+    executeScript(writer, parts[0]);
+    cluster.executeSql(0, "SET foreign_key_checks = 0", "INSERT INTO shop.items VALUES (20, 2)");
+    executeScript(writer, parts[1]);
+
+    assertThat(countQuarantines()).isEqualTo(quarantineCount);
   }
 
   @ParameterizedTest
@@ -248,6 +326,22 @@ class DefectQuarantineIT {
       } while (reply.at("/error/retryable").asBoolean());
       assertThat(reply.at("/rows/0")).as("%s on %s", reply, node.id()).hasToString(expectedJson);
     }
+  }
+
+  private static void assertCascadesHaveNoValues(Token startToken) throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.end_marker (id INT PRIMARY KEY)");
+    List<ChangeEvent> events = new ArrayList<>();
+    try (TidemarkClient client = cluster.connectClient();
+        Subscription subscription =
+            client.subscribe(SubscriptionRequest.builder().from(startToken).build())) {
+      while (events.stream().noneMatch(event -> event.operation() == Operation.DDL)) {
+        subscription.poll(TestCluster.TIMEOUT).forEach(events::add);
+      }
+    }
+    assertThat(events)
+        .filteredOn(event -> event.operation() == Operation.CASCADE)
+        .isNotEmpty()
+        .allMatch(event -> event.before() == null);
   }
 
   /** Does not run {@code check}, which would itself start the repair. */

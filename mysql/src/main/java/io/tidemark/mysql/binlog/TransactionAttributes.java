@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param conversions what DDL does to the values of existing columns, or null if unknown
  * @param tableOptions the options that its generated {@code CREATE TABLE} lacks, or null. They
  *     apply if the term ends without a correction
+ * @param undeterminedTables the tables in which its cascades can differ from what its rows imply
  */
 public record TransactionAttributes(
     @Nullable List<TableName> tables,
@@ -24,7 +25,8 @@ public record TransactionAttributes(
     @Nullable DivergenceRisk divergenceRisk,
     boolean awaitsCorrection,
     @Nullable List<ColumnConversion> conversions,
-    @Nullable String tableOptions) {
+    @Nullable String tableOptions,
+    List<TableName> undeterminedTables) {
 
   /** The attributes of a transaction in log format 1. */
   public static final TransactionAttributes NONE =
@@ -33,14 +35,15 @@ public record TransactionAttributes(
   public TransactionAttributes {
     tables = tables == null ? null : List.copyOf(tables);
     conversions = conversions == null ? null : List.copyOf(conversions);
+    undeterminedTables = List.copyOf(undeterminedTables);
   }
 
-  /** Creates attributes without conversions and table options. */
+  /** Creates attributes without conversions, table options and undetermined tables. */
   public TransactionAttributes(
       @Nullable List<TableName> tables,
       @Nullable String timeZone,
       @Nullable DivergenceRisk divergenceRisk,
       boolean awaitsCorrection) {
-    this(tables, timeZone, divergenceRisk, awaitsCorrection, null, null);
+    this(tables, timeZone, divergenceRisk, awaitsCorrection, null, null, List.of());
   }
 }

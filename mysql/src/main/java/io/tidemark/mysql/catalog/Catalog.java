@@ -163,6 +163,11 @@ public final class Catalog {
         tables, table -> neighborsByTable.getOrDefault(table, Set.of()), table -> table);
   }
 
+  /** Returns whether {@code table} is the parent or the child of a foreign key. */
+  public boolean hasForeignKey(TableName table) {
+    return neighborsByTable.containsKey(table);
+  }
+
   /** Returns {@code tables} and all into which their changes can cascade. */
   public Set<TableName> findCascadeTargets(Collection<TableName> tables) {
     return computeClosure(tables, this::getReferencingKeys, ForeignKey::getChildTable);

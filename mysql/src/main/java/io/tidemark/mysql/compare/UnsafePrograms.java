@@ -21,13 +21,23 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the triggers and functions that create or drop a temporary table or run {@code ROLLBACK
- * TO}, themselves or through procedures. If their statement fails, MySQL can log other rows than it
- * keeps. Thread-safe.
+ * Finds the triggers and functions that have a {@link Defect}, themselves or through procedures.
+ * Thread-safe.
  */
 public final class UnsafePrograms {
-  /** The result for a server without such programs. */
-  public static final UnsafePrograms NONE = new UnsafePrograms();
+  /** What a program can make MySQL log wrongly. */
+  public enum Defect {
+    /** It creates or drops a temporary table or runs ROLLBACK TO, and its statement fails. */
+    FAILED_STATEMENT("TEMPORARY|ROLLBACK"),
+    /** It sets {@code foreign_key_checks}, whose value InnoDB keeps until the statement's end. */
+    FOREIGN_KEY_CHECKS("FOREIGN_KEY_CHECKS");
+
+    private final String pattern;
+
+    Defect(String pattern) {
+      this.pattern = pattern;
+    }
+  }
 
   private static final String PROGRAMS_SQL =
       """
@@ -52,13 +62,17 @@ public final class UnsafePrograms {
   private final Set<Program> scannedPrograms = new HashSet<>();
   private final Set<TableName> triggerTables = new HashSet<>();
   private final Set<TableName> functions = new HashSet<>();
+  private final Defect defect;
 
-  private UnsafePrograms() {}
+  private UnsafePrograms(Defect defect) {
+    this.defect = defect;
+  }
 
   /** Reads the server's current programs. DDL that holds its locks can block the call. */
-  public static UnsafePrograms readPrograms(Connection connection) throws SQLException {
-    UnsafePrograms programs = new UnsafePrograms();
-    programs.scanPrograms(connection, "TEMPORARY|ROLLBACK");
+  public static UnsafePrograms readPrograms(Connection connection, Defect defect)
+      throws SQLException {
+    UnsafePrograms programs = new UnsafePrograms(defect);
+    programs.scanPrograms(connection, defect.pattern);
     if (!programs.causesByProgram.isEmpty()) {
       programs.scanPrograms(connection, "CALL");
       programs.addCallers();
@@ -92,9 +106,9 @@ public final class UnsafePrograms {
     return !functions.isEmpty();
   }
 
-  /** Returns one warning for each such trigger and function. */
+  /** Returns one warning for each trigger and function with {@link Defect#FAILED_STATEMENT}. */
   public static List<String> listWarnings(Connection connection) throws SQLException {
-    return readPrograms(connection).causesByProgram.entrySet().stream()
+    return readPrograms(connection, Defect.FAILED_STATEMENT).causesByProgram.entrySet().stream()
         .filter(entry -> !entry.getKey().isProcedure())
         .map(
             entry ->
@@ -113,7 +127,7 @@ public final class UnsafePrograms {
         Program program =
             new Program(result.getString(1).toLowerCase(Locale.ROOT), name, result.getString(5));
         if (scannedPrograms.add(program)) {
-          scanBody(program, new SqlTokenizer(readSource(connection, program), result.getLong(4)));
+          scanBody(program, readSource(connection, program), result.getLong(4));
         }
       }
     }
@@ -129,18 +143,23 @@ public final class UnsafePrograms {
     }
   }
 
-  private void scanBody(Program program, SqlTokenizer tokens) {
+  private void scanBody(Program program, String source, long sqlMode) {
+    // The name can be quoted or in a hint, so no token shows it reliably.
+    if (source.toUpperCase(Locale.ROOT).contains(Defect.FOREIGN_KEY_CHECKS.pattern)) {
+      addCause(program, Defect.FOREIGN_KEY_CHECKS, "sets foreign_key_checks");
+    }
+    SqlTokenizer tokens = new SqlTokenizer(source, sqlMode);
     while (!tokens.isAtEnd()) {
       switch (tokens.readKeyword()) {
         case "CREATE", "DROP" -> {
           if (tokens.acceptKeyword("TEMPORARY")) {
-            causesByProgram.putIfAbsent(program, "creates or drops a temporary table");
+            addCause(program, Defect.FAILED_STATEMENT, "creates or drops a temporary table");
           }
         }
         case "ROLLBACK" -> {
           tokens.acceptKeyword("WORK");
           if (tokens.acceptKeyword("TO")) {
-            causesByProgram.putIfAbsent(program, "runs ROLLBACK TO");
+            addCause(program, Defect.FAILED_STATEMENT, "runs ROLLBACK TO");
           }
         }
         case "CALL" ->
@@ -151,6 +170,12 @@ public final class UnsafePrograms {
                 .add(program);
         default -> {}
       }
+    }
+  }
+
+  private void addCause(Program program, Defect foundDefect, String cause) {
+    if (foundDefect == defect) {
+      causesByProgram.putIfAbsent(program, cause);
     }
   }
 

@@ -52,6 +52,7 @@ public final class ChangeReader implements AutoCloseable {
   private boolean isAtEnd;
   private boolean needsFallbackTables;
   private @Nullable List<TableName> fallbackTables;
+  private List<TableName> undeterminedTables = List.of();
   private @Nullable Gtid unreportedTransactionId;
   private long maxRowBytes = HeapLimit.ROW.getMaxBytes();
 
@@ -96,6 +97,15 @@ public final class ChangeReader implements AutoCloseable {
   }
 
   /**
+   * Removes the values from the cascades into {@code tables}, and ends the transaction with one
+   * more cascade for each. Every other change keeps its index.
+   */
+  public ChangeReader setUndeterminedTables(List<TableName> tables) {
+    undeterminedTables = tables;
+    return this;
+  }
+
+  /**
    * Returns the next change, or null at the end of the transaction.
    *
    * @throws BinlogFormatException if an event is malformed or cannot be decoded exactly
@@ -109,7 +119,11 @@ public final class ChangeReader implements AutoCloseable {
     if (refusal != null && change != null && change.operation() != Operation.CASCADE) {
       throw new RowTooLargeException(change.table(), refusal);
     }
-    return change;
+    return change != null
+            && change.operation() == Operation.CASCADE
+            && undeterminedTables.contains(change.table())
+        ? RowsEventReader.createUndeterminedCascade(change.schema())
+        : change;
   }
 
   /** Returns all remaining changes. The caller must know that the transaction is small. */
@@ -252,6 +266,7 @@ public final class ChangeReader implements AutoCloseable {
               ? Objects.requireNonNullElse(fallbackTables, UNKNOWN_TABLES)
               : List.of(table));
     }
+    addUndeterminedChanges(undeterminedTables);
   }
 
   private static @Nullable TableName findMappedTable(@Nullable BinlogEvent event) {

@@ -110,10 +110,10 @@ public final class BinlogCapture extends ReplicationTask {
       StatementCorrector corrector = addResource(new StatementCorrector(sessions));
       catalogTracker = new CatalogTracker(connection, addResource(sessions.get()), loggedCatalog);
       foreignKeyReloader = new ForeignKeyReloader(addResource(sessions.get()));
-      var failedStatements = new FailedStatementDetector(addResource(sessions.get()), inspector);
+      var unsafePrograms = new UnsafeProgramTracker(addResource(sessions.get()), inspector);
       annotator =
           new TransactionAnnotator(
-              catalogTracker, inspector, corrector, failedStatements, new TableMoveTracker(log));
+              catalogTracker, inspector, corrector, unsafePrograms, new TableMoveTracker(log));
       dump =
           DumpClient.open(
               openConnection(endpoint), SourceSession.SERVER_ID, log.getEnd().gtidSet(), true);

@@ -6,10 +6,20 @@ import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ForeignKey;
+import io.tidemark.mysql.decode.Change;
+import io.tidemark.mysql.decode.ChangeReader;
+import io.tidemark.mysql.decode.RowTooLargeException;
+import io.tidemark.mysql.decode.TransactionDecoder;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -20,8 +30,11 @@ import java.util.concurrent.TimeUnit;
  * <ul>
  *   <li>Only some servers may run the cascades of an {@linkplain Catalog#getInexactParents inexact
  *       parent}.
- *   <li>Another session can write a child row with {@code foreign_key_checks=0} between a cascade
- *       and its commit, at any isolation level. That row precedes the cascade in the log.
+ *   <li>After a program has set {@code foreign_key_checks}, InnoDB can use another value than the
+ *       log shows.
+ *   <li>At any isolation level, another session can write a child row with {@code
+ *       foreign_key_checks=0} between a cascade and its commit. That row precedes the cascade in
+ *       the log.
  * </ul>
  */
 final class InexactCascadeDetector {
@@ -36,22 +49,46 @@ final class InexactCascadeDetector {
     }
   }
 
+  private final WriterInspector inspector;
   private final TransactionRewriter rewriter = new TransactionRewriter();
+  private final TransactionDecoder decoder = new TransactionDecoder();
   private final Map<TableName, LastWrite> lastWritesByTable = new HashMap<>();
 
-  /** Adds the next transaction of the binlog, and returns whether it is such a transaction. */
-  boolean addTransaction(CapturedTransaction captured, Catalog catalog) {
-    if (!captured.hasWriter()) {
-      return false;
-    }
-    recordUncheckedWrites(captured, catalog);
-    return (!catalog.getInexactParents().isEmpty()
-            && mayCascadeInto(
-                findDescendants(catalog.getInexactParents(), catalog), captured, catalog))
-        || (!lastWritesByTable.isEmpty() && mayMissUncheckedRow(captured, catalog));
+  InexactCascadeDetector(WriterInspector inspector) {
+    this.inspector = inspector;
   }
 
-  private boolean mayMissUncheckedRow(CapturedTransaction captured, Catalog catalog) {
+  /**
+   * Adds the next transaction of the binlog, and returns the tables in which its cascades can
+   * differ from what the log implies.
+   *
+   * @param setsChecks whether it uses a program that sets {@code foreign_key_checks}
+   */
+  Set<TableName> addTransaction(CapturedTransaction captured, Catalog catalog, boolean setsChecks)
+      throws SQLException {
+    if (!captured.hasWriter()) {
+      return Set.of();
+    }
+    recordUncheckedWrites(captured, catalog);
+    if (!setsChecks && (lastWritesByTable.isEmpty() || !mayMissUncheckedRow(captured, catalog))) {
+      return Set.of();
+    }
+    Set<TableName> tables = new HashSet<>(findCascadeTables(captured, catalog));
+    if (setsChecks) {
+      tables.addAll(findDescendants(captured.getUncheckedTables(), catalog));
+    }
+    return tables;
+  }
+
+  /** Returns whether a cascade can pass an inexact parent. Its events have no values anyway. */
+  boolean hasInexactParent(CapturedTransaction captured, Catalog catalog) {
+    return captured.hasWriter()
+        && !catalog.getInexactParents().isEmpty()
+        && mayCascadeInto(findDescendants(catalog.getInexactParents(), catalog), captured, catalog);
+  }
+
+  private boolean mayMissUncheckedRow(CapturedTransaction captured, Catalog catalog)
+      throws SQLException {
     long connectionId = captured.getConnectionId();
     Set<TableName> children = findDescendants(captured.getTables(), catalog);
     children.removeIf(
@@ -60,7 +97,31 @@ final class InexactCascadeDetector {
           return write == null
               || write.getSecondsExcluding(connectionId) < captured.getStartSeconds();
         });
-    return mayCascadeInto(children, captured, catalog);
+    return mayCascadeInto(children, captured, catalog)
+        && mayLeaveMatchingRow(children, captured, catalog);
+  }
+
+  /** Returns false only if the primary has no row that a cascade into {@code tables} matches. */
+  private boolean mayLeaveMatchingRow(
+      Set<TableName> tables, CapturedTransaction captured, Catalog catalog) throws SQLException {
+    if (isChunked(captured)) {
+      return true;
+    }
+    List<Row> conditions = new ArrayList<>();
+    try (ChangeReader changes =
+        decoder.openChanges(BinlogEventReader.of(captured.getTransaction().bytes()), catalog)) {
+      for (Change change = changes.next(); change != null; change = changes.next()) {
+        if (change.operation() == Operation.CASCADE && tables.contains(change.table())) {
+          if (change.before() == null) {
+            return true;
+          }
+          conditions.add(change.before());
+        }
+      }
+    } catch (BinlogFormatException | RowTooLargeException e) {
+      return true;
+    }
+    return inspector.mayHaveMatchingRow(conditions);
   }
 
   private void recordUncheckedWrites(CapturedTransaction captured, Catalog catalog) {
@@ -90,22 +151,28 @@ final class InexactCascadeDetector {
             .toList());
   }
 
-  /** Uses only the tables of a chunked transaction, whose earlier rows are no longer in memory. */
   private boolean mayCascadeInto(
       Set<TableName> tables, CapturedTransaction captured, Catalog catalog) {
-    if (Collections.disjoint(tables, findDescendants(captured.getTables(), catalog))) {
-      return false;
-    }
-    BinlogTransaction transaction = captured.getTransaction();
+    return !Collections.disjoint(tables, findDescendants(captured.getTables(), catalog))
+        && !Collections.disjoint(tables, findCascadeTables(captured, catalog));
+  }
+
+  /** Returns the tables that the cascades of its checked rows can change. */
+  private Set<TableName> findCascadeTables(CapturedTransaction captured, Catalog catalog) {
     try {
-      return transaction.bytes().length < transaction.info().sizeBytes()
-          || !Collections.disjoint(
-              tables,
-              rewriter
-                  .analyzeTransaction(BinlogEventReader.of(transaction.bytes()), catalog)
-                  .cascadeTables());
+      return isChunked(captured)
+          ? findDescendants(captured.getTables(), catalog)
+          : rewriter
+              .analyzeTransaction(BinlogEventReader.of(captured.getTransaction().bytes()), catalog)
+              .cascadeTables();
     } catch (BinlogFormatException e) {
-      return true;
+      return findDescendants(captured.getTables(), catalog);
     }
+  }
+
+  /** The earlier rows of a chunked transaction are no longer in memory. */
+  private static boolean isChunked(CapturedTransaction captured) {
+    BinlogTransaction transaction = captured.getTransaction();
+    return transaction.bytes().length < transaction.info().sizeBytes();
   }
 }

@@ -7,10 +7,12 @@ import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.TableDefinition;
+import io.tidemark.mysql.compare.UnsafePrograms.Defect;
 import io.tidemark.mysql.ddl.ColumnRedefinition;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.capture.UnsafeProgramTracker.ProgramUse;
 import io.tidemark.server.log.TableMoveTracker;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -32,8 +34,9 @@ final class TransactionAnnotator {
   private final CatalogTracker catalogTracker;
   private final WriterInspector inspector;
   private final StatementCorrector corrector;
+  private final UnsafeProgramTracker unsafePrograms;
   private final FailedStatementDetector failedStatements;
-  private final InexactCascadeDetector inexactCascades = new InexactCascadeDetector();
+  private final InexactCascadeDetector inexactCascades;
   private final TableMoveTracker tableMoves;
   private final Map<Gtid, CompletableFuture<byte[]>> corrections = new LinkedHashMap<>();
 
@@ -41,13 +44,15 @@ final class TransactionAnnotator {
       CatalogTracker catalogTracker,
       WriterInspector inspector,
       StatementCorrector corrector,
-      FailedStatementDetector failedStatements,
+      UnsafeProgramTracker unsafePrograms,
       TableMoveTracker tableMoves) {
     this.tableMoves = tableMoves;
-    this.failedStatements = failedStatements;
+    this.unsafePrograms = unsafePrograms;
+    failedStatements = new FailedStatementDetector(inspector);
     this.catalogTracker = catalogTracker;
     this.inspector = inspector;
     this.corrector = corrector;
+    inexactCascades = new InexactCascadeDetector(inspector);
   }
 
   /**
@@ -60,15 +65,16 @@ final class TransactionAnnotator {
   List<BinlogTransaction> annotateBatch(List<CapturedTransaction> batch, Catalog catalog)
       throws SQLException {
     Map<Long, String> timeZones = readTimeZones(batch, catalog);
-    Map<CapturedTransaction, Set<TableName>> misloggedTables =
-        failedStatements.findAffectedTables(batch, catalogTracker.hasPendingDdl());
+    Map<CapturedTransaction, ProgramUse> programUses =
+        unsafePrograms.findUses(batch, catalogTracker.hasPendingDdl());
     List<BinlogTransaction> annotated = new ArrayList<>(batch.size());
     for (CapturedTransaction captured : batch) {
       BinlogTransaction transaction = captured.getTransaction();
       DdlStatement statement = captured.getStatement();
       TransactionAttributes attributes =
           statement == null
-              ? describeRows(captured, catalog, timeZones, misloggedTables.get(captured))
+              ? describeRows(
+                  captured, catalog, timeZones, programUses.getOrDefault(captured, ProgramUse.NONE))
               : describeDdl(transaction.info().gtid(), statement, catalog);
       annotated.add(
           catalog.hasTableDefinitions()
@@ -106,7 +112,7 @@ final class TransactionAnnotator {
       CapturedTransaction captured,
       Catalog catalog,
       @Nullable Map<Long, String> timeZones,
-      @Nullable Set<TableName> misloggedTables)
+      ProgramUse programUse)
       throws SQLException {
     if (catalogTracker.hasStaleCascades(captured.getTables())) {
       // A repair restores rows, but cannot correct the cascade events of an outdated catalog.
@@ -117,8 +123,12 @@ final class TransactionAnnotator {
     }
     boolean isUncertain =
         !captured.getUnmappedIds().isEmpty() || catalogTracker.isStaleFor(captured.getTables());
+    Set<TableName> undeterminedTables =
+        inexactCascades.addTransaction(
+            captured, catalog, programUse.defects().contains(Defect.FOREIGN_KEY_CHECKS));
     isUncertain |=
-        inexactCascades.addTransaction(captured, catalog)
+        !undeterminedTables.isEmpty()
+            || inexactCascades.hasInexactParent(captured, catalog)
             || mayUseUnloggedVariables(captured, catalog);
     String timeZone = null;
     if (captured.lacksTimeZone(catalog)) {
@@ -128,15 +138,19 @@ final class TransactionAnnotator {
     Collection<TableName> tables = captured.hasUnknownTables() ? null : captured.getTables();
     if (captured.hasUnnamedTables()) {
       tables = inspector.listLockedTables(captured.getTransaction().info().gtid());
-    } else if (misloggedTables != null) {
-      tables = misloggedTables;
+    } else if (programUse.defects().contains(Defect.FAILED_STATEMENT)
+        && failedStatements.hasNewRollback(captured.getConnectionId())) {
+      tables = programUse.tables();
       isUncertain = true;
     }
     return new TransactionAttributes(
         tables == null ? null : limitTables(catalog.findCascadeTargets(tables)),
         timeZone,
         isUncertain ? DivergenceRisk.UNLOGGED_STATE : null,
-        false);
+        false,
+        null,
+        null,
+        List.copyOf(undeterminedTables));
   }
 
   /** Returns whether an applier lacks a variable with which the writer computed stored columns. */
@@ -184,14 +198,15 @@ final class TransactionAnnotator {
         inspector.listConversions(
             new ColumnRedefinition(statement.getQuery(), catalogTracker.getCatalog()));
     catalogTracker.addStatement(gtid, statement);
-    failedStatements.addStatement(statement);
+    unsafePrograms.addStatement(statement);
     return new TransactionAttributes(
         limitTables(tables),
         null,
         risk,
         corrections.containsKey(gtid),
         conversions == null ? null : tableMoves.addStatement(conversions),
-        tableOptions);
+        tableOptions,
+        List.of());
   }
 
   private static @Nullable List<TableName> limitTables(Collection<TableName> tables) {

@@ -13,6 +13,7 @@ import io.tidemark.mysql.ddl.CreateTableReader;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.ddl.TableAlteration;
 import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -157,6 +158,14 @@ final class WriterInspector {
                     .containsAll(
                         readVariables(connection, Long.toString(connectionId), namesSql).entrySet())
                 && !hasVariableHint(connection, connectionId, names));
+  }
+
+  /**
+   * Returns false only if no table has a row, committed or not, with the values of one of {@code
+   * conditions}.
+   */
+  boolean mayHaveMatchingRow(List<Row> conditions) throws SQLException {
+    return !isKnownTrue(connection -> !UncommittedRows.mayContainAny(connection, conditions));
   }
 
   /**

@@ -22,6 +22,7 @@ public final class CommittedChanges {
         ? decoder.openChanges(BinlogEventReader.of(new byte[0]), transaction.getCatalog())
         : decoder
             .openChanges(source.openCorrectedEvents(), source.getCatalog())
+            .setUndeterminedTables(source.getInfo().attributes().undeterminedTables())
             .enableFallback(transaction.getTables(), transaction.getGtid());
   }
 

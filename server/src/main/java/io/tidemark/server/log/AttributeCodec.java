@@ -25,17 +25,13 @@ final class AttributeCodec {
   private static final int AWAITS_CORRECTION_TAG = 4;
   private static final int CONVERSIONS_TAG = 5;
   private static final int TABLE_OPTIONS_TAG = 6;
+  private static final int UNDETERMINED_TABLES_TAG = 7;
 
   private AttributeCodec() {}
 
   static void writeAttributes(ByteBuf output, TransactionAttributes attributes) {
     if (attributes.tables() != null) {
-      int valueOffset = output.writeByte(TABLES_TAG).writeInt(0).writerIndex();
-      for (TableName table : attributes.tables()) {
-        FieldCodec.writeName(output, table.database());
-        FieldCodec.writeName(output, table.table());
-      }
-      output.setInt(valueOffset - Integer.BYTES, output.writerIndex() - valueOffset);
+      writeTables(output.writeByte(TABLES_TAG), attributes.tables());
     }
     if (attributes.timeZone() != null) {
       FieldCodec.writeBytes(output.writeByte(TIME_ZONE_TAG), attributes.timeZone().getBytes(UTF_8));
@@ -57,6 +53,9 @@ final class AttributeCodec {
       FieldCodec.writeBytes(
           output.writeByte(TABLE_OPTIONS_TAG), attributes.tableOptions().getBytes(UTF_8));
     }
+    if (!attributes.undeterminedTables().isEmpty()) {
+      writeTables(output.writeByte(UNDETERMINED_TABLES_TAG), attributes.undeterminedTables());
+    }
     output.writeByte(END_TAG);
   }
 
@@ -67,6 +66,7 @@ final class AttributeCodec {
     boolean awaitsCorrection = false;
     List<ColumnConversion> conversions = null;
     String tableOptions = null;
+    List<TableName> undeterminedTables = List.of();
     for (int tag = input.readUnsignedByte(); tag != END_TAG; tag = input.readUnsignedByte()) {
       ByteBuf value = input.readSlice(input.readInt());
       switch (tag) {
@@ -77,11 +77,21 @@ final class AttributeCodec {
         case CONVERSIONS_TAG ->
             conversions = ColumnConversion.decodeList(ByteBufUtil.getBytes(value));
         case TABLE_OPTIONS_TAG -> tableOptions = value.toString(UTF_8);
+        case UNDETERMINED_TABLES_TAG -> undeterminedTables = readTables(value);
         default -> {}
       }
     }
     return new TransactionAttributes(
-        tables, timeZone, risk, awaitsCorrection, conversions, tableOptions);
+        tables, timeZone, risk, awaitsCorrection, conversions, tableOptions, undeterminedTables);
+  }
+
+  private static void writeTables(ByteBuf output, List<TableName> tables) {
+    int valueOffset = output.writeInt(0).writerIndex();
+    for (TableName table : tables) {
+      FieldCodec.writeName(output, table.database());
+      FieldCodec.writeName(output, table.table());
+    }
+    output.setInt(valueOffset - Integer.BYTES, output.writerIndex() - valueOffset);
   }
 
   private static List<TableName> readTables(ByteBuf value) {

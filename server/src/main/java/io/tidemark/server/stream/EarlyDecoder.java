@@ -115,6 +115,7 @@ final class EarlyDecoder {
     LoggedTransaction committed = Objects.requireNonNull(transaction.findResult());
     if (committed.getKind() == TransactionKind.ROWS
         && !changes.needsFallbackTables()
+        && committed.getInfo().attributes().undeterminedTables().isEmpty()
         && committed.getGtid().toString().equals(incompleteInfo.gtid())
         && committed.getCatalog().equals(transaction.getCatalog())) {
       long commitTimeMs = committed.getCommitTimeMicros() / 1000;

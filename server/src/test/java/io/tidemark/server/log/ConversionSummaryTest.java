@@ -65,7 +65,7 @@ class ConversionSummaryTest {
       log.appendPayload(EntryCodec.encodeGenesis(TestTransactions.GENESIS));
       BinlogTransaction ddl = TestTransactions.createTransaction(1, 100, TransactionKind.DDL, null);
       var attributes =
-          new TransactionAttributes(null, null, null, false, List.of(CONVERSION), null);
+          new TransactionAttributes(null, null, null, false, List.of(CONVERSION), null, List.of());
       log.appendTransaction(
           new BinlogTransaction(ddl.info().withAttributes(attributes), ddl.bytes()));
       for (int number = 2; number < 8; number++) {

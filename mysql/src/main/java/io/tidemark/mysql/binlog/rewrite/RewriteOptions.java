@@ -35,18 +35,19 @@ public record RewriteOptions(
   }
 
   boolean affectsAny(Set<TableName> tables, Catalog catalog) {
-    if (!smallTables.isEmpty() || hasQuarantinedRelative(tables, catalog)) {
+    if (!smallTables.isEmpty() || isAffectedByQuarantine(tables, catalog)) {
       return true;
     }
     return !omittedTables.isEmpty() && tables.stream().anyMatch(this::isOmitted);
   }
 
   /**
-   * Returns whether one of {@code tables}, or a table connected by foreign keys, is quarantined.
+   * Returns whether one of {@code tables} is quarantined, or has a foreign key while any table is.
+   * The IDEMPOTENT mode silently skips a row that fails its check.
    */
-  boolean hasQuarantinedRelative(Set<TableName> tables, Catalog catalog) {
+  boolean isAffectedByQuarantine(Set<TableName> tables, Catalog catalog) {
     return !quarantinedTables.isEmpty()
-        && catalog.findConnectedTables(tables).stream().anyMatch(this::isQuarantined);
+        && tables.stream().anyMatch(table -> isQuarantined(table) || catalog.hasForeignKey(table));
   }
 
   boolean isQuarantined(TableName table) {

@@ -43,7 +43,7 @@ final class RowsRewriter implements AutoCloseable {
     checksOnlyCascades =
         analysis.hasVaryingChecks()
             || !analysis.suspectTables().isEmpty()
-            || options.hasQuarantinedRelative(analysis.tables(), catalog);
+            || options.isAffectedByQuarantine(analysis.tables(), catalog);
   }
 
   /** Returns whether the table of {@code rows} needs a rewrite of such events in any statement. */
