@@ -17,10 +17,10 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X6 | A rollback of `JSON_SET` on a large document with a changed key keeps the new value | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.rollbackUndoesAPartialJsonUpdate` |
 | X7 | After an `ALTER TABLE` rebuilds and renames a parent, each server ignores its cascades until it restarts | [**Fixed**](bug-inexact-cascades.md): `DefectQuarantineIT` |
 | X8 | An unchecked insert beside a cascading delete leaves differing copies | [**Fixed**](bug-inexact-cascades.md) at every isolation level: `DefectQuarantineIT` |
-| X9 | Stored or indexed expressions written under differing session settings differ on a replica | [**Fixed**](bug-stored-column-with-unlogged-variable.md) for the writer's own variables: `DefectQuarantineIT`. **Open** for settings that MySQL does not show. Expected failure: `KnownIssuesIT.readsAnIndexedColumnOfATableOpenedWithAnotherPrecision` |
-| X10 | An in-place rebuild on MySQL 8.4.0 to 8.4.4, 9.0 or 9.1 can lose rows | **Open** for DDL that overrides the default of copying: [reproduced on plain MySQL](bug-mysql-defects-without-a-cure.md). Withholding the primary's answers was not built, and its mark does not block a failover |
-| X11 | A read by key misses a row of a table that fails `CHECK TABLE` | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md) |
-| X12 | An expression, virtual or `FULLTEXT` index can be wrong unnoticed | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md) |
+| X9 | Stored or indexed expressions written under differing session settings differ on a replica | [**Fixed**](bug-stored-column-with-unlogged-variable.md) for the writer's own variables: `DefectQuarantineIT`. **Open** for settings that MySQL does not show. Expected failure: `KnownIssuesIT.readsAnIndexedColumnOfATableOpenedWithAnotherPrecision` and `readsAnIndexedColumnThatAHintChangedBeforeTheLastStatement` |
+| X10 | An in-place rebuild on MySQL 8.4.0 to 8.4.4, 9.0 or 9.1 can lose rows | [**Fixed**](bug-in-place-rebuild-loses-rows.md), with the gaps listed there: `InPlaceRebuildIT` |
+| X11 | A read by key misses a row of a table that fails `CHECK TABLE` | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.readsARowThatWasExchangedIntoAnotherPartition` |
+| X12 | An expression, virtual or `FULLTEXT` index can be wrong unnoticed | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure for a virtual column: `KnownIssuesIT.indexOfAVirtualColumnAgreesWithItsRows` |
 | X13 | An unindexed virtual column differs between an event and a read | **Open**: [reproduced on plain MySQL, without a cure](bug-mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.readsTheEventsValueOfAVirtualColumn` |
 | X14 | A quarantined copy becomes primary and answers without acknowledged changes | **Fixed**: `InexactPromotionIT`, `QuarantineSimulationTest`. A leader of an earlier release still promotes itself |
 | X15 | `READ UNCOMMITTED`, and SQL on a replica without a wait, see unsaved or differing rows | **Outside**: those reads carry no token |
@@ -42,10 +42,10 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X31 | A consumer behind the retention loses its events | **Outside**: it is refused with `POSITION_EXPIRED`, and the brief sets no retention |
 | X32 | With `no_data`, Kafka delivery is at least once only after the first stored offset | **Fixed**: `RecordPollerTest.shardSendsNoRowBeforeItsStartIsStored`. A task that restarts earlier has sent no row, and chooses its start again |
 | X33 | Rows that a cascade or DDL changes have no row events | **Outside**: the brief promises no event per row, and reads are exact |
-| X34 | A suspect row's event can have values from before a cascade; undecodable rows give events without values | **Open** for the outdated values, not attempted; a `cascade` event follows them. Expected failure: `KnownIssuesIT.eventHasTheValuesAfterItsStatementsOwnCascade`. **Outside** for events without values, as X33 |
+| X34 | A suspect row's event can have values from before a cascade; undecodable rows give events without values | [**Fixed**](bug-event-before-own-cascade.md) for the outdated values: `CascadeIT`, `CorrectedEventsIT`. **Outside** for events without values, as X33 |
 | X35 | Rows without a table map quarantine all open tables, and send `cascade` events for unchanged ones | **Fixed**: `QuarantineIT.rowsWithoutTableMapQuarantineOnlyTheWritersTables` |
 | X36 | A repair sends events that no application wrote, with a replica's wrong row as `before` | **Open**: [both options were rejected](bug-repair-saves-inexact-rows.md) without being built. `after` is saved, but `before` may be a row that the primary never had. Expected failure: `KnownRepairIssuesIT.repairSendsNoRowThatWasNeverSaved` |
-| X37 | A `ddl` event with generated text, and after a failover the table, can lack table options | **Open**, not attempted. Expected failure for the event: `KnownIssuesIT.ddlEventOfCreateTableSelectHasTheTableOptions`. A copied `DEFAULT` expression of a `TEXT NOT NULL` column is missing only from the primary's `information_schema`; `SHOW CREATE TABLE` was equal on all copies |
+| X37 | A `ddl` event with generated text, and after a failover the table, can lack table options | [**Fixed**](bug-generated-table-without-options.md): `CorrectedEventsIT`, `GeneratedStatementsIT`. **Open** for index options after a failover at the commit. Expected failure: `GeneratedStatementsIT.keepsTheIndexOptionsWithoutACorrection`. A copied `DEFAULT` expression of a `TEXT NOT NULL` column is missing only from the primary's `information_schema`; `SHOW CREATE TABLE` was equal on all copies |
 | X38 | A running handler overlaps with the next owner; a second snapshot repeats a token | **Outside**: both are redeliveries that tokens detect. No handler starts beside another owner (`GroupCoordinatorTest`) |
 | X39 | Statements that crash MySQL cause a failover | **Outside**: a delay |
 | X40 | A refused transaction causes a failover | **Outside**: a delay, and its writer gets no acknowledgment. Expected failure: `KnownRecoveryIssuesIT.oversizedDdlCausesNoFailover` |
