@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one chunk of rows in the order of the primary index. The cursor holds the values by which
- * that index is sorted: the stored bytes of text, and the numbers of ENUM and SET members. Not
+ * that index is sorted: the stored bytes of text or of its indexed prefix, and the numbers of ENUM and SET members. Not
  * thread-safe.
  */
 final class KeyScan {
@@ -152,21 +152,39 @@ final class KeyScan {
 
   private static Column getCursorColumn(Column column) {
     return switch (column.type()) {
-      case CHAR, VARCHAR, TEXT -> Column.of(column.name(), ColumnType.VARBINARY);
+      case CHAR, VARCHAR, TEXT, BINARY -> Column.of(column.name(), ColumnType.VARBINARY);
       case ENUM, SET -> new Column(column.name(), ColumnType.BIGINT, true, false, 0, 0);
       default -> column;
     };
   }
 
   /** MySQL compares and sorts a SET of 64 members inconsistently unless it is cast. */
-  private static String formatSortKey(ColumnDefinition definition) {
+  private String formatSortKey(ColumnDefinition definition) {
+    if (description.getPrefixLength(definition) > 0) {
+      return formatIndexedValue(definition);
+    }
     return definition.column().type() == ColumnType.SET
         ? formatCursorValue(definition)
         : SqlText.formatOperand(definition);
   }
 
-  private static String formatCursorValue(ColumnDefinition definition) {
+  /**
+   * Returns the part of a column that the index compares. With expansions, contractions or ignorable
+   * characters, whole values can be equal or have the opposite order of their prefixes.
+   */
+  private String formatIndexedValue(ColumnDefinition definition) {
     String column = SqlText.formatColumn(definition);
+    int prefixLength = description.getPrefixLength(definition);
+    if (prefixLength == 0) {
+      return column;
+    }
+    String prefix = "LEFT(" + column + ", " + prefixLength + ")";
+    // InnoDB ignores the trailing spaces of CHAR also in a NO PAD collation.
+    return definition.column().type() == ColumnType.CHAR ? "RTRIM(" + prefix + ")" : prefix;
+  }
+
+  private String formatCursorValue(ColumnDefinition definition) {
+    String column = formatIndexedValue(definition);
     return switch (definition.column().type()) {
       case CHAR, VARCHAR, TEXT -> "CAST(" + column + " AS BINARY)";
       case ENUM, SET -> "CAST(" + column + " AS UNSIGNED)";

@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,10 +25,10 @@ public record PrimaryIndex(
     String name,
     List<ColumnDefinition> columns,
     Set<ColumnDefinition> descendingColumns,
-    Set<ColumnDefinition> prefixColumns) {
+    Map<ColumnDefinition, Integer> prefixLengths) {
 
   private PrimaryIndex(String name) {
-    this(name, new ArrayList<>(), new HashSet<>(), new HashSet<>());
+    this(name, new ArrayList<>(), new HashSet<>(), new HashMap<>());
   }
 
   /** Returns the key whose columns have, by index, these values of MySQL's text protocol. */
@@ -61,7 +62,7 @@ public record PrimaryIndex(
         PrimaryIndex candidate = candidates.computeIfAbsent(name, PrimaryIndex::new);
         candidate.columns.add(definition);
         if (result.getString("Sub_part") != null) {
-          candidate.prefixColumns.add(definition);
+          candidate.prefixLengths.put(definition, result.getInt("Sub_part"));
         }
         if ("D".equals(result.getString("Collation"))) {
           candidate.descendingColumns.add(definition);

@@ -81,6 +81,9 @@ public final class TableDescription {
       writer.writeString(definition.sqlType());
       writer.writeString(definition.collation());
       writer.writeBoolean(isDescending(definition));
+      if (getPrefixLength(definition) > 0) {
+        writer.writeLong(getPrefixLength(definition));
+      }
     }
     // The version bits of the UUID make this half nonzero.
     return UUID.nameUUIDFromBytes(writer.toByteArray()).getMostSignificantBits();
@@ -92,7 +95,12 @@ public final class TableDescription {
 
   /** Returns whether the primary index holds only a prefix of a column, so that scans must sort. */
   boolean hasKeyPrefix() {
-    return !primaryIndex.prefixColumns().isEmpty();
+    return !primaryIndex.prefixLengths().isEmpty();
+  }
+
+  /** Returns the length of the indexed prefix of {@code keyColumn}, or 0 for the whole value. */
+  int getPrefixLength(ColumnDefinition keyColumn) {
+    return primaryIndex.prefixLengths().getOrDefault(keyColumn, 0);
   }
 
   boolean isDescending(ColumnDefinition keyColumn) {

@@ -197,6 +197,34 @@ class PrimaryKeyIT extends RecordingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "utf8mb4_0900_ai_ci",
+        "utf8mb4_cs_0900_ai_ci",
+        "utf8mb4_unicode_ci",
+        "latin1_german2_ci",
+        "`binary`"
+      })
+  void scansKeysWhosePrefixesSortUnlikeTheirValues(String collation) throws Exception {
+    for (String type : List.of("CHAR(9)", "VARCHAR(9)", "TEXT")) {
+      for (String key : List.of("k(3)", "k(2) DESC, n", "n, k(1)")) {
+        session.recordChanges(
+            "DROP TABLE IF EXISTS t",
+            "CREATE TABLE t (k %s COLLATE %s, n INT, PRIMARY KEY (%s))"
+                .formatted(type, collation, key));
+        List<Change> changes =
+            session.recordChanges(
+                "INSERT IGNORE INTO t WITH s (c) AS (VALUES ROW('ß'), ROW('ss'), ROW('ch'), ROW('d'), ROW('ä'), ROW(' x'), ROW(' '), ROW('\\t'), ROW('\\0'), ROW(''))"
+                    + " SELECT CONCAT(x.c, y.c, z.c), LENGTH(z.c) % 2 FROM s x, s y, s z"
+                    + " ORDER BY CRC32(CONCAT(x.c, y.c, z.c))");
+        assertThat(session.scanRows("t", 1))
+            .as("scan of %s %s by %s", type, collation, key)
+            .containsExactlyInAnyOrderElementsOf(changes.stream().map(Change::after).toList());
+      }
+    }
+  }
+
   @Test
   @Tag("long")
   void scansAndReadsKeysInEveryCollation() throws Exception {
@@ -206,6 +234,9 @@ class PrimaryKeyIT extends RecordingTest {
       while (result.next()) {
         String collation = TableName.quoteIdentifier(result.getString(1));
         checks.add(() -> scansAndReadsKeysAroundThePadCharacter(collation));
+        if (!collation.matches("`(cp1250_czech_cs|tis620_thai_ci|latin7_.*_c[is])`")) {
+          checks.add(() -> scansKeysWhosePrefixesSortUnlikeTheirValues(collation));
+        }
       }
     }
     assertAll(checks);
