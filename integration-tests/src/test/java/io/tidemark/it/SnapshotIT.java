@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.SnapshotCursor;
+import io.tidemark.protocol.snapshot.ScanState;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -100,6 +102,43 @@ class SnapshotIT {
           };
         });
     assertMatchesSelect("audit", "SELECT CONCAT(id, '/', v), COUNT(*) FROM s.audit GROUP BY 1");
+  }
+
+  @Test
+  void resumesATableWithoutAKeyWhoseLogHasOtherVirtualValues() throws Exception {
+    createTable(
+        "audit",
+        "id INT, t TIMESTAMP DEFAULT NOW() INVISIBLE, h INT AS (HOUR(t)) INVISIBLE",
+        "n",
+        2000);
+    var rowCount = new AtomicInteger();
+    JsonNode row =
+        consumeUntil(line -> isRowOf(line, "audit") && rowCount.incrementAndGet() == 1000);
+    commitAndWait(
+        "SET time_zone = '+05:00'",
+        "DELETE FROM s.audit WHERE id <= 600",
+        "INSERT s.audit VALUES (0, 0)");
+    consumeUntil(line -> line.path("op").asText().equals("c"));
+    assertMatchesSelect("audit", "SELECT CONCAT(id, '/', v), COUNT(*) FROM s.audit GROUP BY 1");
+
+    // A cursor of an earlier release counts rows in the order of their whole hashes.
+    SnapshotCursor cursor = SnapshotCursor.parse(row.get("cursor").asText());
+    ScanState state = ScanState.fromCursor(cursor);
+    state = state.withCurrent(state.current().moveToRange(null).moveByRows(1, null));
+    resumePosition = state.toProgress(cursor.getLogToken()).cursor().toString();
+    assertThat(readLastLine()).contains("INVALID_REQUEST", "was changed by DELETE");
+  }
+
+  @Test
+  void deliversARowThatACascadeMovesBeforeARename() throws Exception {
+    createTable("parents", "id INT PRIMARY KEY", "n", 100);
+    createTable("children", CHILD_KEY, "n", 100);
+    createTable("x", "id INT PRIMARY KEY", "n", 0);
+    consumeUntil(line -> isRowOf(line, "children") && line.at("/key/id").asInt() == 50);
+    commitAndWait("UPDATE s.parents SET id = -id WHERE id = 90", "RENAME TABLE s.x TO s.y");
+    consumeUntil(line -> line.has("ddl"));
+    consumeUntil(line -> isRowOf(line, "parents"));
+    assertMatchesSelect("children", "SELECT id, v FROM s.children");
   }
 
   @Test

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one chunk of rows in the order of the primary index. The cursor holds the values by which
- * that index is sorted: the stored bytes of text or of its indexed prefix, and the numbers of ENUM and SET members. Not
- * thread-safe.
+ * that index is sorted: the stored bytes of text or of its indexed prefix, and the numbers of ENUM
+ * and SET members. Not thread-safe.
  */
 final class KeyScan {
   /** In these collations MySQL's sort order differs from its comparisons and its indexes. */
@@ -169,8 +169,8 @@ final class KeyScan {
   }
 
   /**
-   * Returns the part of a column that the index compares. With expansions, contractions or ignorable
-   * characters, whole values can be equal or have the opposite order of their prefixes.
+   * Returns the part of a column that the index compares. With expansions, contractions or
+   * ignorable characters, whole values can be equal or have the opposite order of their prefixes.
    */
   private String formatIndexedValue(ColumnDefinition definition) {
     String column = SqlText.formatColumn(definition);

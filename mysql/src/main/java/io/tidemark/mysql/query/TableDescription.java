@@ -36,6 +36,7 @@ public final class TableDescription {
 
   private final TableSchema schema;
   private final CachePolicy cachePolicy;
+  private final List<String> storedColumnNames;
   private final PrimaryIndex primaryIndex;
   private final BtreeIndexes indexes;
   private final SelectList selectList;
@@ -51,6 +52,11 @@ public final class TableDescription {
       List<FieldSignature> signatures) {
     this.schema = schema;
     this.cachePolicy = cachePolicy;
+    this.storedColumnNames =
+        columns.stream()
+            .filter(definition -> !definition.isVirtual())
+            .map(definition -> definition.column().name())
+            .toList();
     this.primaryIndex = primaryIndex;
     this.indexes = indexes;
     this.selectList = new SelectList(columns);
@@ -63,6 +69,11 @@ public final class TableDescription {
   /** Returns the schema, which equals the one in the table's change events. */
   public TableSchema getSchema() {
     return schema;
+  }
+
+  /** Returns the names of the columns that are not virtual. */
+  public List<String> getStoredColumnNames() {
+    return storedColumnNames;
   }
 
   /** Returns what a row cache may keep of this table. */

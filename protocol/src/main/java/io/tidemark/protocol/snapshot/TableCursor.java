@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * range. Immutable and thread-safe.
  *
  * @param orderFingerprint identifies the order of the primary key, or is {@link #NO_PRIMARY_KEY}
- * @param rangeStart the scan cursor before the range, or its lowest row hash if there is no primary
- *     key; null at the start of the table
+ * @param rangeStart the scan cursor before the range, or the value from {@link #moveToHash} if
+ *     there is no primary key; null at the start of the table
  * @param deliveredCount the delivered rows of the range; negative while the moved rows that precede
  *     it in a chunk are delivered
  * @param lastKey the key of the last delivered row
@@ -32,8 +32,25 @@ public record TableCursor(
     return new TableCursor(table, orderFingerprint, null, 0, null, 0);
   }
 
-  public boolean isAtStart() {
-    return rangeStart == null && deliveredCount == 0;
+  /** Returns whether rows of a table without a primary key have been delivered. */
+  public boolean isInKeylessTable() {
+    return orderFingerprint == NO_PRIMARY_KEY && (getStartHash() != 0 || deliveredCount != 0);
+  }
+
+  /** Returns whether the row hashes of a table without a primary key omit virtual columns. */
+  public boolean omitsVirtualColumns() {
+    return rangeStart != null && rangeStart.getValues().size() > 1;
+  }
+
+  /** Returns the lowest row hash of the range in a table without a primary key. */
+  public long getStartHash() {
+    return rangeStart == null ? 0 : rangeStart.getLong(omitsVirtualColumns() ? 1 : 0);
+  }
+
+  /** Returns the cursor at {@code startHash} of a table without a primary key. */
+  public TableCursor moveToHash(long startHash, boolean omitsVirtualColumns) {
+    // A release that always hashes whole rows fails at the text, instead of skipping other rows.
+    return moveToRange(omitsVirtualColumns ? Key.of("stored", startHash) : Key.of(startHash));
   }
 
   public TableCursor moveToRange(@Nullable Key newRangeStart) {

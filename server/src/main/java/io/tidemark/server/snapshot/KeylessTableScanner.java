@@ -1,12 +1,12 @@
 package io.tidemark.server.snapshot;
 
+import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.query.RowStream;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.snapshot.ScanState;
@@ -60,8 +60,12 @@ final class KeylessTableScanner {
   @Nullable RowChunk startTable(
       Connection connection, TableDescription description, ScanState state)
       throws SQLException, InterruptedException {
-    LoadedRange range = loadRange(connection, description, state, NO_POSITION);
-    return range == null ? null : removeChunk(range, state);
+    ScanState startState =
+        hasInexactImages(connection, description)
+            ? state.withCurrent(Objects.requireNonNull(state.current()).moveToHash(0, true))
+            : state;
+    LoadedRange range = loadRange(connection, description, startState, NO_POSITION);
+    return range == null ? null : removeChunk(range, startState);
   }
 
   /** Like {@link #startTable}, for a table whose first rows were delivered at {@code position}. */
@@ -84,13 +88,14 @@ final class KeylessTableScanner {
     ScanState nextState = state.moveByRows(rows.size(), null);
     undeliveredRange = range.rows().isEmpty() ? null : new SoftReference<>(range);
     if (undeliveredRange == null) {
+      TableCursor cursor = Objects.requireNonNull(state.current());
       long endHash = range.rows().getEndHash();
       nextState =
           endHash == RowMultiset.HASH_LIMIT
               ? nextState.completeTable()
               : nextState.withCurrent(
-                  Objects.requireNonNull(state.current())
-                      .moveToRange(Key.of(endHash))
+                  cursor
+                      .moveToHash(endHash, cursor.omitsVirtualColumns())
                       .moveByRows(range.unskippedCount(), null));
     }
     return new RowChunk(range.position(), rows, state, nextState);
@@ -103,7 +108,13 @@ final class KeylessTableScanner {
     TableName table = cursor.table();
     var rows =
         new RowMultiset(
-            cursor.rangeStart() == null ? 0 : cursor.rangeStart().getLong(0), rangeBytes);
+            cursor.getStartHash(),
+            rangeBytes,
+            cursor.omitsVirtualColumns()
+                ? row -> row.selectColumns(description.getStoredColumnNames())
+                : row -> row);
+    boolean hasInexactHashes =
+        !cursor.omitsVirtualColumns() && hasInexactImages(connection, description);
     // After a failure, the connection pool ends the transaction.
     connection.setAutoCommit(false);
     long viewPosition = openReadView(connection, table);
@@ -117,6 +128,15 @@ final class KeylessTableScanner {
       return null;
     }
     long position = fixedPosition == NO_POSITION ? viewPosition : fixedPosition;
+    // Images from before DDL can lack the columns of the description.
+    windows.forEachChange(
+        position,
+        viewPosition,
+        change -> {
+          if (change.table().equals(table)) {
+            checkUndoable(change, hasInexactHashes);
+          }
+        });
     windows.forEachChange(
         position,
         viewPosition,
@@ -177,20 +197,34 @@ final class KeylessTableScanner {
     }
   }
 
+  /** Returns whether a virtual column can differ between a logged row and a selected one. */
+  private static boolean hasInexactImages(Connection connection, TableDescription description)
+      throws SQLException {
+    List<String> storedNames = description.getStoredColumnNames();
+    return storedNames.size() < description.getSchema().getColumnCount()
+        && !storedNames.containsAll(
+            CatalogReader.readDefinition(connection, description.getSchema().getTable())
+                .sessionDependentColumns());
+  }
+
+  private static void checkUndoable(Change change, boolean hasInexactHashes) {
+    boolean isUndoable =
+        switch (change.operation()) {
+          case CREATE, UPDATE, DELETE -> !hasInexactHashes;
+          default -> false;
+        };
+    if (!isUndoable) {
+      throw createRefusal(
+          change.table(), "was changed by " + change.operation() + " while it was being delivered");
+    }
+  }
+
   private static void undoChange(Change change, RowMultiset rows) {
-    switch (change.operation()) {
-      case CREATE, UPDATE, DELETE -> {
-        if (change.after() != null) {
-          rows.addRow(change.after(), -1);
-        }
-        if (change.before() != null) {
-          rows.addRow(change.before(), 1);
-        }
-      }
-      default ->
-          throw createRefusal(
-              change.table(),
-              "was changed by " + change.operation() + " while it was being delivered");
+    if (change.after() != null) {
+      rows.addRow(change.after(), -1);
+    }
+    if (change.before() != null) {
+      rows.addRow(change.before(), 1);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.server.snapshot;
 
+import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.row.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -23,16 +25,21 @@ final class RowMultiset {
 
   private record HashedRow(long hash, Row row) {}
 
-  private final NavigableMap<HashedRow, Long> counts =
-      new TreeMap<>(
-          Comparator.comparingLong(HashedRow::hash)
-              .thenComparing(entry -> entry.row().toByteArray(), Arrays::compare));
+  private final NavigableMap<HashedRow, Long> counts;
+  private final Function<Row, EncodedValues> identity;
   private final long startHash;
   private final long maxBytes;
   private long endHash = HASH_LIMIT;
   private long byteCount;
 
-  RowMultiset(long startHash, long maxBytes) {
+  /** Rows with equal {@code identity} values count as copies of the first one that was added. */
+  RowMultiset(long startHash, long maxBytes, Function<Row, EncodedValues> identity) {
+    this.counts =
+        new TreeMap<>(
+            Comparator.comparingLong(HashedRow::hash)
+                .thenComparing(
+                    entry -> identity.apply(entry.row()).toByteArray(), Arrays::compare));
+    this.identity = identity;
     this.startHash = startHash;
     this.maxBytes = maxBytes;
   }
@@ -40,14 +47,20 @@ final class RowMultiset {
   /** Adds {@code delta} to the multiplicity of {@code row}, if its hash is in the range. */
   void addRow(Row row, long delta) {
     CRC32C checksum = new CRC32C();
-    checksum.update(row.getArray(), row.getOffset(), row.getLength());
+    EncodedValues values = identity.apply(row);
+    checksum.update(values.getArray(), values.getOffset(), values.getLength());
     long hash = checksum.getValue();
     if (hash < startHash || hash >= endHash) {
       return;
     }
-    int oldSize = counts.size();
-    counts.merge(new HashedRow(hash, row), delta, (a, b) -> a + b == 0 ? null : a + b);
-    byteCount += (counts.size() - oldSize) * getEntryBytes(row);
+    var entry = new HashedRow(hash, row);
+    long count = counts.merge(entry, delta, Long::sum);
+    if (count == delta) {
+      byteCount += getEntryBytes(row);
+    } else if (count == 0) {
+      byteCount -= getEntryBytes(counts.floorKey(entry).row());
+      counts.remove(entry);
+    }
     while (byteCount > maxBytes && counts.firstKey().hash() < counts.lastKey().hash()) {
       endHash = counts.lastKey().hash();
       while (counts.lastKey().hash() == endHash) {

@@ -69,12 +69,8 @@ final class SnapshotScanner {
     try {
       applySelection(connection);
       TableCursor cursor = state.current();
-      boolean isInKeylessTable =
-          cursor != null
-              && cursor.orderFingerprint() == TableCursor.NO_PRIMARY_KEY
-              && !cursor.isAtStart();
       chunk =
-          isInKeylessTable
+          cursor != null && cursor.isInKeylessTable()
               ? keylessScanner.continueTable(connection, state, position)
               : scanAtPosition(connection, lowPosition);
       windows.verifyUpperBounds(connection);
@@ -146,6 +142,9 @@ final class SnapshotScanner {
           state.withCurrent(
               TableCursor.createAtStart(cursor.table(), cursor.orderFingerprint())
                   .withMovesPosition(position));
+    } else if (cursor != null) {
+      // A cursor inside a range implies that the rows moved through its token were delivered.
+      state = state.withCurrent(cursor.moveToRange(cursor.rangeStart()));
     }
     currentTableChanges.clear();
     return new RowChunk(position, List.of(), state, state);

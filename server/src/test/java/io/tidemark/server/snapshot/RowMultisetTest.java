@@ -37,7 +37,7 @@ class RowMultisetTest {
     long startHash = 0;
     int deliveredCount = 0;
     while (startHash < RowMultiset.HASH_LIMIT) {
-      var rows = new RowMultiset(startHash, random.nextInt(1, 2000));
+      var rows = new RowMultiset(startHash, random.nextInt(1, 2000), row -> row);
       Collections.shuffle(updates, random);
       updates.forEach(update -> rows.addRow(Row.of(SCHEMA, update.value()), update.delta()));
       int unskippedCount = (int) rows.skipRows(deliveredCount);
