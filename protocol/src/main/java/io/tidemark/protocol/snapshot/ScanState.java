@@ -96,10 +96,14 @@ public record ScanState(
   }
 
   public ScanState extendEndPosition(long position) {
+    return withEndPosition(Math.max(minEndPosition, position));
+  }
+
+  public ScanState withEndPosition(long position) {
     return new ScanState(
         selectionHash,
         startPosition,
-        Math.max(minEndPosition, position),
+        position,
         rowCount,
         estimatedRowCount,
         highestTable,

@@ -11,6 +11,7 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.change.CommittedChanges;
 import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.Lineage;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.read.QueryBound;
@@ -103,6 +104,20 @@ final class LogWindows {
   /** Throws if the finished queries of {@code connection} may have seen more than their bounds. */
   void verifyUpperBounds(Connection connection) throws SQLException {
     new QueryBound(log, watermarks.fed()).readUpperBound(connection);
+  }
+
+  Lineage getLineage() {
+    return log.getLineage();
+  }
+
+  /**
+   * Waits until {@code position} is committed, and returns false if a fork ends its history first.
+   */
+  boolean awaitInHistory(long historyId, long position) throws InterruptedException {
+    if (position <= getLineage().getEndPosition(historyId)) {
+      awaitPosition(watermarks.durable(), position);
+    }
+    return position <= getLineage().getEndPosition(historyId);
   }
 
   /** Returns the earliest position at which a window can start. */

@@ -4,9 +4,13 @@ import com.mysql.cj.exceptions.MysqlErrorNumbers;
 import io.tidemark.mysql.query.SchemaChangedException;
 import io.tidemark.mysql.query.TableDescription;
 import io.tidemark.mysql.query.TableReader;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.protocol.snapshot.TableCursor;
+import io.tidemark.server.log.Lineage;
 import io.tidemark.server.snapshot.LogWindows.SchemaChange;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -33,6 +37,8 @@ final class SnapshotScanner {
   private final KeyRemovals keyRemovals;
   private final List<SchemaChange> currentTableChanges = new ArrayList<>();
   private final long selectionHash;
+  private final long startHistoryId;
+  private boolean isHistoryChecked;
   private ScanState state;
   private ScanState deliveredState;
   private long deliveredPosition;
@@ -48,7 +54,7 @@ final class SnapshotScanner {
       Predicate<TableName> tableFilter,
       long selectionHash,
       ScanState state,
-      long deliveredPosition,
+      Token startToken,
       long keylessRangeBytes) {
     this.windows = windows;
     this.tableFilter = tableFilter;
@@ -56,9 +62,10 @@ final class SnapshotScanner {
     this.keylessScanner = new KeylessTableScanner(windows, keylessRangeBytes);
     this.state = state;
     this.selectionHash = selectionHash;
-    this.position = deliveredPosition;
+    this.startHistoryId = startToken.historyId();
+    this.position = startToken.position();
     this.deliveredState = state;
-    this.deliveredPosition = deliveredPosition;
+    this.deliveredPosition = position;
     this.keyRemovals = new KeyRemovals(windows, tableFilter, state.startPosition());
   }
 
@@ -68,6 +75,10 @@ final class SnapshotScanner {
     RowChunk chunk;
     try {
       applySelection(connection);
+      if (!isHistoryChecked && !windows.awaitInHistory(startHistoryId, state.minEndPosition())) {
+        rescanKeyedTables(connection);
+      }
+      isHistoryChecked = true;
       TableCursor cursor = state.current();
       chunk =
           cursor != null && cursor.isInKeylessTable()
@@ -95,7 +106,9 @@ final class SnapshotScanner {
 
   private @Nullable RowChunk scanAtPosition(Connection connection, long lowPosition)
       throws SQLException, InterruptedException {
-    for (SchemaChange statement : windows.readSchemaChanges(position, lowPosition)) {
+    long forkPosition = findNextFork();
+    for (SchemaChange statement :
+        windows.readSchemaChanges(position, Math.min(lowPosition, forkPosition))) {
       // A chunk's state selects the preceding events of rows without a key, and a row move changes
       // which tables are complete. So one chunk ends before such a statement, and one ends at it.
       if (statement.mayMoveRows() && lastChunkPosition < statement.position() - 1) {
@@ -105,6 +118,10 @@ final class SnapshotScanner {
       if (statement.mayMoveRows()) {
         return createEmptyChunk(statement.position());
       }
+    }
+    if (forkPosition <= lowPosition) {
+      // The minEndPosition of a cursor must belong to the history of its token.
+      return createEmptyChunk(forkPosition);
     }
     position = lowPosition;
     TableCursor cursor = state.current();
@@ -130,6 +147,36 @@ final class SnapshotScanner {
       }
     }
     return chunk;
+  }
+
+  /** Returns the position of the first fork that no chunk has reached, or Long.MAX_VALUE. */
+  private long findNextFork() {
+    Lineage lineage = windows.getLineage();
+    return lineage.getEndPosition(
+        lastChunkPosition < 0 ? startHistoryId : lineage.getHistoryId(lastChunkPosition));
+  }
+
+  /** Repeats the tables from which a chunk can have dropped a row whose event a fork has lost. */
+  private void rescanKeyedTables(Connection connection) throws SQLException, InterruptedException {
+    List<TableName> keyedTables = new ArrayList<>();
+    for (TableName table : listTables(connection).headSet(state.highestTable(), true)) {
+      TableDescription description = TableReader.describeTable(connection, table);
+      if (description != null && description.getSchema().hasPrimaryKey()) {
+        keyedTables.add(table);
+      }
+    }
+    // After DDL, the current definitions do not show which tables were scanned by key.
+    for (SchemaChange statement : windows.readSchemaChanges(position, windows.awaitUpperBound())) {
+      for (TableName table : statement.tables()) {
+        if (tableFilter.test(table) && table.compareTo(state.highestTable()) <= 0) {
+          throw TidemarkException.of(
+              ErrorCode.INVALID_TOKEN,
+              "the cursor depends on position %d, which a recovery lost, and DDL has changed table %s since; clear the copy and start a new snapshot"
+                  .formatted(state.minEndPosition(), table));
+        }
+      }
+    }
+    state = state.addRescanTables(keyedTables).withEndPosition(position);
   }
 
   /** Returns a chunk without rows that delivers the log through {@code endPosition}. */

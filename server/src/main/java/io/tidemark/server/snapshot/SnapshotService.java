@@ -148,7 +148,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
             tableFilter,
             selectionHash,
             state,
-            startToken.position(),
+            startToken,
             settings.keylessRangeBytes());
     var scan = new Scan(scanner, startToken, request.format(), tableFilter);
     addSnapshot(request.principal());

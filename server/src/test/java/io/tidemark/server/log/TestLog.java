@@ -80,6 +80,11 @@ public final class TestLog implements AutoCloseable {
     commitPayload(persistentLog.encodeCommand(ReplicatedCounter.NAME, new byte[1]));
   }
 
+  public void appendFork() {
+    commitPayload(
+        persistentLog.encodeCommand(ForkStore.STATE_NAME, ForkStore.encodeCommand(term, 0)));
+  }
+
   public void storeEntries() throws IOException {
     store.appendEntries(unstored);
     unstored.clear();

@@ -20,6 +20,7 @@ import io.tidemark.server.watermark.Watermarks;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -27,15 +28,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotScannerIT {
-  @Test
-  void endsOnlyAfterTheEventThatReplacesADroppedRow(@TempDir Path directory) throws Exception {
+  private static final LogSettings LOG_SETTINGS =
+      new LogSettings(1 << 20, 1 << 30, Duration.ofDays(1), 1 << 20);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsOnlyAfterADroppedRowOrTheEventThatReplacesIt(
+      boolean isEventLost, @TempDir Path directory, @TempDir Path forkDirectory) throws Exception {
     try (TestMysqlServer mysql = TestMysqlServer.start();
         Connection connection = mysql.openConnection();
-        var log =
-            new TestLog(
-                directory, new LogSettings(1 << 20, 1 << 30, Duration.ofDays(1), 1 << 20))) {
+        var log = new TestLog(directory, LOG_SETTINGS)) {
       mysql.execute(
           "CREATE DATABASE shop",
           "CREATE TABLE shop.orders (id BIGINT PRIMARY KEY, note LONGTEXT)",
@@ -57,6 +63,11 @@ class SnapshotScannerIT {
       assertThat(chunk.rows()).extracting(row -> row.getLong("id")).containsExactly(1L);
 
       var cursor = chunk.getEndState().toProgress(Token.endOf(1, 0, chunk.position())).cursor();
+      if (isEventLost) {
+        assertThat(scanAfterFork(connection, forkDirectory, ScanState.resumeFrom(cursor)))
+            .containsExactly(1L, 2L);
+        return;
+      }
       SnapshotScanner resumed = createScanner(windows, ScanState.resumeFrom(cursor));
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
           .execute(() -> watermarks.publishVisible(1));
@@ -71,9 +82,7 @@ class SnapshotScannerIT {
   void scansATableWithoutAKeyThatIsNeverIdle(@TempDir Path directory) throws Exception {
     try (TestMysqlServer mysql = TestMysqlServer.start();
         Connection connection = mysql.openConnection();
-        var log =
-            new TestLog(
-                directory, new LogSettings(1 << 20, 1 << 30, Duration.ofDays(1), 1 << 20))) {
+        var log = new TestLog(directory, LOG_SETTINGS)) {
       mysql.execute(
           "CREATE DATABASE shop",
           "CREATE TABLE shop.orders (id BIGINT, note LONGTEXT)",
@@ -97,6 +106,33 @@ class SnapshotScannerIT {
     }
   }
 
+  /** Returns the ids that follow {@code state} in a log that has forked at position 0. */
+  private static List<Long> scanAfterFork(Connection connection, Path directory, ScanState state)
+      throws Exception {
+    try (var log = new TestLog(directory, LOG_SETTINGS)) {
+      GtidSet executed = SafetySettingsCheck.checkCommitGate(connection);
+      log.appendPayload(EntryCodec.encodeGenesis(new Genesis(1, executed, true, Catalog.EMPTY)));
+      log.appendFork();
+      var insert = new SyntheticTransactions.Insert(new TableName("shop", "other"), 1, "");
+      log.appendTransaction(
+          SyntheticTransactions.createTransaction(1, TransactionKind.ROWS, null, List.of(insert)));
+      var watermarks = new Watermarks();
+      watermarks.durable().advance(1);
+      watermarks.fed().advance(1);
+      watermarks.publishVisible(1);
+      SnapshotScanner scanner = createScanner(new LogWindows(log.getLog(), watermarks), state);
+      RowChunk chunk = scanner.scanChunk(connection);
+      RowChunk firstChunk = chunk;
+      List<Long> ids = new ArrayList<>();
+      for (; chunk.nextState() != null; chunk = scanner.scanChunk(connection)) {
+        chunk.rows().forEach(row -> ids.add(row.getLong("id")));
+      }
+      assertThat(ids).isNotEmpty();
+      assertThat(firstChunk.startState().minEndPosition()).as("cursors up to the fork").isZero();
+      return ids;
+    }
+  }
+
   /** Keeps {@code visible} one insert behind {@code fed}, unless the feed is held. */
   private static long feedInserts(TestLog log, Watermarks watermarks, AtomicBoolean isStopped)
       throws Exception {
@@ -117,6 +153,6 @@ class SnapshotScannerIT {
   }
 
   private static SnapshotScanner createScanner(LogWindows windows, ScanState state) {
-    return new SnapshotScanner(windows, table -> true, 0, state, 0, 1 << 20);
+    return new SnapshotScanner(windows, table -> true, 0, state, Token.endOf(1, 0, 0), 1 << 20);
   }
 }
