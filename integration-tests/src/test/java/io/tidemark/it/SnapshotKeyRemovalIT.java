@@ -67,10 +67,34 @@ class SnapshotKeyRemovalIT {
   @Test
   void refusesToOmitADeleteAfterTheKeysRemovalHasExpired() throws Exception {
     String cursor = startSnapshot();
-    commitAndWait(
-        "INSERT s.b VALUES (1)",
-        "ALTER TABLE s.b DROP PRIMARY KEY",
-        "CREATE TABLE s.filler (id SERIAL PRIMARY KEY, body BLOB)");
+    commitAndWait("INSERT s.b VALUES (1)", "ALTER TABLE s.b DROP PRIMARY KEY");
+    cursor = resumeUntilLogExpires(cursor);
+    commitAndWait("DELETE FROM s.b", "ALTER TABLE s.b ADD PRIMARY KEY (id)", "DROP TABLE s.c");
+
+    List<JsonNode> lines = readRemainingLines(cursor);
+
+    assertThat(lines.get(lines.size() - 1).toString())
+        .contains("POSITION_EXPIRED", "start position");
+  }
+
+  @Test
+  void deliversAKeylessTableAfterTheStartHasExpired() throws Exception {
+    String cursor = startSnapshot();
+    commitAndWait("ALTER TABLE s.b MODIFY id BIGINT");
+    cursor = resumeUntilLogExpires(cursor);
+    commitAndWait("DELETE FROM s.c WHERE id = 10", "DROP TABLE s.filler");
+
+    assertThat(readRemainingLines(cursor))
+        .noneMatch(line -> line.has("error"))
+        .filteredOn(line -> line.at("/source/table").asText().equals("c"))
+        .extracting(line -> line.at("/after/id").asInt())
+        .containsExactly(11);
+  }
+
+  /** Returns a later cursor inside s.a, after the log so far has expired. */
+  private static String resumeUntilLogExpires(String startCursor) throws Exception {
+    String cursor = startCursor;
+    commitAndWait("CREATE TABLE s.filler (id SERIAL PRIMARY KEY, body BLOB)");
     long ddlPosition = cluster.waitForPrimary(0).durablePosition();
     while (cluster.readMetric(NODE, "tidemark_log_first_position ") <= ddlPosition) {
       commitAndWait(
@@ -86,12 +110,7 @@ class SnapshotKeyRemovalIT {
         cursor = event.get("cursor").asText();
       }
     }
-    commitAndWait("DELETE FROM s.b", "ALTER TABLE s.b ADD PRIMARY KEY (id)", "DROP TABLE s.c");
-
-    List<JsonNode> lines = readRemainingLines(cursor);
-
-    assertThat(lines.get(lines.size() - 1).toString())
-        .contains("POSITION_EXPIRED", "start position");
+    return cursor;
   }
 
   /** Runs {@code statements} after a snapshot's first row, and returns its remaining lines. */

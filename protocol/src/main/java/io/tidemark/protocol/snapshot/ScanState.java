@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param selectionHash identifies the subscribed tables, or is {@link #UNKNOWN_SELECTION}
  * @param startPosition the log position at which the snapshot started
+ * @param alteredTableMask the {@link #getTableBit bits} of the tables that DDL can have renamed or
+ *     left without their primary key since {@code startPosition}
  * @param minEndPosition the last position whose event can replace a row that the scan dropped
  * @param rowCount the rows delivered so far
  * @param estimatedRowCount MySQL's estimate of the total
@@ -36,19 +38,31 @@ import org.jspecify.annotations.Nullable;
 public record ScanState(
     long selectionHash,
     long startPosition,
+    long alteredTableMask,
     long minEndPosition,
     long rowCount,
     long estimatedRowCount,
     TableName highestTable,
     List<TableName> rescanTables,
     @Nullable TableCursor current) {
+  public static final long ALL_TABLES_MASK = -1;
+
   private static final int FORMAT_VERSION = 1;
+  private static final int MASK_BIT_COUNT = 61; // A prime, so that all bits of a hash count.
   private static final long UNKNOWN_SELECTION = 0;
   private static final TableName BEFORE_ALL_TABLES = new TableName("", "");
 
   public static ScanState createInitial(long startPosition) {
     return new ScanState(
-        UNKNOWN_SELECTION, startPosition, startPosition, 0, 0, BEFORE_ALL_TABLES, List.of(), null);
+        UNKNOWN_SELECTION,
+        startPosition,
+        0,
+        startPosition,
+        0,
+        0,
+        BEFORE_ALL_TABLES,
+        List.of(),
+        null);
   }
 
   public boolean isInitial() {
@@ -64,6 +78,7 @@ public record ScanState(
     return new ScanState(
         hash,
         startPosition,
+        alteredTableMask,
         minEndPosition,
         rowCount,
         estimatedRowCount,
@@ -83,10 +98,31 @@ public record ScanState(
         .getMostSignificantBits();
   }
 
+  /**
+   * Returns the bit of {@code table} in {@link #alteredTableMask}, which other tables can share.
+   */
+  public static long getTableBit(TableName table) {
+    return 1L << Math.floorMod((table.database() + "." + table.table()).hashCode(), MASK_BIT_COUNT);
+  }
+
+  public ScanState withAlteredTables(long mask) {
+    return new ScanState(
+        selectionHash,
+        startPosition,
+        mask,
+        minEndPosition,
+        rowCount,
+        estimatedRowCount,
+        highestTable,
+        rescanTables,
+        current);
+  }
+
   public ScanState withEstimate(long value) {
     return new ScanState(
         selectionHash,
         startPosition,
+        alteredTableMask,
         minEndPosition,
         rowCount,
         value,
@@ -103,6 +139,7 @@ public record ScanState(
     return new ScanState(
         selectionHash,
         startPosition,
+        alteredTableMask,
         position,
         rowCount,
         estimatedRowCount,
@@ -117,6 +154,7 @@ public record ScanState(
     return new ScanState(
         selectionHash,
         startPosition,
+        alteredTableMask,
         minEndPosition,
         rowCount,
         estimatedRowCount,
@@ -131,6 +169,7 @@ public record ScanState(
     return new ScanState(
         selectionHash,
         startPosition,
+        alteredTableMask,
         minEndPosition,
         rowCount,
         estimatedRowCount,
@@ -144,6 +183,7 @@ public record ScanState(
     return new ScanState(
         selectionHash,
         startPosition,
+        alteredTableMask,
         minEndPosition,
         rowCount + rowDelta,
         estimatedRowCount,
@@ -172,6 +212,7 @@ public record ScanState(
     return new ScanState(
         selectionHash,
         startPosition,
+        alteredTableMask,
         minEndPosition,
         rowCount,
         estimatedRowCount,
@@ -200,6 +241,7 @@ public record ScanState(
       writer.writeLong(rescanTables.indexOf(current.table()));
       current.writeTo(writer);
       writer.writeLong(selectionHash); // Optional: readers ignore what follows the table cursor.
+      writer.writeLong(alteredTableMask);
     }
     return new SnapshotProgress(
         new SnapshotCursor(logToken, writer.toByteArray()), rowCount, estimatedRowCount);
@@ -263,10 +305,12 @@ public record ScanState(
         current = TableCursor.readFrom(reader, index < 0 ? highestTable : rescanTables.get(index));
       }
       long selectionHash = reader.hasNext() ? TableCursor.readLong(reader) : UNKNOWN_SELECTION;
+      long alteredTableMask = reader.hasNext() ? TableCursor.readLong(reader) : ALL_TABLES_MASK;
       var state =
           new ScanState(
               selectionHash,
               startPosition,
+              alteredTableMask,
               minEndPosition,
               rowCount,
               estimatedRowCount,

@@ -29,6 +29,7 @@ class ScanStateTest {
   void decodesACursorWithoutASelection() {
     Key fields = Key.of(1, 5, 8, 100, 200, "shop", "orders", 0);
     assertThat(ScanState.resumeFrom(new SnapshotCursor(TOKEN, fields.toByteArray())))
-        .isEqualTo(new ScanState(0, 5, 8, 100, 200, TABLE, List.of(), null));
+        .isEqualTo(
+            new ScanState(0, 5, ScanState.ALL_TABLES_MASK, 8, 100, 200, TABLE, List.of(), null));
   }
 }

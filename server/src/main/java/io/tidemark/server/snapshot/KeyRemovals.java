@@ -26,22 +26,28 @@ final class KeyRemovals {
   private final LogWindows windows;
   private final Predicate<TableName> tableFilter;
   private final long startPosition;
+  private final long resumePosition;
+  private final long resumeTableMask;
   private final Map<TableName, TableHistory> histories = new HashMap<>();
   private final Set<TableHistory> historiesWithoutKeyedEvent = new HashSet<>();
   private long searchedPosition;
-  private boolean hasExpiredStatements;
+  // The tables that an expired statement, which was not searched, can have altered.
+  private long unknownTableMask;
 
-  KeyRemovals(LogWindows windows, Predicate<TableName> tableFilter, long startPosition) {
+  KeyRemovals(
+      LogWindows windows, Predicate<TableName> tableFilter, ScanState state, long resumePosition) {
     this.windows = windows;
     this.tableFilter = tableFilter;
-    this.startPosition = startPosition;
+    this.startPosition = state.startPosition();
+    this.resumePosition = resumePosition;
+    this.resumeTableMask = state.alteredTableMask();
     this.searchedPosition = startPosition;
   }
 
   /** Returns whether {@code table}, which has no key at {@code position}, had such an event. */
   boolean hasKeyedEvent(TableName table, long position) {
     updateHistories(position);
-    if (hasExpiredStatements) {
+    if (hasUnknownHistory(table)) {
       throw createExpiryError();
     }
     return hasKeyedEventUnderAnyName(getHistory(table), position);
@@ -71,13 +77,14 @@ final class KeyRemovals {
                     .formatted(table));
           }
         });
-    // An expired statement can have removed the key of any table that had events.
-    if (hasExpiredStatements) {
+    // An expired statement can have removed the key of a table that had events.
+    if (unknownTableMask != 0) {
       windows.forEachChange(
           afterPosition,
           chunk.position(),
           change -> {
             if (removesKeylessRow(change)
+                && hasUnknownHistory(change.table())
                 && tableFilter.test(change.table())
                 && !chunk.startState().isComplete(change.table())
                 && !isInKeylessScan(delivered, change.table())) {
@@ -85,6 +92,18 @@ final class KeyRemovals {
             }
           });
     }
+  }
+
+  /** Returns the {@link ScanState#alteredTableMask} through the last checked chunk. */
+  long getAlteredTableMask() {
+    return histories.entrySet().stream()
+        .filter(entry -> entry.getValue().names().stream().anyMatch(tableFilter))
+        .mapToLong(entry -> ScanState.getTableBit(entry.getKey()))
+        .reduce(unknownTableMask, (mask, bit) -> mask | bit);
+  }
+
+  private boolean hasUnknownHistory(TableName table) {
+    return (unknownTableMask & ScanState.getTableBit(table)) != 0;
   }
 
   private TidemarkException createExpiryError() {
@@ -147,7 +166,10 @@ final class KeyRemovals {
 
   private void updateHistories(long position) {
     long afterPosition = Math.max(searchedPosition, windows.getBasePosition());
-    hasExpiredStatements |= afterPosition > searchedPosition;
+    if (afterPosition > searchedPosition) {
+      unknownTableMask |=
+          afterPosition <= resumePosition ? resumeTableMask : ScanState.ALL_TABLES_MASK;
+    }
     windows.readSchemaChanges(afterPosition, position).forEach(this::applySchemaChange);
     searchedPosition = Math.max(afterPosition, position);
   }
@@ -162,6 +184,9 @@ final class KeyRemovals {
       }
       var merged = new TableHistory(names, removalPosition);
       statement.tables().forEach(table -> histories.put(table, merged));
+      if (statement.tables().stream().anyMatch(this::hasUnknownHistory)) {
+        statement.tables().forEach(table -> unknownTableMask |= ScanState.getTableBit(table));
+      }
     }
     if (statement.mayRedefineColumns()) {
       for (TableName table : statement.tables()) {

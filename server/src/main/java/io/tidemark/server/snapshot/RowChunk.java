@@ -22,6 +22,14 @@ record RowChunk(
     return rows.stream().mapToLong(Row::getLength).sum();
   }
 
+  RowChunk withAlteredTables(long mask) {
+    return new RowChunk(
+        position,
+        rows,
+        startState.withAlteredTables(mask),
+        nextState == null ? null : nextState.withAlteredTables(mask));
+  }
+
   /** Returns the state just after the last row. */
   ScanState getEndState() {
     return rows.isEmpty()

@@ -66,7 +66,7 @@ final class SnapshotScanner {
     this.position = startToken.position();
     this.deliveredState = state;
     this.deliveredPosition = position;
-    this.keyRemovals = new KeyRemovals(windows, tableFilter, state.startPosition());
+    this.keyRemovals = new KeyRemovals(windows, tableFilter, state, position);
   }
 
   /** Returns the next chunk, or null if a concurrent change requires another attempt. */
@@ -95,6 +95,7 @@ final class SnapshotScanner {
     }
     if (chunk != null) {
       keyRemovals.checkWithheldEvents(deliveredState, deliveredPosition, chunk);
+      chunk = chunk.withAlteredTables(keyRemovals.getAlteredTableMask());
       state = Objects.requireNonNullElse(chunk.nextState(), state);
       position = chunk.position();
       lastChunkPosition = position;
