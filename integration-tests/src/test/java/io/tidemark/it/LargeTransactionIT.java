@@ -99,6 +99,23 @@ class LargeTransactionIT {
   }
 
   @Test
+  void resumesASnapshotBesideAnOversizedRowOfAnotherTable() throws Exception {
+    createAndSubscribe("shop.scans", "LONGBLOB").close();
+    cluster.executeSql(0, "CREATE TABLE shop.audit SELECT n FROM shop.numbers WHERE n < 2");
+    String node = cluster.waitForPrimary(0).id();
+    String query = "table=shop.audit&from=";
+    String cursor;
+    try (var stream = HttpEventStream.open(cluster, node, query + "snapshot")) {
+      var event = stream.readEvent();
+      cursor = (event.has("ddl") ? stream.readEvent() : event).get("cursor").asText();
+    }
+    insertRow("shop.scans", "REPEAT('a', 48e6)");
+
+    assertThat(HttpEventStream.readFirstEventLine(cluster, node, query + cursor))
+        .contains("\"op\":\"r\"");
+  }
+
+  @Test
   void refusesOnlyAnHttpReadOfARowWhoseJsonExceedsTheHeapLimit() throws Exception {
     createAndSubscribe("shop.escapes", "LONGTEXT").close();
     Token token = insertRow("shop.escapes", "REPEAT(_utf8mb4 0x01, 30e6)");

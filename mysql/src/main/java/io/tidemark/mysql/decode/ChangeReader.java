@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ public final class ChangeReader implements AutoCloseable {
   private final Queue<Change> pendingChanges = new ArrayDeque<>(2);
   private @Nullable RowsEventReader rows;
   private @Nullable ColumnSelection selection;
+  private Predicate<TableName> incompleteTables = table -> false;
   private boolean isAtEnd;
   private boolean needsFallbackTables;
   private @Nullable List<TableName> fallbackTables;
@@ -84,6 +86,13 @@ public final class ChangeReader implements AutoCloseable {
   }
 
   /**
+   * Returns the oversized rows of {@code tables} with NULL for their large objects outside the key.
+   */
+  public void allowIncompleteRows(Predicate<TableName> tables) {
+    incompleteTables = tables;
+  }
+
+  /**
    * Replaces what cannot be decoded by undetermined cascades, instead of throwing {@link
    * BinlogFormatException}.
    *
@@ -116,7 +125,10 @@ public final class ChangeReader implements AutoCloseable {
       readStep(/* isSkipping= */ false);
     }
     Change change = pendingChanges.poll();
-    if (refusal != null && change != null && change.operation() != Operation.CASCADE) {
+    if (refusal != null
+        && change != null
+        && change.operation() != Operation.CASCADE
+        && !incompleteTables.test(change.table())) {
       throw new RowTooLargeException(change.table(), refusal);
     }
     return change != null

@@ -137,14 +137,7 @@ final class KeylessTableScanner {
             checkUndoable(change, hasInexactHashes);
           }
         });
-    windows.forEachChange(
-        position,
-        viewPosition,
-        change -> {
-          if (change.table().equals(table)) {
-            undoChange(change, rows);
-          }
-        });
+    windows.forEachWholeChange(table, position, viewPosition, change -> undoChange(change, rows));
     return new LoadedRange(position, rows, rows.skipRows(cursor.deliveredCount()));
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.mysql.decode.Change;
 import io.tidemark.mysql.decode.ChangeReader;
 import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
@@ -136,7 +137,26 @@ final class LogWindows {
     return statements;
   }
 
-  /** Passes the changes of all tables to {@code action}. */
+  /** Passes the changes of {@code table} to {@code action}, with their whole images. */
+  void forEachWholeChange(
+      TableName table, long afterPosition, long lastPosition, Consumer<Change> action) {
+    for (LogCursor cursor = log.openCursor(afterPosition); cursor.getPosition() < lastPosition; ) {
+      LoggedTransaction transaction = Objects.requireNonNull(cursor.poll());
+      if (!hasChange(transaction, change -> change.table().equals(table))) {
+        continue;
+      }
+      try (ChangeReader changes = CommittedChanges.openChanges(transaction, decoder)) {
+        changes.allowIncompleteRows(name -> !name.equals(table));
+        for (Change change = changes.next(); change != null; change = changes.next()) {
+          if (change.table().equals(table)) {
+            action.accept(change);
+          }
+        }
+      }
+    }
+  }
+
+  /** Passes the changes of all tables to {@code action}. Their images can lack large objects. */
   void forEachChange(long afterPosition, long lastPosition, Consumer<Change> action) {
     for (LogCursor cursor = log.openCursor(afterPosition); cursor.getPosition() < lastPosition; ) {
       forEachChange(Objects.requireNonNull(cursor.poll()), action);
@@ -165,7 +185,7 @@ final class LogWindows {
   }
 
   private boolean hasChange(LoggedTransaction transaction, Predicate<Change> predicate) {
-    try (ChangeReader changes = CommittedChanges.openChanges(transaction, decoder)) {
+    try (ChangeReader changes = openSmallChanges(transaction)) {
       for (Change change = changes.next(); change != null; change = changes.next()) {
         if (predicate.test(change)) {
           return true;
@@ -189,7 +209,7 @@ final class LogWindows {
   private SchemaChange readSchemaChange(LoggedTransaction transaction) {
     List<TableName> tables = new ArrayList<>();
     String sql = "";
-    try (ChangeReader changes = CommittedChanges.openChanges(transaction, decoder)) {
+    try (ChangeReader changes = openSmallChanges(transaction)) {
       // The rows of CREATE TABLE ... SELECT follow the statement.
       for (Change change = changes.next();
           change != null && change.operation() != Operation.CREATE;
@@ -199,6 +219,14 @@ final class LogWindows {
       }
     }
     return new SchemaChange(transaction.getPosition(), sql, tables);
+  }
+
+  /** Opens a reader that skips the large objects of large rows, which no memory budget covers. */
+  private ChangeReader openSmallChanges(LoggedTransaction transaction) {
+    ChangeReader changes = CommittedChanges.openChanges(transaction, decoder);
+    changes.setMaxRowBytes(HeapLimit.LARGE_BUFFER_BYTES / 2);
+    changes.allowIncompleteRows(table -> true);
+    return changes;
   }
 
   private static long awaitPosition(Watermark watermark, long minPosition)
