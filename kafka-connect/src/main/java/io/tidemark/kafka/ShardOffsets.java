@@ -70,9 +70,7 @@ final class ShardOffsets {
     if (stored != null) {
       StartPosition position = parsePosition(stored);
       Token token = position.getLogToken();
-      if (token != null) {
-        return needsSnapshot(stored) ? StartPosition.snapshotAfter(token) : position;
-      }
+      return token != null && needsSnapshot(stored) ? StartPosition.snapshotAfter(token) : position;
     }
     StartPosition initial = config.getInitialPosition();
     requiresWholeLog = shard >= initialShardCount && !initial.equals(StartPosition.snapshot());

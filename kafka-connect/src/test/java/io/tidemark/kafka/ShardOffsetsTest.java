@@ -45,6 +45,16 @@ class ShardOffsetsTest {
         .hasMessageContaining("first 5 transactions");
   }
 
+  @Test
+  void storedNamedPositionOverridesTheSnapshotMode() {
+    ShardOffsets offsets = createOffsets(0, 1, Map.of("snapshot.mode", "no_data"));
+    for (StartPosition position : StartPosition.Named.values()) {
+      storage.storeOffset(offsets.getPartition(), offsets.createOffset(position));
+      assertThat(offsets.restoreStart(storage)).isEqualTo(position);
+      assertThat(offsets.isStartStored(storage)).isFalse();
+    }
+  }
+
   private void storeOffset(ShardOffsets offsets) {
     storage.storeOffset(offsets.getPartition(), offsets.createOffset(StartPosition.after(TOKEN)));
   }
