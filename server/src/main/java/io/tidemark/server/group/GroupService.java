@@ -136,7 +136,10 @@ public final class GroupService implements AutoCloseable {
             unused ->
                 List.of(
                     describeGroup(
-                        coordinator, coordinator.confirmOwner(group, request.member()), null)));
+                        coordinator,
+                        principal,
+                        coordinator.confirmOwner(group, request.member()),
+                        null)));
   }
 
   private CompletableFuture<?> changeGroup(
@@ -260,18 +263,18 @@ public final class GroupService implements AutoCloseable {
   private List<GroupStatus> listGroups(GroupCoordinator coordinator, Principal principal) {
     return store.listGroups().stream()
         .filter(group -> principal.canReadAllTables() || canAccess(principal, group))
-        .map(group -> describeGroup(coordinator, group, offsets.computeLagMs(group)))
+        .map(group -> describeGroup(coordinator, principal, group, offsets.computeLagMs(group)))
         .toList();
   }
 
   private GroupStatus describeGroup(
-      GroupCoordinator coordinator, GroupRecord group, @Nullable Long lagMs) {
+      GroupCoordinator coordinator, Principal principal, GroupRecord group, @Nullable Long lagMs) {
     return new GroupStatus(
         group.group(),
         shard,
         group.owner(),
         group.epoch(),
-        group.offset(),
+        OffsetRedaction.redactOffset(group.offset(), principal),
         coordinator.shouldRelease(group),
         coordinator.countMembers(group.group()),
         offsets.computeLagTransactions(group),
