@@ -1,7 +1,10 @@
 """The exceptions of the package."""
 
-# The permanent errors that concern one shard, so that the other shards can continue.
-SHARD_ERROR_CODES = {"INTERNAL", "INVALID_TOKEN", "POSITION_EXPIRED", "REQUEST_TOO_LARGE"}
+# The permanent errors of an event stream that concern one shard, so that the others can continue.
+# INVALID_REQUEST refuses a snapshot of that shard's tables.
+SHARD_ERROR_CODES = {
+    "INTERNAL", "INVALID_REQUEST", "INVALID_TOKEN", "POSITION_EXPIRED", "REQUEST_TOO_LARGE",
+}
 
 
 class TidemarkError(Exception):

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import java.util.List;
@@ -168,7 +169,7 @@ final class ShardProcessor {
         scheduler.addBatch(batch);
       }
     } catch (TidemarkException e) {
-      onStreamFailure.accept(e);
+      onStreamFailure.accept(ShardFailedException.classifyStreamError(shard, e));
     }
   }
 

@@ -227,7 +227,7 @@ public final class Subscription implements AutoCloseable {
 
   /** Ends the events of {@code shard}, or of all shards if {@code error} concerns them all. */
   void failShard(int shard, TidemarkException error) {
-    if (!(ShardFailedException.classifyError(shard, error)
+    if (!(ShardFailedException.classifyStreamError(shard, error)
             instanceof ShardFailedException shardError)
         || !recordFailure(shardError)) {
       fail(error);

@@ -55,7 +55,7 @@ final class RecordPoller implements AutoCloseable {
       return reader.pollRecords();
     } catch (RuntimeException e) {
       if (e instanceof TidemarkException error
-          && !(ShardFailedException.classifyError(reader.getShard(), error)
+          && !(ShardFailedException.classifyStreamError(reader.getShard(), error)
               instanceof ShardFailedException)) {
         throw e;
       }

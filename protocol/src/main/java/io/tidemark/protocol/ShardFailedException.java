@@ -26,6 +26,16 @@ public final class ShardFailedException extends TidemarkException {
     };
   }
 
+  /**
+   * Like {@link #classifyError}, for an error of the shard's event stream. There {@code
+   * INVALID_REQUEST} refuses a snapshot, which depends on that shard's tables.
+   */
+  public static TidemarkException classifyStreamError(int shard, TidemarkException error) {
+    return error.getCode() == ErrorCode.INVALID_REQUEST && !(error instanceof ShardFailedException)
+        ? new ShardFailedException(shard, error)
+        : classifyError(shard, error);
+  }
+
   /** Returns the number of the shard that delivers no further events. */
   public int getShard() {
     return shard;

@@ -144,7 +144,8 @@ final class EventResponseStream implements ResponseStream {
 
   /** Throws {@code error} unless it concerns only {@code stream} and another stream remains. */
   private void removeStream(ShardStream stream, TidemarkException error) {
-    TidemarkException classified = ShardFailedException.classifyError(stream.getShard(), error);
+    TidemarkException classified =
+        ShardFailedException.classifyStreamError(stream.getShard(), error);
     if (streams.size() == 1 || !(classified instanceof ShardFailedException)) {
       throw error;
     }
