@@ -234,6 +234,11 @@ final class ShardStream implements Connection.Exchange {
         && target.getServerCapabilities().hasCapability(Capability.CACHE_EFFECTS)) {
       target.sendMessage(new Message.FollowEffects(subscriptionId));
     }
+    String quotaKeyName = request.getQuotaKeyName();
+    if (quotaKeyName != null
+        && target.getServerCapabilities().hasCapability(Capability.QUOTA_KEYS)) {
+      target.sendMessage(new Message.QuotaKey(subscriptionId, quotaKeyName));
+    }
     target.sendMessage(
         new Message.Subscribe(
             subscriptionId,

@@ -31,6 +31,7 @@ public final class SubscriptionRequest {
   private final int bufferBytes;
   private final boolean requiresTables;
   private final @Nullable Consumer<Key> effectListener;
+  private final @Nullable String quotaKeyName;
   private final @Nullable StartPosition defaultStart;
   private final Map<Integer, StartPosition> startsByShard;
 
@@ -39,6 +40,7 @@ public final class SubscriptionRequest {
     tables = List.copyOf(builder.tables);
     keysOnly = builder.keysOnly;
     effectListener = builder.effectListener;
+    quotaKeyName = builder.quotaKeyName;
     bufferBytes = builder.bufferBytes;
     startsByShard = Map.copyOf(builder.startsByShard);
     defaultStart =
@@ -75,6 +77,10 @@ public final class SubscriptionRequest {
     return effectListener;
   }
 
+  @Nullable String getQuotaKeyName() {
+    return quotaKeyName;
+  }
+
   /** Returns whether a table that no subscribed shard has is an error. */
   public boolean requiresTables() {
     return requiresTables && !tables.isEmpty();
@@ -87,6 +93,7 @@ public final class SubscriptionRequest {
   public SubscriptionRequest restrictToShard(int shard, StartPosition start) {
     Builder builder = builder().shard(shard).from(start).requireTables(false);
     tables.forEach(builder::table);
+    builder.quotaKeyName = quotaKeyName;
     return builder.keysOnly(keysOnly).bufferBytes(bufferBytes).build();
   }
 
@@ -125,6 +132,7 @@ public final class SubscriptionRequest {
     private boolean isDefaultStartListed;
     private boolean keysOnly;
     private @Nullable Consumer<Key> effectListener;
+    private @Nullable String quotaKeyName;
     private @Nullable Boolean requiresTables;
     private int bufferBytes = 2 << 20;
 
@@ -225,6 +233,14 @@ public final class SubscriptionRequest {
      */
     public Builder effectListener(Consumer<Key> listener) {
       effectListener = listener;
+      return this;
+    }
+
+    /**
+     * Counts a snapshot for the API key {@code name}. For gateways; not part of the client's API.
+     */
+    public Builder quotaKeyName(String name) {
+      quotaKeyName = name;
       return this;
     }
 

@@ -23,4 +23,7 @@ public enum Capability {
 
   /** The server refuses key columns without keys if DDL after the token has converted them. */
   KEY_CONVERSIONS,
+
+  /** The server accepts {@link Message.QuotaKey}. */
+  QUOTA_KEYS,
 }

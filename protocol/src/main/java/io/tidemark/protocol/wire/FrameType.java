@@ -14,6 +14,7 @@ public final class FrameType {
   public static final byte GROUP = 0x0a;
   public static final byte MULTI_READ = 0x0b;
   public static final byte FOLLOW_EFFECTS = 0x0d;
+  public static final byte QUOTA_KEY = 0x0e;
 
   /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;

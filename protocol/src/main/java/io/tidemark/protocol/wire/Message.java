@@ -77,6 +77,12 @@ public sealed interface Message {
   record FollowEffects(int id) implements Message {}
 
   /**
+   * Counts a snapshot of the subscription {@code id}, which is about to be opened, for the API key
+   * {@code keyName}. It is ignored unless the connection has the admin key.
+   */
+  record QuotaKey(int id, String keyName) implements Message {}
+
+  /**
    * What the transactions that the next EVENTS frame completes mean for a gateway's cache.
    *
    * @param values a format that only servers read

@@ -63,6 +63,7 @@ public final class MessageCodec {
       case FrameType.PING -> new Message.Ping();
       case FrameType.SUBSCRIBE -> readSubscribe(id, input);
       case FrameType.FOLLOW_EFFECTS -> new Message.FollowEffects(id);
+      case FrameType.QUOTA_KEY -> new Message.QuotaKey(id, readString(input));
       case FrameType.EFFECTS -> new Message.Effects(id, Key.wrap(Fields.readBytes(input)));
       case FrameType.CREDIT -> new Message.Credit(id, input.readInt());
       case FrameType.CANCEL -> new Message.Cancel(id);
@@ -156,6 +157,9 @@ public final class MessageCodec {
       return FrameType.SUBSCRIBE;
     } else if (message instanceof Message.FollowEffects) {
       return FrameType.FOLLOW_EFFECTS;
+    } else if (message instanceof Message.QuotaKey quotaKey) {
+      writeString(output, quotaKey.keyName());
+      return FrameType.QUOTA_KEY;
     } else if (message instanceof Message.Credit credit) {
       output.writeInt(credit.creditBytes());
       return FrameType.CREDIT;

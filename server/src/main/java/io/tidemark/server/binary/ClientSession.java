@@ -35,6 +35,8 @@ final class ClientSession {
       runRequest(request, () -> subscriptions.openSubscription(request));
     } else if (message instanceof Message.FollowEffects) {
       subscriptions.followEffects(message.id());
+    } else if (message instanceof Message.QuotaKey quotaKey) {
+      subscriptions.setQuotaKey(quotaKey);
     } else if (message instanceof Message.Cancel) {
       subscriptions.cancelSubscription(message.id());
     } else if (message instanceof Message.WaitForToken wait) {

@@ -54,7 +54,8 @@ final class ConnectionSubscriptions {
               Set.copyOf(request.tables()),
               principal,
               format,
-              /* summarizesLargeTransactions= */ effectEncoder != null);
+              /* summarizesLargeTransactions= */ effectEncoder != null,
+              quotaKey != null && quotaKey.id() == id ? quotaKey.keyName() : principal.getName());
       cursor = events.subscribe(parameters, this::schedulePoll);
     }
 
@@ -93,6 +94,7 @@ final class ConnectionSubscriptions {
   private final IntObjectMap<OpenSubscription> subscriptionsById = new IntObjectHashMap<>();
 
   private @Nullable Integer effectSubscriptionId;
+  private Message.@Nullable QuotaKey quotaKey;
 
   ConnectionSubscriptions(ClientConnection connection, ConnectionGroup group, Principal principal) {
     this.connection = connection;
@@ -126,6 +128,10 @@ final class ConnectionSubscriptions {
   /** Adds cache effects to the subscription {@code id}, which is about to be opened. */
   void followEffects(int id) {
     effectSubscriptionId = id;
+  }
+
+  void setQuotaKey(Message.QuotaKey message) {
+    quotaKey = principal.isAdmin() ? message : null;
   }
 
   void addCredit(int id, int creditBytes) {

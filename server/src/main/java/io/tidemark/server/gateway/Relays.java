@@ -23,6 +23,7 @@ record Relays(int shard, TidemarkClient client, FairLimit limit, MemoryBudget me
     var builder =
         io.tidemark.client.SubscriptionRequest.builder()
             .keysOnly(request.format().isKeysOnly())
+            .quotaKeyName(request.quotaKeyName())
             .bufferBytes(BUFFER_BYTES);
     request.tables().forEach(builder::table);
     var upstreamRequest = builder.build();

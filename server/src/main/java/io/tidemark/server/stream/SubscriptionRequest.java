@@ -11,21 +11,24 @@ import java.util.Set;
  * @param tables the tables to deliver; empty for all that {@code principal} may read
  * @param summarizesLargeTransactions whether a {@link LargeTransaction}'s summary replaces its
  *     events
+ * @param quotaKeyName the API key for which a snapshot counts
  */
 public record SubscriptionRequest(
     StartPosition from,
     Set<TableName> tables,
     Principal principal,
     EventFormat format,
-    boolean summarizesLargeTransactions) {
+    boolean summarizesLargeTransactions,
+    String quotaKeyName) {
   /** Creates a request for all events. */
   public SubscriptionRequest(
       StartPosition from, Set<TableName> tables, Principal principal, EventFormat format) {
-    this(from, tables, principal, format, false);
+    this(from, tables, principal, format, false, principal.getName());
   }
 
   public SubscriptionRequest withStart(StartPosition start) {
-    return new SubscriptionRequest(start, tables, principal, format, summarizesLargeTransactions);
+    return new SubscriptionRequest(
+        start, tables, principal, format, summarizesLargeTransactions, quotaKeyName);
   }
 
   /** Returns whether {@code start} starts or resumes a snapshot. */

@@ -256,7 +256,7 @@ class EventPipelineTest {
     openGate();
     var request =
         new SubscriptionRequest(
-            StartPosition.earliest(), Set.of(), ALL_TABLES, EventFormat.BINARY, true);
+            StartPosition.earliest(), Set.of(), ALL_TABLES, EventFormat.BINARY, true, "test");
     try (Subscription subscription = pipeline.subscribe(request, () -> {})) {
       assertThat(subscription.poll(1000).getEventCount()).isZero();
       assertThat(LargeTransaction.parseSummary(subscription.poll(1000).decodeEvents())).isNull();
