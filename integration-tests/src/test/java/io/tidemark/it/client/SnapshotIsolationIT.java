@@ -102,7 +102,7 @@ class SnapshotIsolationIT {
 
     assertThat(listOffset(createKey("permitted", "shop.orders"))).isEqualTo(cursor);
     String offset = listOffset(createKey("forbidden", "shop.audit"));
-    assertThat(ScanState.fromCursor(SnapshotCursor.parse(offset)).current().isAtStart()).isTrue();
+    assertThat(ScanState.fromCursor(SnapshotCursor.parse(offset)).current().lastKey()).isNull();
   }
 
   @Test

@@ -175,15 +175,33 @@ class GatewayMemoryIT {
         .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_TOO_LARGE)
         .hasMessageContaining("gateway's heap");
     assertThat(client.readRow(token, smallTable, Key.of(2))).isNotNull();
+
+    String key =
+        cluster
+            .runCommand("keys", "create", "small", "--table", smallTable)
+            .assertSuccess()
+            .stdout();
+    ClientConfig config = getGatewayConfig().withApiKey(key.strip());
+    cluster.waitUntil("the gateway has the key", () -> Gateways.isAuthenticated(config));
+    try (TidemarkClient restricted = TidemarkClient.connect(config)) {
+      Subscription replay =
+          restricted.subscribe(
+              SubscriptionRequest.builder().from(StartPosition.earliest()).build());
+      takeInsert(replay, 1, 10);
+      takeInsert(replay, 2, 10);
+    }
+  }
+
+  private ClientConfig getGatewayConfig() {
+    return cluster
+        .getClientConfig()
+        .withGateways(List.of(new ClientConfig.Gateway(address, false)));
   }
 
   private TidemarkClient connectClient() {
     TidemarkClient client =
         TidemarkClient.connect(
-            cluster
-                .getClientConfig()
-                .withGateways(List.of(new ClientConfig.Gateway(address, false))),
-            ClientOptions.DEFAULTS.withRequestTimeout(TestCluster.TIMEOUT));
+            getGatewayConfig(), ClientOptions.DEFAULTS.withRequestTimeout(TestCluster.TIMEOUT));
     clients.add(client);
     return client;
   }

@@ -5,8 +5,10 @@ import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.delivery.RelaySubscription;
 import io.tidemark.server.delivery.UpstreamReader;
+import io.tidemark.server.security.Principal;
 import io.tidemark.server.stream.BatchEncoder;
 import io.tidemark.server.stream.Delivery;
 import io.tidemark.server.stream.EventFilter;
@@ -16,6 +18,7 @@ import io.tidemark.server.stream.StreamMetrics;
 import io.tidemark.server.stream.Subscription;
 import io.tidemark.server.stream.SubscriptionRequest;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Finds one subscriber's events on a gateway. Live events come from memory. A snapshot, or a start
@@ -51,7 +54,14 @@ record SubscriberRoute(
 
   @Override
   public UpstreamReader openUpstream(StartPosition from) {
-    return relays.openReader(request.withStart(from), onReadable);
+    // The gateway's own key allows all tables, and a row of any of them can exceed its size limit.
+    Principal principal = request.principal();
+    Set<TableName> tables =
+        request.tables().isEmpty() && !principal.canReadAllTables()
+            ? principal.getTablePatterns()
+            : request.tables();
+    return relays.openReader(
+        new SubscriptionRequest(from, tables, principal, request.format()), onReadable);
   }
 
   @Override

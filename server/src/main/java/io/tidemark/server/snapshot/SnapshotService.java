@@ -23,7 +23,6 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.query.QueryPools;
 import io.tidemark.server.query.RowSizeGuard;
-import io.tidemark.server.security.Principal;
 import io.tidemark.server.snapshot.SnapshotReader.EncodedChunk;
 import io.tidemark.server.stream.BatchEncoder;
 import io.tidemark.server.stream.EncodedBatch;
@@ -92,7 +91,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
   private final RateLimiter rowLimiter;
   private final LargeRowAdmission largeRows;
   private final MemoryAccount chunkAccount;
-  private final List<Principal> activePrincipals = new ArrayList<>();
+  private final List<String> activeKeyNames = new ArrayList<>();
   private final Counter scannedRows;
 
   /** Creates the service. It connects to {@code mysql} only while a snapshot runs. */
@@ -151,7 +150,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
             startToken,
             settings.keylessRangeBytes());
     var scan = new Scan(scanner, startToken, request.format(), tableFilter);
-    addSnapshot(request.principal());
+    addSnapshot(request.quotaKeyName());
     return new SnapshotReader(
         logReader,
         state,
@@ -168,7 +167,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
           submitScan(scan, result, System.nanoTime() + delayNs);
           return result;
         },
-        () -> removeSnapshot(request.principal()));
+        () -> removeSnapshot(request.quotaKeyName()));
   }
 
   @Override
@@ -178,23 +177,23 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
   }
 
   private synchronized int getActiveCount() {
-    return activePrincipals.size();
+    return activeKeyNames.size();
   }
 
-  private synchronized void addSnapshot(Principal principal) {
-    int principalCount = Collections.frequency(activePrincipals, principal);
-    if (activePrincipals.size() >= settings.maxSnapshots()
-        || principalCount >= settings.maxSnapshots() / 2) {
+  private synchronized void addSnapshot(String keyName) {
+    int keySnapshotCount = Collections.frequency(activeKeyNames, keyName);
+    if (activeKeyNames.size() >= settings.maxSnapshots()
+        || keySnapshotCount >= settings.maxSnapshots() / 2) {
       throw TidemarkException.of(
           ErrorCode.OVERLOADED,
           "this node already runs %d snapshots, %d of them for API key '%s'"
-              .formatted(activePrincipals.size(), principalCount, principal));
+              .formatted(activeKeyNames.size(), keySnapshotCount, keyName));
     }
-    activePrincipals.add(principal);
+    activeKeyNames.add(keyName);
   }
 
-  private synchronized void removeSnapshot(Principal principal) {
-    activePrincipals.remove(principal);
+  private synchronized void removeSnapshot(String keyName) {
+    activeKeyNames.remove(keyName);
   }
 
   private void submitScan(Scan scan, CompletableFuture<EncodedChunk> result, long startTimeNs) {

@@ -26,11 +26,6 @@ public record SubscriptionRequest(
     this(from, tables, principal, format, false, principal.getName());
   }
 
-  public SubscriptionRequest withStart(StartPosition start) {
-    return new SubscriptionRequest(
-        start, tables, principal, format, summarizesLargeTransactions, quotaKeyName);
-  }
-
   /** Returns whether {@code start} starts or resumes a snapshot. */
   public static boolean isSnapshot(StartPosition start) {
     return start == StartPosition.Named.SNAPSHOT || start instanceof StartPosition.AfterCursor;
