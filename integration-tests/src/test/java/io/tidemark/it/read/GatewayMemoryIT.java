@@ -160,7 +160,8 @@ class GatewayMemoryIT {
     Subscription smallRows = GatewayIT.subscribeTo(client, smallTable);
     insertRow(smallTable, 1, 10);
     // Caches the absence of the row whose event the gateway will skip.
-    assertThat(client.readRow(takeInsert(smallRows, 1, 10), largeTable, Key.of(1))).isNull();
+    Token firstToken = takeInsert(smallRows, 1, 10);
+    assertThat(client.readRow(firstToken, largeTable, Key.of(1))).isNull();
 
     insertRow(largeTable, 1, 48 << 20);
     cluster.executeSql(0, "UPDATE " + largeTable + " SET body = CONCAT(body, 'y')");
@@ -181,14 +182,14 @@ class GatewayMemoryIT {
             .runCommand("keys", "create", "small", "--table", smallTable)
             .assertSuccess()
             .stdout();
+    // A new gateway replays through a subscription on a node.
+    stopGatewayAndCheckLog();
+    startGateway(logFile.getParent());
     ClientConfig config = getGatewayConfig().withApiKey(key.strip());
     cluster.waitUntil("the gateway has the key", () -> Gateways.isAuthenticated(config));
     try (TidemarkClient restricted = TidemarkClient.connect(config)) {
-      Subscription replay =
-          restricted.subscribe(
-              SubscriptionRequest.builder().from(StartPosition.earliest()).build());
-      takeInsert(replay, 1, 10);
-      takeInsert(replay, 2, 10);
+      var permittedTables = SubscriptionRequest.builder().from(0, StartPosition.after(firstToken));
+      takeInsert(restricted.subscribe(permittedTables.build()), 2, 10);
     }
   }
 
