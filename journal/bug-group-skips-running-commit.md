@@ -22,6 +22,8 @@ A shard that missed the creation has only another shard's time:
 
 **Limit.** A shard that missed the creation has no causal order with it, so clocks remain in three cases, none of which was reproduced: a difference below the
 member's round trip; a later change of leader, on either side, between nodes whose clocks differ; and case 3 with a commit that lasts over 60 s.
+An attempt to reproduce the second with libfaketime failed, because the node under it did not become a replica in time. Each node could record the creation by its own clock
+when it applies it, which would cover that case until the node restarts. That was not built.
 
 **Tests.** `ConsumerGroupIT.groupsCreatedOrResetDuringACommitDoNotSkipIt`, `OffsetResolverTest.latestPrecedesATransactionThatWasLoggedButNotVisible` and
 `GroupOriginTest.creationTimeIsConvertedToTheClockOfTheTargetShard`.
