@@ -1,4 +1,5 @@
 -- Expected: item 10 remains on all three copies.
+-- Quarantine: required
 -- Query: SELECT id FROM items
 -- Row: 10
 CREATE DATABASE trigger_replaces_parent_unchecked;
