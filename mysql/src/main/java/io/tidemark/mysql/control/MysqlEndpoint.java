@@ -14,6 +14,14 @@ import java.util.Properties;
  */
 public record MysqlEndpoint(
     String host, int port, String user, String password, boolean prefersTls) {
+  /**
+   * Overrides defaults that a server can have for its applications. With CHAIN, for example, COMMIT
+   * would leave a transaction and its read view open.
+   */
+  private static final String SESSION_VARIABLES =
+      "completion_type=NO_CHAIN,autocommit=1,sql_big_selects=1,"
+          + "sql_mode=REPLACE(@@sql_mode,'NO_BACKSLASH_ESCAPES','')";
+
   /** Creates an endpoint whose connections use no TLS. */
   public MysqlEndpoint(String host, int port, String user, String password) {
     this(host, port, user, password, false);
@@ -31,8 +39,7 @@ public record MysqlEndpoint(
     properties.setProperty("sslMode", prefersTls ? "PREFERRED" : "DISABLED");
     properties.setProperty("allowPublicKeyRetrieval", "true");
     properties.setProperty("connectTimeout", "5000");
-    // With the server default CHAIN, COMMIT would leave a transaction and its read view open.
-    properties.setProperty("sessionVariables", "completion_type=NO_CHAIN");
+    properties.setProperty("sessionVariables", SESSION_VARIABLES);
     return properties;
   }
 
