@@ -8,3 +8,4 @@
 | `ReleaseArchiveIT` once lost its leader while the only follower was starting, at a load average near 70 | `failover/starting_follower_costs_leadership.py`: eight restarts each, on four cores of a busy machine. The longest commit took 81 ms on 80b3936 and 94 ms now | Not reproduced, and a start shows no stall of its own. A leader now also [waits for its follower's MySQL](bug-only-copy-confirms-writes.md) before it takes a write |
 | Clients took 5.84 s to fall back from killed gateways | Read the code | It concerned a fallback that was never merged |
 | Failovers without a fault, and stalls of 2.5 to 14 s | [Overload and pauses](election-timing.md) | Unexplained. A leader that alone gets no CPU for 1 s is replaced, which fits but was not shown |
+| `GroupService` keeps the shard count of its start after `add-shard` | Read the code | Not a wrong answer: each shard still has one owner, but the members' shares can be uneven until the nodes restart |

@@ -59,6 +59,11 @@ public final class AdminServices implements AutoCloseable {
     return reloader.getRaftAddress(peerId);
   }
 
+  /** Returns the last valid configuration. */
+  public NodeConfig getNodeConfig() {
+    return reloader.getNodeConfig();
+  }
+
   /** Returns the nodes' addresses and authorities, as the same instance until they change. */
   public ClientConfig getClientConfig() {
     return reloader.getClientConfig();

@@ -59,6 +59,10 @@ final class ConfigReloader implements AutoCloseable {
     return current.self().getRaftAddressOf(current.cluster().getNode(peerId));
   }
 
+  NodeConfig getNodeConfig() {
+    return config;
+  }
+
   /** Returns the current addresses and authorities. */
   ClientConfig getClientConfig() {
     return clientConfig;

@@ -117,7 +117,12 @@ public final class Node implements AutoCloseable {
                 registry));
     SupervisedMysql mysql =
         new SupervisedMysql(
-            config, settings.role(), settings.storage(), consensus, watermarks, registry);
+            admin::getNodeConfig,
+            settings.role(),
+            settings.storage(),
+            consensus,
+            watermarks,
+            registry);
     components.push(mysql::shutDown);
     RoleContext roleContext =
         new RoleContext(

@@ -17,10 +17,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Replaces a stopped server's data with a copy of a peer's. For one operation at a time. */
 record PeerClone(
-    NodeConfig node,
+    Supplier<NodeConfig> currentConfig,
     StorageSettings settings,
     InstallationSelector installation,
     MysqlLauncher launcher,
@@ -61,7 +62,7 @@ record PeerClone(
       earlierMarks = fetchMarks(donorId, Long.MAX_VALUE, recipient);
     }
     obstacleListener.accept("");
-    copyData(config, node.cluster().getNode(donorId).getMysqlAddress(), copy);
+    copyData(config, currentConfig.get().cluster().getNode(donorId).getMysqlAddress(), copy);
     QuarantineState marks = earlierMarks.merge(fetchMarks(donorId, Long.MAX_VALUE, recipient));
     // The copy's position can also lie within a quarantine that began and ended meanwhile.
     QuarantineState copyMarks = marks.merge(fetchMarks(donorId, startPosition, recipient));
@@ -87,7 +88,7 @@ record PeerClone(
               donor.port(),
               MysqlAccounts.CLONE_USER,
               config.accounts().nodePassword()),
-          CertificateFiles.of(node).authorityFile(),
+          CertificateFiles.forMysql(currentConfig.get()).authorityFile(),
           targetDirectory);
     }
   }

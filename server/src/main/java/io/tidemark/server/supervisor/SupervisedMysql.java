@@ -54,6 +54,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,13 +102,14 @@ public final class SupervisedMysql implements Database {
   private boolean isOffline;
 
   public SupervisedMysql(
-      NodeConfig node,
+      Supplier<NodeConfig> currentConfig,
       RoleSettings settings,
       StorageSettings storage,
       Consensus consensus,
       Watermarks watermarks,
       MeterRegistry registry)
       throws IOException {
+    NodeConfig node = currentConfig.get();
     this.log = consensus.getLog();
     this.watermarks = watermarks;
     this.registry = registry;
@@ -132,7 +134,7 @@ public final class SupervisedMysql implements Database {
     launcher = new MysqlLauncher(directory, started -> process = started);
     peerClone =
         new PeerClone(
-            node, storage, installation, launcher, directory, quarantineFile, historyFile);
+            currentConfig, storage, installation, launcher, directory, quarantineFile, historyFile);
     binlogPurger = new BinlogPurger(endpoint, directory.getPath(), storage.maxBinlogBytes());
     reconciler = new ErrantGtidReconciler(consensus, endpoint, directory.getPath());
     healthCheck = new HealthCheck(session, applier, directory, watermarks, timeout);
