@@ -39,6 +39,32 @@ class KnownIssuesIT {
 
   @Test
   @ExpectedToFail(
+      value = "The log does not show between which cascades of its statement MySQL read a row",
+      withExceptions = AssertionError.class)
+  void eventHasTheValuesAfterChainedCascadesOfItsStatement() throws Exception {
+    JsonNode event =
+        runSetup(
+            () -> {
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.parts (id INT PRIMARY KEY)",
+                  "CREATE TABLE shop.labels (id INT PRIMARY KEY, part_id INT, n INT,"
+                      + " FOREIGN KEY (part_id) REFERENCES shop.parts (id) ON UPDATE CASCADE)",
+                  "INSERT INTO shop.parts VALUES (1), (2)",
+                  "INSERT INTO shop.labels VALUES (1, 1, 0)",
+                  "CREATE TRIGGER shop.renumber BEFORE UPDATE ON shop.labels FOR EACH ROW"
+                      + " UPDATE shop.parts SET id = id - 1");
+              String start = waitForCommitToken();
+              cluster.executeSql(0, "UPDATE shop.labels SET n = 1");
+              assertThat(queryPrimary("SELECT part_id FROM shop.labels")).containsExactly("0");
+              return readFirstUpdate("shop.labels", start);
+            });
+
+    assertThat(event.at("/after/part_id")).hasToString("0");
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "MySQL does not log the rows that it keeps after a trigger's ROLLBACK TO",
       withExceptions = AssertionError.class)
   void readsRowsThatAFailedInsertKept() throws Exception {

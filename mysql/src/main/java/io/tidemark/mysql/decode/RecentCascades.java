@@ -34,8 +34,7 @@ final class RecentCascades {
   record Update(
       TableSchema columns, @Nullable Row before, @Nullable Row after, boolean isCertain) {}
 
-  /** A row's images, which may be published only if {@code areKnown}. */
-  record Images(@Nullable Row before, @Nullable Row after, boolean areKnown) {}
+  record Images(@Nullable Row before, @Nullable Row after) {}
 
   private enum Match {
     EQUAL,
@@ -93,10 +92,8 @@ final class RecentCascades {
           || !update.isCertain
           || hasDependentValues(tableMap.schema(), names)
           || isChained(tableMap, before, update.after, updates)) {
-        // Such a delete names the right key, with values that the row had during its statement.
-        List<String> keyNames = tableMap.schema().getPrimaryKeyNames();
-        return new Images(
-            before, after, after == null && !keyNames.isEmpty() && !mayChange(updates, keyNames));
+        // The result is unknown. Omitting the event would lose its change of the other columns.
+        return new Images(before, after);
       }
       correctedBefore = replaceValues(correctedBefore, update.after);
       if (correctedAfter != null
@@ -104,12 +101,7 @@ final class RecentCascades {
         correctedAfter = replaceValues(correctedAfter, update.after);
       }
     }
-    return new Images(correctedBefore, correctedAfter, true);
-  }
-
-  private static boolean mayChange(List<Update> updates, List<String> names) {
-    return updates.stream()
-        .anyMatch(update -> !Collections.disjoint(listNames(update.columns), names));
+    return new Images(correctedBefore, correctedAfter);
   }
 
   /** Returns whether the row's key, a virtual column or a further cascade can use {@code names}. */

@@ -144,7 +144,7 @@ final class RowsEventReader {
             : decoder.decodeRow(tableMap, afterImage, beforeImage, omittedAfterColumns);
     RecentCascades.Images images =
         before == null || precedingUpdates.isEmpty()
-            ? new RecentCascades.Images(before, after, true)
+            ? new RecentCascades.Images(before, after)
             : recentCascades.correctImages(tableMap, before, after, precedingUpdates);
     if (before != null && after != null && !rows.isKeyChanged()) {
       changes.add(createChange(Operation.UPDATE, after, images));
@@ -165,11 +165,7 @@ final class RowsEventReader {
     }
   }
 
-  /** A change without values takes the index of the row's, so that tokens stay the same. */
   private Change createChange(Operation operation, Row keyRow, RecentCascades.Images images) {
-    if (!images.areKnown()) {
-      return createUndeterminedCascade(new TableSchema(getTable(), List.of(), List.of()));
-    }
     return new Change(
         operation,
         tableMap.schema(),

@@ -120,7 +120,6 @@ class CascadeIT extends RecordingTest {
           KEY | DELETE FROM orders WHERE id = 2        | UPDATE item SET n = 1 | u shop.item [7, 1, 0] [7, 1, 1]
           NULL | DELETE FROM orders                    | UPDATE item SET n = 1 | u shop.item [7, null, 0] [7, null, 1]
           NULL | DELETE FROM orders                    | DELETE FROM item      | d shop.item [7, null, 0]
-          KEY | UPDATE orders SET id = id - 1          | UPDATE item SET n = 1 | cascade shop.item
           KEY | UPDATE orders SET id = id - 1          | DELETE FROM item      | d shop.item [7, 1, 0]
           """)
   void appliesATriggersCascadeToTheRowThatItsStatementHasRead(
@@ -144,7 +143,6 @@ class CascadeIT extends RecordingTest {
           a | u shop.item [7, null, 0] [7, null, 1]
           A | u shop.item [7, null, 0] [7, null, 1]
           b | u shop.item [7, b, 0] [7, b, 1]
-          ä | cascade shop.item
           """)
   void comparesTheTextOfARowThatItsStatementHasReadByCollation(String code, String expectedChange)
       throws Exception {
@@ -226,6 +224,20 @@ class CascadeIT extends RecordingTest {
         .map(Change::cachePolicy)
         .containsExactly(expectedPolicy);
     assertThat(session.describeTable(table).getCachePolicy()).isEqualTo(expectedPolicy);
+  }
+
+  @Test
+  void keepsAnUpdateAfterACascadeWithUnknownValues() throws Exception {
+    createTable("area (id INT KEY, p INT, FOREIGN KEY (p) REFERENCES area (id) ON DELETE CASCADE)");
+    createTable(
+        "item (id INT, a INT, n INT, FOREIGN KEY (a) REFERENCES area (id) ON DELETE SET NULL)");
+    session.recordChanges(
+        "INSERT INTO area VALUES (1, NULL), (2, NULL)",
+        "INSERT INTO item VALUES (7, 1, 0)",
+        "CREATE TRIGGER on_delete AFTER DELETE ON area FOR EACH ROW UPDATE item SET n = 1");
+
+    assertThat(summarizeChanges("DELETE FROM area WHERE id = 2"))
+        .contains("u shop.item [7, 1, 0] [7, 1, 1]");
   }
 
   private void createItem(String idOption) throws Exception {
