@@ -115,23 +115,42 @@ public record ClusterDirectory(Path path) {
   }
 
   /**
-   * Replaces the node that has the id of {@code replacement}, and issues its certificate. The
-   * previous configuration, with its comments, is kept as {@code cluster.yaml.previous}.
+   * Replaces the node that has the id of {@code replacement}, and issues its certificate unless the
+   * operator's authority does. The previous configuration, with its comments, is kept as {@code
+   * cluster.yaml.previous}.
    */
   public void replaceNode(NodeSpec replacement) throws IOException {
     changeFiles(() -> writeReplacement(replacement));
   }
 
-  private void writeReplacement(NodeSpec replacement) throws IOException {
-    if (loadConfig().getNode(replacement.id()).generation() >= replacement.generation()) {
+  /**
+   * Fails if {@code replacement} is outdated, or lacks a certificate that only the operator can
+   * issue.
+   */
+  public void checkReplacement(NodeSpec replacement) throws IOException {
+    ClusterConfig config = loadConfig();
+    if (config.getNode(replacement.id()).generation() >= replacement.generation()) {
       throw new CommandException("a concurrent command has replaced node " + replacement.id());
     }
+    CertificateFiles files = CertificateFiles.of(config.credentialsDirectory(), replacement.id());
+    if (!CertificateAuthority.isTrusted(config.credentialsDirectory())
+        && files.readGeneration() != replacement.generation()) {
+      throw new CommandException(
+          "ca.pem has your own authority; first put its certificate for generation %d of node %s in %s"
+              .formatted(replacement.generation(), replacement.id(), files.identityFile()));
+    }
+  }
+
+  private void writeReplacement(NodeSpec replacement) throws IOException {
+    checkReplacement(replacement);
     ClusterConfig config =
         loadConfig().mapNodes(node -> node.id().equals(replacement.id()) ? replacement : node);
-    CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
     // Peers would reject the new generation's certificate under the previous configuration.
     saveConfig(config);
-    issueCertificates(authority, List.of(replacement));
+    if (CertificateAuthority.isTrusted(config.credentialsDirectory())) {
+      issueCertificates(
+          CertificateAuthority.load(config.credentialsDirectory()), List.of(replacement));
+    }
   }
 
   /** Appends {@code shard} to the configuration, and issues the certificates of its nodes. */
@@ -197,7 +216,13 @@ public record ClusterDirectory(Path path) {
   /** Runs {@code action} while no other command changes the directory. */
   public <E extends Exception> void runLocked(DirectoryLock.Action<E> action)
       throws IOException, E {
-    DirectoryLock.runLocked(path, action);
+    DirectoryLock.runLocked(path.resolve(".credentials.lock"), action);
+  }
+
+  /** Runs {@code action} while no other command replaces a node of {@code shard}. */
+  public <E extends Exception> void runReplacement(int shard, DirectoryLock.Action<E> action)
+      throws IOException, E {
+    DirectoryLock.runLocked(path.resolve(".replacement-" + shard + ".lock"), action);
   }
 
   private void writeClientConfigAndBundles() throws IOException {

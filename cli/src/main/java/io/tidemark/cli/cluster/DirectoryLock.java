@@ -9,8 +9,6 @@ import java.util.Set;
 
 /** Serializes the changes of a cluster directory among threads and processes. Thread-safe. */
 public final class DirectoryLock {
-  private static final String FILE_NAME = ".credentials.lock";
-
   /** Reads and writes files of the locked directory. */
   @FunctionalInterface
   public interface Action<E extends Exception> {
@@ -20,14 +18,14 @@ public final class DirectoryLock {
   private DirectoryLock() {}
 
   /**
-   * Waits for the lock of {@code directory} and runs {@code action}, which must not lock it again.
+   * Waits for the lock of {@code lockFile} and runs {@code action}, which must not lock it again.
    * Synchronized, because a file lock does not exclude the threads of one process.
    */
-  static synchronized <E extends Exception> void runLocked(Path directory, Action<E> action)
+  static synchronized <E extends Exception> void runLocked(Path lockFile, Action<E> action)
       throws IOException, E {
     try (FileChannel channel =
         FileChannel.open(
-            directory.resolve(FILE_NAME),
+            lockFile,
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
             PrivateFiles.OWNER_ONLY)) {
       channel.lock();

@@ -14,7 +14,9 @@ import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
+import io.tidemark.server.config.SettingsBinder;
 import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.node.NodeSettings;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -205,18 +207,20 @@ public final class LocalCluster implements AutoCloseable {
    * nothing remains outside the cluster's directory. The next start therefore needs all nodes.
    */
   public void stop() throws IOException, InterruptedException {
-    stopProcesses(getNodeIds(), "TERM");
+    stopProcesses(getNodeIds(), "TERM", Duration.ZERO);
     deleteMarkers();
   }
 
   /** Stops one node, which first hands its primary role to a peer. */
   public void stopNode(String nodeId) throws IOException, InterruptedException {
-    stopProcesses(List.of(nodeId), "TERM");
+    NodeSettings settings =
+        SettingsBinder.bind(directory.loadConfig().settings(), NodeSettings.class);
+    stopProcesses(List.of(nodeId), "TERM", settings.role().handoverTimeout());
   }
 
   /** Kills one node, and returns when its MySQL server has ended too. */
   public void killNode(String nodeId) throws IOException, InterruptedException {
-    stopProcesses(List.of(nodeId), "KILL");
+    stopProcesses(List.of(nodeId), "KILL", Duration.ZERO);
   }
 
   /** Returns every node's status. A node that is down still has its pids and data directory. */
@@ -237,7 +241,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     isDeleted = true;
     try {
-      stopProcesses(getNodeIds(), "KILL");
+      stopProcesses(getNodeIds(), "KILL", Duration.ZERO);
       deleteMarkers();
       DurableFiles.deleteRecursively(directory.path());
       if (cleanupProcess != null) {
@@ -362,13 +366,13 @@ public final class LocalCluster implements AutoCloseable {
     return versions;
   }
 
-  private void stopProcesses(List<String> nodeIds, String signalName)
+  private void stopProcesses(List<String> nodeIds, String signalName, Duration handoverTimeout)
       throws IOException, InterruptedException {
     List<ProcessIdentity> nodes = new ArrayList<>();
     for (String nodeId : nodeIds) {
       findProcess(nodeId).ifPresent(nodes::add);
     }
-    ProcessTrees.stopTrees(nodes, signalName);
+    ProcessTrees.stopTrees(nodes, signalName, handoverTimeout);
   }
 
   private List<String> getNodeIds() {

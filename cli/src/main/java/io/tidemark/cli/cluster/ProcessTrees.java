@@ -17,9 +17,9 @@ final class ProcessTrees {
 
   /**
    * Sends {@code signalName} to {@code roots}, and returns when their descendants have ended too.
-   * It kills the processes that remain after {@link #STOP_TIMEOUT}.
+   * It kills the processes that remain after {@code handoverTimeout} plus {@link #STOP_TIMEOUT}.
    */
-  static void stopTrees(List<ProcessIdentity> roots, String signalName)
+  static void stopTrees(List<ProcessIdentity> roots, String signalName, Duration handoverTimeout)
       throws IOException, InterruptedException {
     List<ProcessIdentity> processes = new ArrayList<>(roots);
     roots.forEach(root -> processes.addAll(root.findDescendants()));
@@ -27,8 +27,9 @@ final class ProcessTrees {
     // A paused process handles SIGTERM only after it continues.
     ProcessIdentity.sendSignal(processes, "CONT");
     Polling.Condition haveEnded = () -> processes.stream().noneMatch(ProcessIdentity::isRunning);
-    if (!Polling.waitUntil(STOP_TIMEOUT, haveEnded)) {
-      LOGGER.warn("Killing the processes that did not stop within {} s", STOP_TIMEOUT.toSeconds());
+    Duration timeout = STOP_TIMEOUT.plus(handoverTimeout);
+    if (!Polling.waitUntil(timeout, haveEnded)) {
+      LOGGER.warn("Killing the processes that did not stop within {} s", timeout.toSeconds());
       ProcessIdentity.sendSignal(processes, "KILL");
       if (!Polling.waitUntil(STOP_TIMEOUT, haveEnded)) {
         throw new IOException(

@@ -56,6 +56,11 @@ public final class CertificatesCommand {
 
     private void renewCertificates() throws IOException {
       ClusterConfig config = loadConfig();
+      if (!CertificateAuthority.isTrusted(config.credentialsDirectory())) {
+        throw new CommandException(
+            "ca-key.pem is missing or belongs to no authority in ca.pem; renew the certificates"
+                + " with your own authority, or run 'certificates add-authority' first");
+      }
       CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
       if (!authority.hasKeyIdentifier()) {
         authority = authority.reissueAuthority();

@@ -4,6 +4,7 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.watermark.QuarantineState;
 import java.util.List;
+import java.util.Objects;
 
 /** Tells whether a shard depends on one node for its quarantined tables. Stateless. */
 public final class QuarantineCheck {
@@ -16,13 +17,23 @@ public final class QuarantineCheck {
     return node.detail().contains(QuarantineState.CLONE_LABEL);
   }
 
-  /** Returns whether both peers of {@code nodeId} have quarantined tables or need a clone. */
+  /**
+   * Returns whether one peer of {@code nodeId} has quarantined tables or needs a clone, and the
+   * other does too, is down or has no log.
+   */
   static boolean mayBeOnlyExactCopy(List<NodeStatus> shardStatuses, String nodeId) {
-    return shardStatuses.stream()
-        .filter(node -> !node.id().equals(nodeId))
-        .allMatch(
-            node ->
-                node.role() != NodeRole.PRIMARY
-                    && (needsClone(node) || !node.quarantinedTables().isEmpty()));
+    List<NodeStatus> peers =
+        shardStatuses.stream().filter(node -> !node.id().equals(nodeId)).toList();
+    return peers.stream().anyMatch(QuarantineCheck::hasMarks)
+        && peers.stream().allMatch(peer -> hasMarks(peer) || hasUnknownContent(peer));
+  }
+
+  private static boolean hasMarks(NodeStatus node) {
+    return node.role() != NodeRole.PRIMARY
+        && (needsClone(node) || !node.quarantinedTables().isEmpty());
+  }
+
+  private static boolean hasUnknownContent(NodeStatus node) {
+    return !node.role().isServing() && Objects.requireNonNullElse(node.durablePosition(), 0L) <= 0;
   }
 }

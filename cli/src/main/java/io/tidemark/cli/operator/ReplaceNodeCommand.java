@@ -47,21 +47,35 @@ public final class ReplaceNodeCommand extends BaseCommand {
       description = "The new machine. Default: the same host name.")
   private @Nullable String host;
 
+  @Option(
+      names = "--accept-data-loss",
+      description = "Replace a lost machine even if it had the only copy of quarantined tables.")
+  private boolean acceptsDataLoss;
+
   @Override
   protected void run() throws IOException, InterruptedException {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     NodeSpec previous = directory.loadConfig().getNode(nodeId);
     NodeSpec replacement = parseArgument(() -> createReplacement(previous));
+    checkUsage(
+        directory.hasBundles() || replacement.host().equals(previous.host()),
+        "a node of a local cluster cannot move to another --host");
+    directory.runReplacement(previous.shard(), () -> replaceNode(directory, previous, replacement));
+  }
+
+  private void replaceNode(ClusterDirectory directory, NodeSpec previous, NodeSpec replacement)
+      throws IOException, InterruptedException {
+    directory.checkReplacement(replacement);
     AdminClient client = new AdminClient(clientConfig.load());
     checkPeers(client, previous.shard());
     checkQuarantine(client, previous.shard());
+    if (client.fetchStatus(nodeId).role() == NodeRole.PRIMARY) {
+      new PrimaryHandover(client, nodeId, this::printProgress).movePrimaryRole(CATCH_UP_TIMEOUT);
+    }
     if (directory.hasBundles()) {
       directory.replaceNode(replacement);
       printInstructions(directory, replacement);
     } else {
-      checkUsage(
-          replacement.host().equals(previous.host()),
-          "a node of a local cluster cannot move to another --host");
       LocalCluster cluster = LocalCluster.open(directory.path());
       cluster.stopNode(nodeId);
       checkQuarantine(client, previous.shard());
@@ -80,9 +94,7 @@ public final class ReplaceNodeCommand extends BaseCommand {
   /** Refuses to discard a running copy that may be the only one with an acknowledged write. */
   private void checkPeers(AdminClient client, int shard) throws IOException, InterruptedException {
     List<NodeStatus> statuses = client.fetchStatuses(shard);
-    boolean isDown =
-        statuses.stream()
-            .anyMatch(status -> status.id().equals(nodeId) && status.role() == NodeRole.DOWN);
+    boolean isDown = isNodeDown(statuses);
     List<NodeRole> peerRoles =
         statuses.stream()
             .filter(status -> !status.id().equals(nodeId))
@@ -107,15 +119,22 @@ public final class ReplaceNodeCommand extends BaseCommand {
     }
   }
 
+  private boolean isNodeDown(List<NodeStatus> statuses) {
+    return statuses.stream()
+        .anyMatch(status -> status.id().equals(nodeId) && status.role() == NodeRole.DOWN);
+  }
+
   /** The peers reject a replaced node, so its copy of their quarantined tables could not return. */
   private void checkQuarantine(AdminClient client, int shard) throws InterruptedException {
     List<NodeStatus> statuses = client.fetchStatuses(shard);
-    if (QuarantineCheck.mayBeOnlyExactCopy(statuses, nodeId)) {
+    if (QuarantineCheck.mayBeOnlyExactCopy(statuses, nodeId)
+        && !(acceptsDataLoss && isNodeDown(statuses))) {
       throw new CommandException(
           "node "
               + nodeId
               + " may have the only right copy of the tables that its peers have quarantined. Let it"
-              + " run until their repair ends, or run force-promote if its data is lost:\n"
+              + " run until their repair ends, and start any stopped peer. If its data is lost, run"
+              + " force-promote, or pass --accept-data-loss if a peer is lost too:\n"
               + StatusReport.formatTable(statuses));
     }
   }

@@ -75,6 +75,9 @@ public final class RollingRestartCommand extends BaseCommand {
         // After a failover or a restart during these waits, the choice and the checks are outdated.
         NodeStatus current = client.fetchStatus(node.id());
         if (current.role() == node.role() && Objects.equals(current.pid(), node.pid())) {
+          if (current.role() == NodeRole.PRIMARY && !cannotRepair(current)) {
+            new PrimaryHandover(client, node.id(), this::printProgress).movePrimaryRole(timeout);
+          }
           printProgress("Restarting " + node.id() + " ...");
           restartNode(node, directory);
           waitForNewProcess(client, node);

@@ -3,9 +3,12 @@ package io.tidemark.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.cli.Main;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
 import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.security.CertificateAuthority;
+import io.tidemark.server.security.CertificateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +48,30 @@ class ClusterDirectoryTest {
     Files.delete(obstacle);
     directory.writeDerivedFiles();
     assertThat(directory.findUnfinishedShard(hosts)).isEmpty();
+  }
+
+  @Test
+  void keepsTheCertificatesOfTheOperatorsAuthority() throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(path);
+    directory.initialize(createNodes(0), Map.of(), Map.of());
+    NodeSpec replacement = createNodes(0).get(0).withNextGeneration();
+    CertificateFiles files = CertificateFiles.of(path.resolve("credentials"), replacement.id());
+    CertificateFiles externalFiles =
+        CertificateAuthority.create(Files.createDirectory(path.resolve("external")))
+            .issueCertificate(replacement, CertificateAuthority.DEFAULT_NODE_VALIDITY);
+    Files.write(files.authorityFile(), Files.readAllBytes(externalFiles.authorityFile()));
+
+    assertThatThrownBy(() -> directory.replaceNode(replacement))
+        .hasMessageContaining("generation 2");
+    Files.write(files.identityFile(), Files.readAllBytes(externalFiles.identityFile()));
+    directory.replaceNode(replacement);
+    String[] arguments = {
+      "certificates", "renew", "--client-config=" + directory.getClientConfigFile()
+    };
+
+    assertThat(Main.createCommandLine(arguments).execute(arguments)).isEqualTo(1);
+    assertThat(directory.loadConfig().getNode(replacement.id()).generation()).isEqualTo(2);
+    assertThat(files.identityFile()).hasSameBinaryContentAs(externalFiles.identityFile());
   }
 
   private List<NodeSpec> createNodes(int shard) {

@@ -81,6 +81,19 @@ class InexactPromotionIT {
     assertChangeIsOnAllCopies();
   }
 
+  @Test
+  void exactCopyCannotBeReplacedWhileAQuarantinedPeerIsDown() throws Exception {
+    assertExactCopyCannotBeReplaced();
+    killExactCopy();
+    cluster.stopNode(cluster.getReplicas(0).get(0).id());
+
+    assertThat(copies.runCommand("replace-node", "--node-id=" + exactId).stderr())
+        .contains("may have the only right copy");
+    cluster.start();
+
+    assertChangeIsOnAllCopies();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void exactCopyThatReturnsAfterForcedPromotionIsNeitherReadNorOverwritten(boolean hasSecondCause)

@@ -111,6 +111,20 @@ public final class CertificateAuthority {
         new KeyPair(certificate.getPublicKey(), privateKey));
   }
 
+  /**
+   * Returns whether {@code credentialsDirectory} has an issuing authority that its {@code ca.pem}
+   * lists.
+   */
+  public static boolean isTrusted(Path credentialsDirectory) throws IOException {
+    if (!Files.exists(credentialsDirectory.resolve(KEY_FILE_NAME))) {
+      return false;
+    }
+    PublicKey key = load(credentialsDirectory).certificate.getPublicKey();
+    String text = TextFiles.readText(CertificateFiles.getAuthorityFile(credentialsDirectory));
+    return Pem.parseCertificates(text).stream()
+        .anyMatch(trusted -> trusted.getPublicKey().equals(key));
+  }
+
   /** Loads the issuing authority of {@code credentialsDirectory}. */
   public static CertificateAuthority load(Path credentialsDirectory) throws IOException {
     String text = TextFiles.readText(credentialsDirectory.resolve(KEY_FILE_NAME));

@@ -43,6 +43,15 @@ public record CertificateFiles(Path authorityFile, Path identityFile) {
     return Pem.parseCertificates(TextFiles.readText(identityFile)).get(0);
   }
 
+  /** Reads the generation that the node's certificate states. */
+  public int readGeneration() throws IOException {
+    try {
+      return PeerIdentity.of(readCertificate()).generation();
+    } catch (GeneralSecurityException e) {
+      throw new IOException(identityFile + ": " + e.getMessage(), e);
+    }
+  }
+
   /** Reads when the node's certificate, or one on its path to a trusted authority, expires. */
   public Instant readExpiryTime() throws IOException {
     return computeExpiryTime(
