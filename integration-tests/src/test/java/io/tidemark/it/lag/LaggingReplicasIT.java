@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeStatus;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -16,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,19 +148,27 @@ class LaggingReplicasIT {
   void boundsTheBinlogAndReportsTheLogsRetention() throws Exception {
     cluster.executeSql(
         0, "INSERT INTO shop.notes (note) VALUES (REPEAT('x', 1 << 20));".repeat(12).split(";"));
-    Path index = primary.resolvePath("mysql/binlog.index");
-    cluster.waitUntil("the binlog is within its size", () -> Files.readAllLines(index).size() == 4);
+    Path directory = primary.resolvePath("mysql");
+    cluster.waitUntil(
+        "the binlog is within its size", () -> listBinlogFiles(directory).size() == 4);
     cluster.waitUntil(
         "the last 4 MiB are half of the retention",
         () -> Math.abs(primary.readMetric("log_half_retention_transactions") - 4) <= 2);
     assertThat(primary.readMetric("log_retained_seconds")).isBetween(0.0, 3600.0);
 
     cluster.switchOver(replicas.get(0).id());
-    for (String fileName : Files.readAllLines(index)) {
-      Files.setLastModifiedTime(index.resolveSibling(fileName), FileTime.fromMillis(1000));
+    for (Path file : listBinlogFiles(directory)) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
     }
     cluster.waitUntil(
-        "the former primary's binlog has expired", () -> Files.readAllLines(index).size() == 1);
+        "the former primary's binlog has expired", () -> listBinlogFiles(directory).size() == 1);
+  }
+
+  /** MySQL's index file is briefly missing during each rotation and purge. */
+  private static List<Path> listBinlogFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.getFileName().toString().matches("binlog\\.\\d+")).toList();
+    }
   }
 
   /** The node kills no connection of its own account. */
