@@ -82,4 +82,4 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X71 | A waiting read uses no thread, yet a thread runs waiting reads | **Fixed**: `architecture.md` |
 | X72 | All versions work together, yet an older Java client gets `INVALID_TOKEN` after a fork | **Open** for clients of d0cc66c: [each change of the server would be worse](bug-old-client-token-after-fork.md). The changelog has the upgrade step |
 | X73 | A slow subscriber delays nobody, yet delays large rows on a gateway | **Fixed**: `delivery.md` |
-| X74 | The current build and the earlier release are both 0.1.0 | **Open**, not attempted. The build needs a new version number |
+| X74 | The current build and the earlier release are both 0.1.0 | **Fixed** in the manual, which names releases by commit and unpacks each into a new directory. The version stays, because applications depend on the client's coordinates |

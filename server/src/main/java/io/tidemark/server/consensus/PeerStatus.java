@@ -23,7 +23,7 @@ public record PeerStatus(
   /** Present until the peer's first call of {@link Consensus#setLocalStatus}. */
   public static final String STARTING_ATTRIBUTE = "starting";
 
-  /** The id of the history that the peer's MySQL data follows. Release 0.1.0 omits it. */
+  /** The id of the history that the peer's MySQL data follows. An earlier release omits it. */
   public static final String HISTORY_ATTRIBUTE = "history";
 
   /** Returns false if the peer's MySQL data is known to follow another history. */

@@ -61,7 +61,7 @@ final class CheckpointCodec {
     for (int count = input.readInt(); count > 0; count--) {
       snapshots.put(FieldCodec.readName(input), FieldCodec.readBytes(input));
     }
-    // A checkpoint of release 0.1.0 ends here.
+    // A checkpoint of an earlier release ends here.
     ConversionSummary conversions =
         input.isReadable()
             ? ConversionSummary.readFrom(input, internedConversions)

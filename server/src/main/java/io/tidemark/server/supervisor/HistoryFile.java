@@ -96,7 +96,7 @@ final class HistoryFile {
     consensus.setLocalAttribute(PeerStatus.HISTORY_ATTRIBUTE, Long.toString(followedId));
   }
 
-  /** Returns null for data that has not joined the shard, or was last run by release 0.1.0. */
+  /** Returns null for data that has not joined the shard, or was last run by an earlier release. */
   private @Nullable Verification readVerification() throws IOException {
     DatabaseState state = directory.readState();
     Path file = directory.getPath().resolve(FILE_NAME);

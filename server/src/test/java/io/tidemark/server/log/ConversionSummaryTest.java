@@ -56,7 +56,8 @@ class ConversionSummaryTest {
 
   @Test
   @ExpectedToFail(
-      value = "The summary of a checkpoint of release 0.1.0 is not rebuilt from the retained log",
+      value =
+          "The summary of a checkpoint of an earlier release is not rebuilt from the retained log",
       withExceptions = AssertionError.class)
   void includesConversionsBeforeACheckpointOfAnEarlierRelease(@TempDir Path directory)
       throws IOException {
@@ -126,7 +127,7 @@ class ConversionSummaryTest {
     return ConversionSummary.EMPTY.extendBy(5, List.of(CONVERSION)).extendBy(8, otherConversions);
   }
 
-  /** Returns {@code checkpoint} as it is decoded if release 0.1.0 has written it. */
+  /** Returns {@code checkpoint} as it is decoded if an earlier release has written it. */
   private static Checkpoint removeSummary(Checkpoint checkpoint) {
     LogState state = checkpoint.state();
     return new Checkpoint(

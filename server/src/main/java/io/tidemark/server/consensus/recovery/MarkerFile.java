@@ -43,7 +43,7 @@ final class MarkerFile implements Closeable {
       return null;
     }
     long storedFileId = content.getLong(content.position() + FILE_ID_OFFSET);
-    // Release 0.1.0 stored no file id.
+    // An earlier release stored no file id.
     if (storedFileId != 0 && storedFileId != readFileId(path)) {
       LOGGER.warn("Ignoring {}, which is a copy or precedes the last boot", path);
       return null;

@@ -19,10 +19,10 @@ import org.slf4j.LoggerFactory;
  * at the peer's address is accepted. Thread-safe.
  *
  * <p>A keepalive request holds the sender's id. Its response holds the responder's id, and then the
- * sender's if that is superseded. Both are empty in release 0.1.0.
+ * sender's if that is superseded. Both are empty in an earlier release.
  */
 final class Incarnations {
-  /** The id of a node that has not opened its storage, or that runs release 0.1.0. */
+  /** The id of a node that has not opened its storage, or that runs an earlier release. */
   static final long UNKNOWN_ID = 0;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Incarnations.class);
