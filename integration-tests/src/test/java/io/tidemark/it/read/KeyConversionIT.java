@@ -313,15 +313,17 @@ class KeyConversionIT {
     }
   }
 
+  /** Without TRUNCATE, the same DDL can have left other keys in each of the two tables. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
-        "DELETE FROM|" + REPLACE_KEY + "ALTER TABLE %1$s DROP id, CHANGE new_id id INT KEY;",
-        "DELETE FROM|" + REPLACE_KEY + EXCHANGE_TABLES + REPLACE_KEY,
-        "TRUNCATE|ALTER TABLE %1$s_new DROP PRIMARY KEY, DROP id, ADD id INT KEY FIRST;"
+        "DELETE FROM|KEY_MISMATCH|KEY_MISMATCH|" + REPLACE_KEY + EXCHANGE_TABLES + REPLACE_KEY,
+        "TRUNCATE|1|null|" + REPLACE_KEY + EXCHANGE_TABLES + REPLACE_KEY,
+        "TRUNCATE|1|null|ALTER TABLE %1$s_new DROP PRIMARY KEY, DROP id, ADD id INT KEY FIRST;"
       })
-  void givesTheRowAtLaterExchangesAfterAKeyReplacement(String deletion, String statements)
+  void givesTheRowAtLaterExchangesOnlyAfterATruncation(
+      String deletion, String expected, String expectedIfDeleted, String statements)
       throws Exception {
     String refresh = deletion + " %1$s_new;INSERT %1$s_new TABLE %1$s;" + EXCHANGE_TABLES;
     executeScript(CREATE_ORDERS + CREATE_SHADOW + statements + refresh.repeat(2));
@@ -329,8 +331,8 @@ class KeyConversionIT {
         "INSERT %1$s (id, n) VALUES (1, 1), (2, 2);DELETE FROM %1$s WHERE n = 2;"
             + refresh.repeat(3));
 
-    assertThat(readBack(0)).containsOnly("1");
-    assertThat(readBack(1)).containsOnly("null");
+    assertThat(readBack(0)).containsOnly(expected);
+    assertThat(readBack(1)).containsOnly(expectedIfDeleted);
   }
 
   @ParameterizedTest

@@ -7,16 +7,13 @@ import io.tidemark.server.log.ConversionSummary.Entry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * The renames and conversions of one table under all of its names, without those that it inherited
  * at a rename. A position of 0 means that the summary has no such entry. Immutable.
  */
 final class TableLineage {
-  private static final TableName ANY_TABLE = new TableName("", "");
 
   private final Deque<Entry> entries = new ArrayDeque<>();
 
@@ -84,11 +81,9 @@ final class TableLineage {
         .toList();
   }
 
-  /** Returns how often each replacement has followed {@code position}, under any table name. */
-  Map<ColumnConversion, Long> countReplacementsAfter(long position) {
-    return listConversionsAfter(position).stream()
-        .filter(TableLineage::isReplacement)
-        .collect(Collectors.groupingBy(next -> next.withTable(ANY_TABLE), Collectors.counting()));
+  /** Returns whether a replacement has followed {@code position}, under any table name. */
+  boolean hasReplacementAfter(long position) {
+    return listConversionsAfter(position).stream().anyMatch(TableLineage::isReplacement);
   }
 
   private long findLastPosition(Predicate<ColumnConversion> predicate) {

@@ -105,9 +105,9 @@ public final class TableMoveTracker {
     TableLineage outgoing = TableLineage.traceLastOwner(summary, target);
     long arrivalPosition = incoming.findLastArrival(target);
     return arrivalPosition > 0
-        && incoming.countReplacementsAfter(arrivalPosition).isEmpty()
-        && outgoing.countReplacementsAfter(arrivalPosition).isEmpty()
-        && (incoming.countReplacementsAfter(0).equals(outgoing.countReplacementsAfter(0))
+        && !incoming.hasReplacementAfter(arrivalPosition)
+        && !outgoing.hasReplacementAfter(arrivalPosition)
+        && ((!incoming.hasReplacementAfter(0) && !outgoing.hasReplacementAfter(0))
             || (hasEqualColumns && !incoming.hasRowsFromBeforeLastRename()));
   }
 
