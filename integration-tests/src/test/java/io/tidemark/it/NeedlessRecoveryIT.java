@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.concurrent.FutureTask;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,6 +108,27 @@ class NeedlessRecoveryIT {
         });
 
     cluster.assertAllCopiesReturn("SELECT id FROM shop.orders", "1");
+    assertThat(cluster.getLogFile(primary.id())).content().doesNotContain("cloning");
+  }
+
+  @Test
+  void killDuringARenameAcrossDatabasesCausesNoClone() throws Exception {
+    cluster.executeSql(0, "CREATE DATABASE archive", "CREATE TABLE shop.moved (id INT KEY)");
+    try (Connection connection = cluster.openPrimaryConnection(0);
+        Statement statement = connection.createStatement()) {
+      cluster.signalNode(primary.id(), "STOP");
+      new Thread(
+              new FutureTask<>(() -> statement.execute("RENAME TABLE shop.moved TO archive.moved")))
+          .start();
+      Awaitility.await("MySQL has moved the file")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> Files.exists(Path.of(primary.dataDirectory(), "mysql/archive/moved.ibd")));
+      cluster.killNode(primary.id());
+    }
+
+    cluster.start();
+
+    cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.moved", "0");
     assertThat(cluster.getLogFile(primary.id())).content().doesNotContain("cloning");
   }
 

@@ -18,6 +18,7 @@ final class MysqlLauncher {
   private final MysqlDataDirectory directory;
   private final Consumer<MysqlProcess> processListener;
   private @Nullable MysqlProcess lastProcess;
+  private boolean lackedTablespace;
 
   /** {@code processListener} receives each process as it starts, and owns it from then on. */
   MysqlLauncher(MysqlDataDirectory directory, Consumer<MysqlProcess> processListener) {
@@ -35,9 +36,12 @@ final class MysqlLauncher {
       throw new DatabaseException(
           classifyFailure(config), "MySQL start failed: " + e.getMessage(), e);
     }
-    if (server.hasLoggedMissingTablespace()) {
+    boolean isRepeated = lackedTablespace;
+    lackedTablespace = server.hasLoggedMissingTablespace();
+    if (lackedTablespace) {
+      // MySQL also reports a file that its recovery of DDL then moves back, but only once.
       throw new DatabaseException(
-          DatabaseException.Kind.DIVERGED,
+          isRepeated ? DatabaseException.Kind.DIVERGED : DatabaseException.Kind.FAILED,
           "a tablespace file is missing or damaged in " + directory.getPath(),
           null);
     }
