@@ -18,6 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(300)
 class BlockingXaIT {
   private static TestCluster cluster;
+  private static List<String> restoredTransactions;
 
   @BeforeAll
   @Timeout(300)
@@ -49,6 +50,7 @@ class BlockingXaIT {
     cluster
         .runCommand("force-promote", "--node-id=" + nodeId, "--accept-data-loss")
         .assertSuccess();
+    restoredTransactions = listPreparedTransactions();
   }
 
   @AfterAll
@@ -58,7 +60,20 @@ class BlockingXaIT {
 
   @Test
   void forcedPrimaryKeepsATransaction() throws Exception {
-    assertThat(listPreparedTransactions()).isNotEmpty();
+    assertThat(restoredTransactions).isNotEmpty();
+  }
+
+  @Test
+  void omittedTransactionDoesNotBlockALaterSwitchover() throws Exception {
+    cluster.start();
+    cluster.executeSql(0, "XA COMMIT 'x1'");
+    cluster.waitUntil(
+        "no table is quarantined",
+        () -> cluster.getStatuses().stream().allMatch(node -> node.quarantinedTables().isEmpty()));
+
+    cluster.runCommand("switchover", "--shard=0").assertSuccess();
+
+    assertThat(listPreparedTransactions()).isEmpty();
   }
 
   @Test
@@ -66,7 +81,7 @@ class BlockingXaIT {
       value = "the second transaction's row search waits for the first one's lock",
       withExceptions = AssertionError.class)
   void newPrimaryKeepsBothTransactions() throws Exception {
-    assertThat(listPreparedTransactions()).hasSize(2);
+    assertThat(restoredTransactions).hasSize(2);
   }
 
   private static List<String> listPreparedTransactions() throws Exception {

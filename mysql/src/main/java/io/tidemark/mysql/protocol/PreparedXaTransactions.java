@@ -7,11 +7,14 @@ import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedXaTransactions {
   /** The connection id that the binlog has for a recreated transaction. No session has it. */
   public static final long CONNECTION_ID = 0;
+
+  /** The errors for an unknown database and an unknown table. */
+  private static final Set<Integer> UNKNOWN_TABLE_ERROR_CODES = Set.of(1049, 1146);
 
   private PreparedXaTransactions() {}
 
@@ -64,10 +70,36 @@ public final class PreparedXaTransactions {
               + (options.needsIdempotent(analysis) ? "IDEMPOTENT" : "STRICT"));
       statement.execute("SET SESSION pseudo_thread_id = " + CONNECTION_ID);
       statement.execute("XA START " + xid);
+      acquireMetadataLocks(statement, catalog.findConnectedTables(analysis.tables()));
       rewriter.rewriteTransaction(source, catalog, analysis, options, binlogStatement);
       binlogStatement.executeBatch();
       statement.execute("XA END " + xid);
       statement.execute("XA PREPARE " + xid);
+    }
+  }
+
+  /** Logs the rollback of {@code xid}, which the log has prepared and the server has not. */
+  public static void logRollback(Statement statement, String xid) throws SQLException {
+    statement.execute("SET SESSION pseudo_thread_id = " + CONNECTION_ID);
+    statement.execute("XA START " + xid);
+    // MySQL logs no branch without a changed row.
+    statement.execute("INSERT INTO mysql.time_zone_leap_second VALUES (-1, 0)");
+    for (String action : List.of("END", "PREPARE", "ROLLBACK")) {
+      statement.execute("XA " + action + " " + xid);
+    }
+  }
+
+  /** A BINLOG statement takes none on the tables whose rows its checks and cascades lock. */
+  private static void acquireMetadataLocks(Statement statement, Set<TableName> tables)
+      throws SQLException {
+    for (TableName table : tables) {
+      try {
+        statement.execute("SELECT 1 FROM " + table.toSql() + " LIMIT 0 FOR UPDATE");
+      } catch (SQLException e) {
+        if (!UNKNOWN_TABLE_ERROR_CODES.contains(e.getErrorCode())) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -108,7 +108,7 @@ public final class XaRestorer {
     // Only an operator promotes a copy that may lack changes.
     if (failureCount >= MAX_ATTEMPT_COUNT && quarantine.getState().mayLackChanges()) {
       LOGGER.error(
-          "This primary lacks the prepared XA transaction {} of position {}, because MySQL cannot prepare it again",
+          "Rolling back the prepared XA transaction {} of position {}, because MySQL cannot prepare it again",
           transaction.getInfo().xid(),
           transaction.getPosition());
       return null;

@@ -38,7 +38,7 @@ public final class XaTranslator {
    * turn {@code super_read_only} off, and has no timeout.
    *
    * @param quarantineSelector called before each prepare; returns the tables in which this copy can
-   *     differ from the previous primary, or null to leave the transaction out
+   *     differ from the previous primary, or null to roll the transaction back
    */
   public static void restorePreparedTransactions(
       MysqlEndpoint endpoint,
@@ -57,9 +57,13 @@ public final class XaTranslator {
       Set<String> existingXids = PreparedXids.readXids(connection);
       for (LoggedTransaction transaction : unresolved) {
         String xid = Objects.requireNonNull(transaction.getInfo().xid());
-        Set<TableName> quarantinedTables =
-            existingXids.contains(xid) ? null : quarantineSelector.apply(transaction);
-        if (quarantinedTables != null) {
+        if (existingXids.contains(xid)) {
+          continue;
+        }
+        Set<TableName> quarantinedTables = quarantineSelector.apply(transaction);
+        if (quarantinedTables == null) {
+          PreparedXaTransactions.logRollback(statement, xid);
+        } else {
           RewriteOptions options =
               new RewriteOptions(
                   transaction.getInfo().attributes().timeZone(),

@@ -1,6 +1,7 @@
 package io.tidemark.server.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,22 @@ class XaTranslatorIT extends ReplicationFixture {
     write("XA COMMIT 'e'");
     assertCopiesEqual();
     assertThat(log.getCommitted().listPreparedTransactions()).isEmpty();
+  }
+
+  @Test
+  void restoredCascadeBlocksDdlOfItsChildTable() throws Exception {
+    write(
+        "CREATE TABLE shop.carts (id INT KEY) SELECT 1 id",
+        "CREATE TABLE shop.parts (id INT KEY, FOREIGN KEY (id) REFERENCES carts (id) ON DELETE CASCADE)",
+        "INSERT INTO shop.parts VALUES (1)");
+    write("XA START 'd'", "DELETE FROM shop.carts", "XA END 'd'", "XA PREPARE 'd'");
+
+    switchOver();
+
+    assertThatThrownBy(() -> write("SET lock_wait_timeout = 1", "TRUNCATE shop.parts"))
+        .hasMessageContaining("Lock wait timeout");
+    write("XA COMMIT 'd'");
+    assertCopiesEqual();
   }
 
   private void assertCopiesHold(String expectedIds) throws Exception {
