@@ -160,7 +160,7 @@ final class RaftSupervisor {
     maintainCheckpoints();
     store.truncatePrefix(log.getBaseId().index());
     store.prepareSpareSegment();
-    VoteStore votes = VoteStore.open(context.config(), store);
+    VoteStore votes = VoteStore.open(context.config(), store, log::getGenesisId);
     context.transport().setIncarnationId(votes.getIncarnationId());
     deletableIndex = 0;
     loggedFailure = "";

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ public final class VoteStore implements Closeable {
 
   private final Path voteFile;
   private final MarkerFile markerFile;
+  private final LongSupplier genesisId;
   private final Path lossTermFile;
   private final AtomicLong lossTerm = new AtomicLong();
   private long storedLossTerm;
@@ -37,7 +39,9 @@ public final class VoteStore implements Closeable {
   private EntryId lastId;
   private volatile long incarnationId = RANDOM.nextLong();
 
-  private VoteStore(ConsensusConfig config, EntryId lastId) throws IOException {
+  private VoteStore(ConsensusConfig config, EntryId lastId, LongSupplier genesisId)
+      throws IOException {
+    this.genesisId = genesisId;
     this.voteFile = config.logDirectory().resolve("vote");
     this.markerFile = new MarkerFile(config.markerDirectory().resolve("raft-marker"));
     this.lastId = lastId;
@@ -50,17 +54,21 @@ public final class VoteStore implements Closeable {
   }
 
   /** Reads the vote, and starts a recovery unless it and {@code store} satisfy the marker. */
-  public static VoteStore open(ConsensusConfig config, SegmentStore store) throws IOException {
+  public static VoteStore open(ConsensusConfig config, SegmentStore store, LongSupplier genesisId)
+      throws IOException {
     PrivateFiles.createDirectories(config.markerDirectory());
-    VoteStore votes = new VoteStore(config, store.getLastId());
+    VoteStore votes = new VoteStore(config, store.getLastId(), genesisId);
     ByteBuffer content = votes.markerFile.readContent();
     RecoveryMarker marker = null;
     if (content != null) {
       marker =
           new RecoveryMarker(
               decodeVote(content), new EntryId(content.getLong(), content.getLong()));
-      if (marker.isSatisfiedBy(votes.vote, store::hasEntry)) {
-        long storedId = content.getLong();
+      long storedId = content.getLong();
+      long storedGenesisId = content.getLong();
+      // Another shard's log can have the same terms and indexes.
+      boolean hasSameGenesis = storedGenesisId == 0 || storedGenesisId == genesisId.getAsLong();
+      if (hasSameGenesis && marker.isSatisfiedBy(votes.vote, store::hasEntry)) {
         if (storedId != 0) {
           votes.incarnationId = storedId;
         }
@@ -182,6 +190,7 @@ public final class VoteStore implements Closeable {
         .putLong(lastId.term())
         .putLong(lastId.index())
         .putLong(incarnationId)
+        .putLong(genesisId.getAsLong())
         .array();
   }
 

@@ -6,6 +6,8 @@ import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.raft.TestRaftGroup.Member;
+import io.tidemark.server.consensus.recovery.VoteStore;
+import io.tidemark.server.log.store.SegmentStore;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,20 @@ class RaftIncarnationIT extends RaftGroupFixture {
 
     assertThat(follower.getState().isRecovering()).isFalse();
     verifyCopies(List.of(leader, follower));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void markerIsValidOnlyForItsOwnGenesis(int idDifference) throws Exception {
+    appendTransactions(1, 500);
+    verifyCopies(List.of(follower));
+    long genesisId = follower.getLog().getGenesis().historyId() + idDifference;
+    follower.stop();
+
+    try (var store = SegmentStore.open(follower.config.logDirectory(), SETTINGS.segmentBytes(), 0);
+        var votes = VoteStore.open(follower.config, store, () -> genesisId)) {
+      assertThat(votes.getRecovery() != null).isEqualTo(idDifference != 0);
+    }
   }
 
   private static HostPort reserveAddress() throws Exception {
