@@ -4,7 +4,8 @@
 
 **Cause.** A JSON document was hashed as text. The definition queries omitted options, modes and schedules, and removed quotes from all text instead of only from expressions.
 
-**Fix.** A document's hash includes its size after a new encoding. Definitions include table options and comments, the `sql_mode` of stored programs, routines' characteristics and events' schedules.
+**Fix.** A document's hash includes its size after a new encoding. Definitions include table options and comments, the `sql_mode` of stored programs, and routines' characteristics.
+Events' times were added and removed again: each applier evaluates `STARTS SYSDATE()` itself, which cloned a lagging replica.
 The primary sends one SQL text to all copies, so releases can be mixed. The added definitions are compared only between equal MySQL versions, like expressions.
 
 | Hash of 50,000 small documents on 9.3.0, one run on a busy machine | Time |

@@ -142,7 +142,7 @@ public final class DefinitionQueries {
               Kind.PRINTED_TEXT,
               "EVENTS",
               "EVENT_SCHEMA EVENT_NAME EVENT_DEFINITION INTERVAL_VALUE INTERVAL_FIELD"
-                  + " EXECUTE_AT STARTS ENDS ON_COMPLETION TIME_ZONE SQL_MODE"));
+                  + " ON_COMPLETION TIME_ZONE SQL_MODE"));
 
   private DefinitionQueries() {}
 
@@ -172,8 +172,6 @@ public final class DefinitionQueries {
       case "TABLE_COMMENT" -> "IF(TABLE_TYPE = 'VIEW', '', " + value + ")";
       // An applier ignores this flag of the logged mode.
       case "SQL_MODE" -> "REPLACE(REPLACE(" + value + ", 'NO_DIR_IN_CREATE', ''), ',', '')";
-      // The zone SYSTEM can differ between machines.
-      case "EXECUTE_AT", "STARTS", "ENDS" -> "CONVERT_TZ(" + value + ", TIME_ZONE, '+00:00')";
       default -> value;
     };
   }

@@ -163,10 +163,7 @@ class TableQueriesIT {
           SET sql_mode = '%s'; CREATE PROCEDURE p() DO 1           | PIPES_AS_CONCAT
           SET sql_mode = '%s'; CREATE TABLE t (a INT); CREATE TRIGGER g AFTER DELETE ON t FOR EACH ROW DO 1 | ANSI
           SET sql_mode = '%s'; CREATE EVENT e ON SCHEDULE AT '2037-01-01' DO DO 1 | ANSI
-          CREATE EVENT e ON SCHEDULE AT '2037-01-01' %s DO DO 1    | + INTERVAL 1 DAY
           CREATE EVENT e ON SCHEDULE AT '2037-01-01' %s DO DO 1    | ON COMPLETION PRESERVE
-          CREATE EVENT e ON SCHEDULE EVERY 1 DAY STARTS '2037-01-01' %s DO DO 1 | + INTERVAL 1 DAY
-          CREATE EVENT e ON SCHEDULE EVERY 1 DAY STARTS '2037-01-01' %s DO DO 1 | ENDS '2037-02-01'
           """)
   void definitionsTellSimilarObjectsApart(String script, String difference) throws SQLException {
     Set<List<RawRow>> definitions = new HashSet<>();
