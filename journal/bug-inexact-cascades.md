@@ -26,8 +26,8 @@ A session inserted a child with `foreign_key_checks=0` between another's cascade
 
 **Fix.** `InexactCascadeDetector` marks a transaction that cascades into a table which another connection wrote unchecked since the transaction's start, if the primary
 still has a row that the cascade matches. Its `cascade` events have no values. The first fix trusted the gap locks of `REPEATABLE READ`, but they do not cover a row that sorts before an existing child.
-Marking without the lookup was rejected: a bulk load beside ordinary deletes would be quarantined throughout. That still happens for cascades without known values, temporal or floating-point keys, and transactions above 256 KiB.
+Marking without the lookup was rejected: every delete within a second after a load would be quarantined. That still happens while another session writes the child, whose uncommitted delete hid a row from the first version, and for cascades without known values, temporal or floating-point keys, and transactions above 256 KiB.
 
 **Test.** `DefectQuarantineIT.readsAnUncheckedRowThatAConcurrentCascadeMissed`.
 
-**Open,** by reading: `SET timestamp` to a later time falsifies the start.
+**Open,** by reading: `SET timestamp` to a later time falsifies the start, and a delete of that row can start and roll back within the lookup.

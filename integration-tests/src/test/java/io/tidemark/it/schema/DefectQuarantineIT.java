@@ -227,6 +227,45 @@ class DefectQuarantineIT {
   }
 
   @Test
+  void readsAnUncheckedRowThatAnUncommittedDeleteHidAtTheCascade() throws Exception {
+    executeScript(
+        writer,
+        CREATE_ITEMS
+            + "; INSERT INTO items VALUES (11, 1); BEGIN; DELETE FROM orders WHERE id = 1");
+    try (Connection other = cluster.openPrimaryConnection(0)) {
+      executeScript(
+          other,
+          "SET foreign_key_checks = 0; INSERT shop.items VALUES (10, 1); BEGIN; DELETE FROM shop.items WHERE id = 10");
+      executeStatement(writer, "COMMIT");
+      executeStatement(other, "ROLLBACK");
+    }
+
+    assertReads("items", 10, "{\"id\":10,\"order_id\":1}");
+  }
+
+  @Test
+  void appliesNoSkippedCascadeToAnUpdate() throws Exception {
+    executeScript(
+        writer,
+        CREATE_ITEMS + "; ALTER TABLE items ADD n INT; INSERT INTO items VALUES (10, 1, 0)");
+    executeStatement(
+        writer,
+        "CREATE TRIGGER t BEFORE UPDATE ON orders FOR EACH ROW BEGIN %s; END"
+            .formatted(TOGGLE_CHECKS.formatted(0, 1)));
+    executeStatement(
+        writer, "CREATE TRIGGER u AFTER UPDATE ON orders FOR EACH ROW UPDATE items SET n = 1");
+    Token startToken = shard.getToken();
+
+    executeStatement(writer, "UPDATE orders SET id = 3 WHERE id = 1");
+
+    assertRepairedRows("SELECT order_id FROM shop.items WHERE n = 1", "1");
+    assertThat(readEventsAfter(startToken))
+        .filteredOn(event -> event.operation() == Operation.UPDATE)
+        .map(event -> event.after().getInt("order_id"))
+        .containsOnly(1);
+  }
+
+  @Test
   void appliesAnOrphanThatIsLoggedAsCheckedWhileAnotherTableIsQuarantined() throws Exception {
     executeScript(writer, CREATE_ITEMS + "; CREATE TABLE rates (id INT KEY) SELECT 1 id");
     executeStatement(
@@ -328,7 +367,7 @@ class DefectQuarantineIT {
     }
   }
 
-  private static void assertCascadesHaveNoValues(Token startToken) throws Exception {
+  private static List<ChangeEvent> readEventsAfter(Token startToken) throws Exception {
     cluster.executeSql(0, "CREATE TABLE shop.end_marker (id INT PRIMARY KEY)");
     List<ChangeEvent> events = new ArrayList<>();
     try (TidemarkClient client = cluster.connectClient();
@@ -338,7 +377,11 @@ class DefectQuarantineIT {
         subscription.poll(TestCluster.TIMEOUT).forEach(events::add);
       }
     }
-    assertThat(events)
+    return events;
+  }
+
+  private static void assertCascadesHaveNoValues(Token startToken) throws Exception {
+    assertThat(readEventsAfter(startToken))
         .filteredOn(event -> event.operation() == Operation.CASCADE)
         .isNotEmpty()
         .allMatch(event -> event.before() == null);

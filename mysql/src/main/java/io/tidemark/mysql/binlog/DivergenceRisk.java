@@ -10,5 +10,13 @@ public enum DivergenceRisk {
   /** The server's version can lose rows in an in-place rebuild, on any copy. */
   IN_PLACE_REBUILD,
   /** The rows come from a file that only the primary has. */
-  TABLESPACE_IMPORT
+  TABLESPACE_IMPORT,
+  /**
+   * Both {@link #UNLOGGED_STATE} and {@link #IN_PLACE_REBUILD}, so no copy is known to be right.
+   */
+  INEXACT_REBUILD;
+
+  public boolean rebuildsInPlace() {
+    return this == IN_PLACE_REBUILD || this == INEXACT_REBUILD;
+  }
 }

@@ -111,6 +111,7 @@ public final class ChangeReader implements AutoCloseable {
    */
   public ChangeReader setUndeterminedTables(List<TableName> tables) {
     undeterminedTables = tables;
+    recentCascades.setUndeterminedTables(tables);
     return this;
   }
 

@@ -44,6 +44,7 @@ final class RecentCascades {
 
   private final Catalog catalog;
   private final Map<TableName, List<Update>> updatesByTable = new HashMap<>();
+  private List<TableName> undeterminedTables = List.of();
   private long statementIndex;
 
   RecentCascades(Catalog catalog) {
@@ -56,6 +57,11 @@ final class RecentCascades {
       statementIndex = index;
       updatesByTable.clear();
     }
+  }
+
+  /** Leaves the images of {@code tables} as logged, because their cascades may not have run. */
+  void setUndeterminedTables(List<TableName> tables) {
+    undeterminedTables = tables;
   }
 
   void addUpdate(Update update) {
@@ -90,6 +96,7 @@ final class RecentCascades {
       if (match == Match.UNKNOWN
           || update.after == null
           || !update.isCertain
+          || undeterminedTables.contains(update.columns.getTable())
           || hasDependentValues(tableMap.schema(), names)
           || isChained(tableMap, before, update.after, updates)) {
         // The result is unknown. Omitting the event would lose its change of the other columns.

@@ -121,7 +121,7 @@ final class InexactCascadeDetector {
     } catch (BinlogFormatException | RowTooLargeException e) {
       return true;
     }
-    return inspector.mayHaveMatchingRow(conditions);
+    return inspector.mayHaveMatchingRow(conditions, captured.getConnectionId());
   }
 
   private void recordUncheckedWrites(CapturedTransaction captured, Catalog catalog) {

@@ -16,10 +16,18 @@ final class UncommittedRows {
   /** Commits wait during the lookup. */
   private static final int MAX_CONDITION_COUNT = 1_000;
 
+  private static final String OTHER_WRITERS_SQL =
+      """
+      SELECT 1 FROM performance_schema.metadata_locks
+      WHERE OBJECT_TYPE = 'TABLE' AND OBJECT_SCHEMA = ? AND OBJECT_NAME = ?
+        AND LOCK_TYPE LIKE '%WRITE%' AND NOT (OWNER_THREAD_ID <=> PS_THREAD_ID(?))
+      """;
+
   private UncommittedRows() {}
 
   /** Returns false only if no table has a row with the values of one of {@code conditions}. */
-  static boolean mayContainAny(Connection connection, List<Row> conditions) throws SQLException {
+  static boolean mayContainAny(Connection connection, List<Row> conditions, long writerId)
+      throws SQLException {
     if (conditions.isEmpty() || conditions.size() > MAX_CONDITION_COUNT) {
       return !conditions.isEmpty();
     }
@@ -43,8 +51,28 @@ final class UncommittedRows {
       for (int index = 0; index < values.size(); index++) {
         query.setObject(index + 1, values.get(index));
       }
+      if (hasOtherWriter(connection, conditions, writerId)) {
+        return true;
+      }
       setting.execute("SET TRANSACTION ISOLATION LEVEL READ UNCOMMITTED");
-      return query.executeQuery().next();
+      return query.executeQuery().next() || hasOtherWriter(connection, conditions, writerId);
+    }
+  }
+
+  /** Another session's uncommitted change can hide a row, and then be rolled back. */
+  private static boolean hasOtherWriter(Connection connection, List<Row> conditions, long writerId)
+      throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(OTHER_WRITERS_SQL)) {
+      for (TableName table :
+          conditions.stream().map(row -> row.getSchema().getTable()).distinct().toList()) {
+        query.setString(1, table.database());
+        query.setString(2, table.table());
+        query.setLong(3, writerId);
+        if (query.executeQuery().next()) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 }

@@ -164,8 +164,9 @@ final class WriterInspector {
    * Returns false only if no table has a row, committed or not, with the values of one of {@code
    * conditions}.
    */
-  boolean mayHaveMatchingRow(List<Row> conditions) throws SQLException {
-    return !isKnownTrue(connection -> !UncommittedRows.mayContainAny(connection, conditions));
+  boolean mayHaveMatchingRow(List<Row> conditions, long writerId) throws SQLException {
+    return !isKnownTrue(
+        connection -> !UncommittedRows.mayContainAny(connection, conditions, writerId));
   }
 
   /**
@@ -234,22 +235,24 @@ final class WriterInspector {
       return DivergenceRisk.TABLESPACE_IMPORT;
     }
     String writerId = Long.toString(statement.getQuery().getConnectionId());
-    if (hasInPlaceRebuildBug
-        && alteration.canRebuildInPlace(false)
-        && alteration.canRebuildInPlace(usesOldAlterTable(writerId))) {
-      return DivergenceRisk.IN_PLACE_REBUILD;
-    }
+    boolean rebuildsInPlace =
+        hasInPlaceRebuildBug
+            && alteration.canRebuildInPlace(false)
+            && alteration.canRebuildInPlace(usesOldAlterTable(writerId));
     // Row numbers depend on the physical order, on the table's counter and on insert_id.
     String column = alteration.getAutoIncrementColumn();
     boolean numbersRows = column != null && !isAutoIncrement(statement.getTables().get(0), column);
     // MySQL logs OPTIMIZE after it releases the table, so later writes can precede it in the log.
     boolean isReordered = hasExpressions && DdlStatement.isMaintenance(statement.getQuery());
-    return numbersRows
+    boolean isInexact =
+        numbersRows
             || isReordered
             || alteration.hasUnknownDefault()
-            || ((hasExpressions || alteration.hasExpression()) && !hasDefaultVariables(writerId))
-        ? DivergenceRisk.UNLOGGED_STATE
-        : null;
+            || ((hasExpressions || alteration.hasExpression()) && !hasDefaultVariables(writerId));
+    if (rebuildsInPlace) {
+      return isInexact ? DivergenceRisk.INEXACT_REBUILD : DivergenceRisk.IN_PLACE_REBUILD;
+    }
+    return isInexact ? DivergenceRisk.UNLOGGED_STATE : null;
   }
 
   /**
