@@ -92,6 +92,28 @@ class InPlaceRebuildIT {
   }
 
   @Test
+  void replicaThatNumberedRowsDifferentlyDoesNotBecomePrimary() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.payments (amount INT)");
+    try (Connection writer = cluster.openPrimaryConnection(0)) {
+      writer.setAutoCommit(false);
+      writer.createStatement().execute("INSERT INTO shop.payments VALUES (100)");
+      cluster.executeSql(0, "INSERT INTO shop.payments VALUES (200)");
+      writer.commit();
+    }
+    cluster.executeSql(
+        0, "ALTER TABLE shop.payments ADD id INT AUTO_INCREMENT KEY, ALGORITHM = INPLACE");
+    String primaryId = shard.getPrimaryId();
+
+    cluster.killNode(primaryId);
+    cluster.start();
+
+    assertThat(
+            cluster.queryRows(
+                cluster.waitForPrimary(0), "SELECT amount FROM shop.payments WHERE id = 1"))
+        .containsExactly("100");
+  }
+
+  @Test
   void replicasLoseNoRowWhileDeletedRowsAwaitThePurge() throws Exception {
     for (int round = 0; round < 3; round++) {
       cluster.executeSql(

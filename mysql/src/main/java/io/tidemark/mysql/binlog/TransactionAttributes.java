@@ -46,4 +46,8 @@ public record TransactionAttributes(
       boolean awaitsCorrection) {
     this(tables, timeZone, divergenceRisk, awaitsCorrection, null, null, List.of());
   }
+
+  public boolean rebuildsInPlace() {
+    return divergenceRisk != null && divergenceRisk.rebuildsInPlace();
+  }
 }

@@ -242,9 +242,10 @@ public final class QuarantinePolicy implements FeedPolicy {
   private void markLoggedCauses(LoggedTransaction transaction, Set<TableName> causeTables) {
     long position = transaction.getPosition();
     DivergenceRisk risk = findRisk(transaction);
-    if (risk == DivergenceRisk.IN_PLACE_REBUILD) {
+    if (risk != null && risk.rebuildsInPlace()) {
       markTables(findTables(transaction), QuarantineReason.IN_PLACE_REBUILD, position);
-    } else if (risk != null) {
+    }
+    if (risk != null && risk != DivergenceRisk.IN_PLACE_REBUILD) {
       markTables(
           findAffectedTables(transaction),
           isDdl(transaction) ? QuarantineReason.INEXACT_DDL : QuarantineReason.INEXACT_TRANSACTION,

@@ -2,7 +2,6 @@ package io.tidemark.server.apply;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
-import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.rewrite.EventSink;
 import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
@@ -119,7 +118,7 @@ final class TransactionSender {
   }
 
   void sendTransaction(Plan plan) throws IOException, SQLException {
-    if (plan.transaction.getInfo().attributes().divergenceRisk() != DivergenceRisk.IN_PLACE_REBUILD
+    if (!plan.transaction.getInfo().attributes().rebuildsInPlace()
         || !version.hasInPlaceRebuildBug()) {
       sendEvents(plan);
       return;

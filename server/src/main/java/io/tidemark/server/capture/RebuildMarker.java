@@ -1,6 +1,5 @@
 package io.tidemark.server.capture;
 
-import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.watermark.QuarantineMark;
@@ -26,7 +25,7 @@ final class RebuildMarker {
   void addTransaction(CapturedTransaction captured, TransactionInfo info) {
     position++;
     if (captured.getStatement() != null
-        && (info.attributes().divergenceRisk() == DivergenceRisk.IN_PLACE_REBUILD
+        && (info.attributes().rebuildsInPlace()
             || captured.getTables().stream().anyMatch(this::isMarked))) {
       quarantine.markTables(captured.getTables(), QuarantineReason.IN_PLACE_REBUILD, position);
     }

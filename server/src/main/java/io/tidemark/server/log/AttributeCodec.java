@@ -36,11 +36,14 @@ final class AttributeCodec {
     if (attributes.timeZone() != null) {
       FieldCodec.writeBytes(output.writeByte(TIME_ZONE_TAG), attributes.timeZone().getBytes(UTF_8));
     }
-    if (attributes.divergenceRisk() != null) {
-      output
-          .writeByte(DIVERGENCE_RISK_TAG)
-          .writeInt(1)
-          .writeByte(attributes.divergenceRisk().ordinal());
+    DivergenceRisk risk = attributes.divergenceRisk();
+    if (risk != null) {
+      // Earlier releases read only the first byte, and lack this constant.
+      DivergenceRisk basicRisk =
+          risk == DivergenceRisk.INEXACT_REBUILD ? DivergenceRisk.UNLOGGED_STATE : risk;
+      FieldCodec.writeBytes(
+          output.writeByte(DIVERGENCE_RISK_TAG),
+          new byte[] {(byte) basicRisk.ordinal(), (byte) risk.ordinal()});
     }
     if (attributes.awaitsCorrection()) {
       output.writeByte(AWAITS_CORRECTION_TAG).writeInt(0);
@@ -72,7 +75,8 @@ final class AttributeCodec {
       switch (tag) {
         case TABLES_TAG -> tables = readTables(value);
         case TIME_ZONE_TAG -> timeZone = value.toString(UTF_8);
-        case DIVERGENCE_RISK_TAG -> risk = DivergenceRisk.values()[value.readByte()];
+        case DIVERGENCE_RISK_TAG ->
+            risk = DivergenceRisk.values()[value.getByte(value.writerIndex() - 1)];
         case AWAITS_CORRECTION_TAG -> awaitsCorrection = true;
         case CONVERSIONS_TAG ->
             conversions = ColumnConversion.decodeList(ByteBufUtil.getBytes(value));
