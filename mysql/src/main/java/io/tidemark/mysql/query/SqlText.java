@@ -23,6 +23,11 @@ final class SqlText {
         .anyMatch(label -> label.group().equals("''"));
   }
 
+  /** Returns whether the column is text in a collation with the NO PAD attribute. */
+  static boolean isNoPad(ColumnDefinition definition) {
+    return definition.collation().contains("_0900_");
+  }
+
   /** Returns a reference to a column of the table with the alias {@code t}. */
   static String formatColumn(ColumnDefinition definition) {
     return "t." + TableName.quoteIdentifier(definition.column().name());

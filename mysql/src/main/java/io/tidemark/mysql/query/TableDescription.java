@@ -42,6 +42,7 @@ public final class TableDescription {
   private final SelectList selectList;
   private final String tableReference;
   private final List<FieldSignature> signatures;
+  private final int maxEqualKeyCount;
 
   TableDescription(
       TableSchema schema,
@@ -49,7 +50,8 @@ public final class TableDescription {
       List<ColumnDefinition> columns,
       PrimaryIndex primaryIndex,
       BtreeIndexes indexes,
-      List<FieldSignature> signatures) {
+      List<FieldSignature> signatures,
+      int maxEqualKeyCount) {
     this.schema = schema;
     this.cachePolicy = cachePolicy;
     this.storedColumnNames =
@@ -61,6 +63,7 @@ public final class TableDescription {
     this.indexes = indexes;
     this.selectList = new SelectList(columns);
     this.signatures = signatures;
+    this.maxEqualKeyCount = maxEqualKeyCount;
     String indexHint = " FORCE INDEX (" + TableName.quoteIdentifier(primaryIndex.name()) + ")";
     this.tableReference =
         schema.getTable().toSql() + " AS t" + (schema.hasPrimaryKey() ? indexHint : "");
@@ -116,6 +119,11 @@ public final class TableDescription {
 
   boolean isDescending(ColumnDefinition keyColumn) {
     return primaryIndex.descendingColumns().contains(keyColumn);
+  }
+
+  /** Returns how many rows can have primary keys that compare as equal. */
+  int getMaxEqualKeyCount() {
+    return maxEqualKeyCount;
   }
 
   BtreeIndexes getIndexes() {

@@ -225,6 +225,82 @@ class PrimaryKeyIT extends RecordingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"big5_chinese_ci", "euckr_korean_ci", "gb18030_chinese_ci"})
+  void refusesOnlyPrefixKeysInInconsistentCollations(String collation) throws Exception {
+    session.recordChanges(
+        "CREATE TABLE t (k VARCHAR(9) COLLATE " + collation + " PRIMARY KEY)",
+        "INSERT INTO t VALUES ('日'), ('中')");
+    assertThat(session.scanRows("t", 1)).hasSize(2);
+    session.recordChanges("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (k(2))");
+    assertThatThrownBy(() -> session.scanRows("t", 1))
+        .hasMessageContaining("does not sort collation " + collation);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          k | KEY () PARTITIONS 4
+          k DESC | LINEAR KEY () PARTITIONS 7
+          k, n | KEY (k) PARTITIONS 5
+          n, k DESC, v | KEY (k) PARTITIONS 5
+          k, v(1) | KEY (k) PARTITIONS 5
+          e, k, n | KEY (k) PARTITIONS 5
+          k, n | RANGE (n) SUBPARTITION BY KEY (k) SUBPARTITIONS 5 (PARTITION p VALUES LESS THAN (9))
+          """)
+  void scansEqualKeysInDifferentPartitions(String key, String partitioning) throws Exception {
+    session.recordChanges(
+        "CREATE TABLE t (k CHAR(20), n INT, v VARCHAR(4) CHARSET latin1, e ENUM('b', 'a'),"
+            + " PRIMARY KEY (%s)) PARTITION BY %s".formatted(key, partitioning));
+    List<Change> changes =
+        session.recordChanges(
+            "INSERT IGNORE INTO t WITH s (c) AS (VALUES ROW('e'), ROW('é'), ROW('E'), ROW('f'), ROW(' '), ROW('\\t'), ROW('\\0'), ROW(''))"
+                + " SELECT CONCAT(x.c, y.c), CRC32(CONCAT(x.c, z.c)) % 4, z.c, 1 + LENGTH(z.c) % 2 FROM s x, s y, s z");
+    List<Row> rows = session.scanRows("t", 1);
+    assertThat(rows)
+        .containsExactlyInAnyOrderElementsOf(changes.stream().map(Change::after).toList());
+    for (int chunkSize : List.of(2, 3, 1000)) {
+      assertThat(session.scanRows("t", chunkSize)).as("chunks of %d", chunkSize).isEqualTo(rows);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DOUBLE | (n - 2) * 0E0
+          FLOAT | (n - 2) * 0E0
+          VARCHAR(4) COLLATE utf8mb4_unicode_520_ci | CONCAT('a', CONVERT(CHAR(n) USING latin2))
+          VARCHAR(4) COLLATE latin2_czech_cs | CONCAT('a', CONVERT(CHAR(n) USING latin2))
+          """)
+  void scansEqualKeysWithDifferentHashes(String type, String expression) throws Exception {
+    session.recordChanges(
+        "CREATE TABLE t (k " + type + " PRIMARY KEY) PARTITION BY KEY () PARTITIONS 7");
+    List<Change> changes =
+        session.recordChanges(
+            "INSERT IGNORE INTO t WITH RECURSIVE s (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s WHERE n < 255)"
+                + " SELECT %s FROM s".formatted(expression));
+    assertThat(session.scanRows("t", 1))
+        .containsExactlyInAnyOrderElementsOf(changes.stream().map(Change::after).toList());
+  }
+
+  @Test
+  void scansPartitionedCharKeyThroughThePrimaryIndex() throws Exception {
+    session.recordChanges(
+        "CREATE TABLE t (g INT, k CHAR(20), PRIMARY KEY (g, k)) PARTITION BY KEY () PARTITIONS 4",
+        "INSERT INTO t WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000)"
+            + " SELECT n % 3, n FROM s");
+    Connection connection = session.getReaderConnection();
+    TableDescription description = session.describeTable("t");
+    Key cursor = TableReader.scanRows(connection, description, null, 500, 1 << 20).nextCursor();
+    long initialReadCount = getHandlerReadCount();
+    assertThat(TableReader.scanRows(connection, description, cursor, 5, 1 << 20).rows()).hasSize(5);
+    assertThat(getHandlerReadCount() - initialReadCount).isLessThan(50);
+  }
+
   @Test
   @Tag("long")
   void scansAndReadsKeysInEveryCollation() throws Exception {
@@ -234,7 +310,8 @@ class PrimaryKeyIT extends RecordingTest {
       while (result.next()) {
         String collation = TableName.quoteIdentifier(result.getString(1));
         checks.add(() -> scansAndReadsKeysAroundThePadCharacter(collation));
-        if (!collation.matches("`(cp1250_czech_cs|tis620_thai_ci|latin7_.*_c[is])`")) {
+        if (!collation.matches(
+            "`(cp1250_czech_cs|tis620_thai_ci|(latin7|big5|euckr)_.*_c[is]|gb18030_chinese_ci)`")) {
           checks.add(() -> scansKeysWhosePrefixesSortUnlikeTheirValues(collation));
         }
       }
