@@ -10,22 +10,31 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a binlog file without rows, from which MySQL's crash recovery commits selected prepared
  * transactions and records their GTIDs. Not thread-safe.
+ *
+ * <p>The file resolves no XA transaction. MySQL's recovery confuses xids that are equal up to a
+ * zero byte, and can miss an xid beside one with another formatID, which it then rolls back.
  */
 public final class RecoveryBinlog {
-  /** The body of a query event without a database or variables. */
-  private static final String BEGIN_BODY = "\0".repeat(14) + "BEGIN";
+  /** What precedes the statement in a query event without a database or variables. */
+  private static final String QUERY_PREFIX = "\0".repeat(14);
+
+  /** In an XA prepare event, the one-phase flag, the formatID and two lengths precede the xid. */
+  private static final int XID_DATA_OFFSET = 13;
 
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
-  private final Map<Gtid, String> onePhaseXids = new LinkedHashMap<>();
+  private final Map<Gtid, String> committedXids = new LinkedHashMap<>();
+  private final Set<ByteBuffer> preparedXidPrefixes = new HashSet<>();
   private boolean isSelectionComplete;
 
   // The state of the transaction that is being copied.
@@ -57,11 +66,11 @@ public final class RecoveryBinlog {
   }
 
   /**
-   * Returns the xids of the selected {@code XA COMMIT ONE PHASE} transactions. The file only keeps
-   * them prepared and omits their GTIDs, because a later transaction can have reused such an xid.
+   * Returns the xids of the selected XA commits. The file omits their GTIDs, and leaves it to the
+   * caller to commit those that are still prepared after the recovery.
    */
-  public Map<Gtid, String> getOnePhaseXids() {
-    return Collections.unmodifiableMap(onePhaseXids);
+  public Map<Gtid, String> getCommittedXids() {
+    return Collections.unmodifiableMap(committedXids);
   }
 
   /** Returns the content of the file. */
@@ -143,20 +152,19 @@ public final class RecoveryBinlog {
       hasRowEvents = true;
       return false;
     }
-    if (event.getType() == EventType.XA_PREPARE && !hasBegin) {
-      discardUnpreparedTransaction();
-      return true;
-    }
-    if (event.getType() == EventType.XA_PREPARE && event.getBody().get() != 0) {
-      onePhaseXids.put(Objects.requireNonNull(gtid), endedXid);
-      removeBytes(transactionOffset, gtidEndOffset);
-      ByteBuffer body = ByteBuffer.allocate(event.getBodyLength()).put(event.getBody()).flip();
-      writeEvent(event.copyHeader(), EventType.XA_PREPARE, body.put(0, (byte) 0)); // Two phases.
+    if (event.getType() == EventType.XA_PREPARE) {
+      if (!hasBegin) {
+        discardUnpreparedTransaction();
+      } else if (event.getBody().get() != 0) {
+        keepOnePhaseCommitPrepared(event);
+      } else {
+        replaceWithEmptyTransaction(event); // InnoDB itself records a completed XA PREPARE.
+      }
       return true;
     }
     if (!hasBegin) {
       // MySQL omits it after a savepoint under LOCK TABLES, and its recovery then fails.
-      writeEvent(event.copyHeader(), EventType.QUERY, StandardCharsets.US_ASCII.encode(BEGIN_BODY));
+      writeQuery(event, "BEGIN");
     }
     copyEvent(event);
     return true;
@@ -169,6 +177,15 @@ public final class RecoveryBinlog {
       case BEGIN, XA_START -> hasBegin = true;
       case XA_END -> endedXid = query.getControlArgument();
       case SAVEPOINT -> {}
+      case XA_COMMIT -> {
+        committedXids.put(Objects.requireNonNull(gtid), query.getControlArgument());
+        removeBytes(transactionOffset, output.size());
+        return true;
+      }
+      case XA_ROLLBACK -> {
+        replaceWithEmptyTransaction(event);
+        return true;
+      }
       case COMMIT -> {
         if (hasRowEvents || !hasBegin) {
           discardUnpreparedTransaction();
@@ -180,6 +197,36 @@ public final class RecoveryBinlog {
       }
     }
     return false;
+  }
+
+  private void keepOnePhaseCommitPrepared(BinlogEvent event) {
+    committedXids.put(Objects.requireNonNull(gtid), endedXid);
+    ByteBuffer body = ByteBuffer.allocate(event.getBodyLength()).put(event.getBody()).flip();
+    body.put(0, (byte) 0); // Two phases.
+    int prefixLength = XID_DATA_OFFSET;
+    while (prefixLength < body.limit() && body.get(prefixLength) != 0) {
+      prefixLength++;
+    }
+    // One event covers all xids that MySQL takes for equal, and a second one fails its recovery.
+    if (preparedXidPrefixes.add(body.slice(0, prefixLength))) {
+      removeBytes(transactionOffset, gtidEndOffset);
+      writeEvent(event.copyHeader(), EventType.XA_PREPARE, body);
+    } else {
+      removeBytes(transactionOffset, output.size());
+    }
+  }
+
+  private void replaceWithEmptyTransaction(BinlogEvent lastEvent) {
+    removeBytes(gtidEndOffset, output.size());
+    writeQuery(lastEvent, "BEGIN");
+    writeQuery(lastEvent, "COMMIT");
+  }
+
+  private void writeQuery(BinlogEvent headerSource, String sql) {
+    writeEvent(
+        headerSource.copyHeader(),
+        EventType.QUERY,
+        StandardCharsets.US_ASCII.encode(QUERY_PREFIX + sql));
   }
 
   /** If MySQL omits BEGIN, it can omit the prepare too. Recovery would then add only the GTID. */

@@ -8,8 +8,10 @@ import io.tidemark.mysql.binlog.RecoveryBinlog;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlAdmin;
+import io.tidemark.mysql.control.PreparedXids;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.apply.RebuildRequiredException;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
@@ -24,6 +26,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,12 +37,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Before the capture proposes one, InnoDB flushes its prepared state, and a file records that.
  * After a crash, MySQL's recovery commits the recorded transactions that the committed log has, and
- * rolls back the others. Each step may be repeated after a further crash. Not thread-safe.
+ * rolls back the others. This class commits the XA transactions among them. Each step may be
+ * repeated after a further crash. Not thread-safe.
  */
 public final class PrepareCheckpoint {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrepareCheckpoint.class);
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final int UNKNOWN_XID_ERROR_CODE = 1397;
   private static final String INSTALLED_BINLOG_NAME = "binlog.1000000001";
 
   private final Path dataDirectory;
@@ -50,14 +55,18 @@ public final class PrepareCheckpoint {
   /** Outlasts the binlog that it is built from. */
   private final Path recoveryFile;
 
-  /** Has a line with the GTID and the xid of each one-phase commit of {@link #recoveryFile}. */
+  /** Has a line with the GTID and the xid of each XA commit of {@link #recoveryFile}. */
   private final Path xidFile;
+
+  /** Has the GTIDs of {@link #xidFile} whose transactions this node may have committed. */
+  private final Path intentFile;
 
   public PrepareCheckpoint(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
     checkpointFile = dataDirectory.resolve("tidemark.checkpoint");
     recoveryFile = dataDirectory.resolve("tidemark.recovery-binlog");
     xidFile = dataDirectory.resolve("tidemark.recovery-xids");
+    intentFile = dataDirectory.resolve("tidemark.recovery-intent");
   }
 
   /** Returns whether the server has a checkpoint, so that its rewind depends on the log. */
@@ -84,7 +93,8 @@ public final class PrepareCheckpoint {
       try {
         RecoveryBinlog binlog = buildRecoveryBinlog(log);
         StringBuilder lines = new StringBuilder();
-        binlog.getOnePhaseXids().forEach((gtid, xid) -> lines.append(gtid + " " + xid + "\n"));
+        binlog.getCommittedXids().forEach((gtid, xid) -> lines.append(gtid + " " + xid + "\n"));
+        Files.deleteIfExists(intentFile);
         DurableFiles.writeAtomically(xidFile, lines.toString().getBytes(UTF_8));
         DurableFiles.writeAtomically(recoveryFile, binlog.toByteArray());
       } catch (NoSuchFileException | EOFException | BinlogFormatException e) {
@@ -102,13 +112,16 @@ public final class PrepareCheckpoint {
   /**
    * Completes a recovery, and deletes the checkpoint of a running server on which no commit is in
    * progress.
+   *
+   * @throws RebuildRequiredException if an interrupted recovery left an XA commit's outcome unknown
    */
-  public void deleteCheckpoint(AdminSession session) throws IOException, SQLException {
+  public void deleteCheckpoint(AdminSession session)
+      throws IOException, SQLException, RebuildRequiredException {
     if (!isPresent()) {
       return;
     }
     if (Files.exists(recoveryFile)) {
-      commitOnePhaseTransactions(session);
+      commitXaTransactions(session);
       // No binlog client may receive the transactions without their rows.
       String activeName = session.execute(TIMEOUT, "SHOW BINARY LOG STATUS").get(0).get("File");
       session.execute(TIMEOUT, "PURGE BINARY LOGS TO ?", activeName);
@@ -118,30 +131,59 @@ public final class PrepareCheckpoint {
     Files.deleteIfExists(recoveryFile);
     DurableFiles.sync(dataDirectory);
     Files.deleteIfExists(xidFile);
+    Files.deleteIfExists(intentFile);
   }
 
-  /** InnoDB stores a GTID with its commit. Without it, no later transaction can have the xid. */
-  private void commitOnePhaseTransactions(AdminSession session) throws IOException, SQLException {
-    MysqlAdmin admin = new MysqlAdmin(session);
-    GtidSet executed = admin.readExecutedGtids();
+  private void commitXaTransactions(AdminSession session)
+      throws IOException, SQLException, RebuildRequiredException {
+    Map<Gtid, String> xids = findUncommittedXids(session);
+    if (xids.isEmpty()) {
+      return;
+    }
+    GtidSet gtids = GtidSet.EMPTY;
+    for (Gtid gtid : xids.keySet()) {
+      gtids = gtids.with(gtid);
+    }
+    DurableFiles.writeAtomically(intentFile, gtids.toString().getBytes(UTF_8));
+    try {
+      session.execute(TIMEOUT, "SET sql_log_bin = 0");
+      for (String xid : xids.values()) {
+        session.execute(TIMEOUT, "XA COMMIT " + xid);
+      }
+    } finally {
+      session.close(); // Restores sql_log_bin.
+    }
+    new MysqlAdmin(session).addExecutedGtids(gtids);
+  }
+
+  /**
+   * Returns the XA commits whose transactions are still prepared. InnoDB stores a GTID with its
+   * commit. Without it, no later transaction can have the xid. One that MySQL has rolled back keeps
+   * its GTID missing, so the applier or a clone supplies it.
+   */
+  private Map<Gtid, String> findUncommittedXids(AdminSession session)
+      throws IOException, SQLException, RebuildRequiredException {
+    GtidSet executed = new MysqlAdmin(session).readExecutedGtids();
+    GtidSet attempted =
+        Files.exists(intentFile) ? GtidSet.parse(Files.readString(intentFile)) : GtidSet.EMPTY;
+    Set<String> preparedXids = PreparedXids.readXids(session.connect(TIMEOUT));
+    Map<Gtid, String> xids = new LinkedHashMap<>();
     for (String line : Files.readAllLines(xidFile)) {
       String[] fields = line.split(" ", 2);
       Gtid gtid = Gtid.parse(fields[0]);
       if (executed.contains(gtid)) {
         continue;
       }
-      session.execute(TIMEOUT, "SET sql_log_bin = 0");
-      try {
-        session.execute(TIMEOUT, "XA COMMIT " + fields[1]);
-      } catch (SQLException e) {
-        // An interrupted recovery has already committed it.
-        if (e.getErrorCode() != UNKNOWN_XID_ERROR_CODE) {
-          throw e;
-        }
+      if (preparedXids.contains(fields[1])) {
+        xids.put(gtid, fields[1]);
+      } else if (attempted.contains(gtid)) {
+        throw new RebuildRequiredException(
+            "an interrupted recovery left the outcome of the XA commit " + gtid + " unknown");
+      } else {
+        LOGGER.warn("MySQL's recovery rolled back the XA transaction {} of {}", fields[1], gtid);
       }
-      session.close(); // Restores sql_log_bin.
-      admin.addExecutedGtids(GtidSet.EMPTY.with(gtid));
     }
+    return xids;
   }
 
   private RecoveryBinlog buildRecoveryBinlog(CommittedLog log) throws IOException {

@@ -1,14 +1,18 @@
 package io.tidemark.server.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.protocol.BinlogOffset;
+import io.tidemark.server.apply.RebuildRequiredException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +167,110 @@ class PrepareCheckpointIT extends ReplicationFixture {
     assertThat(primary.query("XA RECOVER")).isEmpty();
   }
 
+  /** MySQL's recovery cannot order these xids, and rolls one transaction back. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "false | 'shipping', 'b', 1 | 'billing', 'b', 131077",
+        "true | 'shipping', 'b', 1 | 'billing', 'b', 131077",
+        "true | X'0001' | X'0002'"
+      })
+  void neverRecordsGtidOfXaCommitThatRecoveryRolledBack(
+      boolean isOnePhase, String firstXid, String secondXid) throws Exception {
+    proposeXaCommits(isOnePhase, firstXid, secondXid);
+    commitWithoutAcknowledgment(2);
+    primary.kill();
+    log.discardProposals();
+
+    try {
+      primary.rewindAndRestart();
+    } catch (RebuildRequiredException e) {
+      assertThat(sumIds("notes")).as("only a gap justifies a clone").isEqualTo("2");
+      replaceServers();
+      return;
+    }
+    primary.startReplica();
+    primary.promote();
+
+    assertThat(sumIds("notes")).isEqualTo("3");
+  }
+
+  /** MySQL's recovery compares xids only up to their first zero byte. */
+  @ParameterizedTest
+  @CsvSource({"false, 1, 1", "false, 2, 3", "true, 1, 1"})
+  void distinguishesBinaryXids(boolean isOnePhase, int commitCount, String expectedSum)
+      throws Exception {
+    proposeXaCommits(isOnePhase, "X'0001'", "X'0002'");
+    commitWithoutAcknowledgment(commitCount);
+
+    restartPrimary();
+    if (!isOnePhase && commitCount == 1) {
+      write("XA ROLLBACK X'0002'");
+    }
+
+    assertThat(sumIds("notes")).isEqualTo(expectedSum);
+  }
+
+  @Test
+  void keepsUnconfirmedPreparesWithBinaryXids() throws Exception {
+    log.pauseCommits();
+    for (String xid : List.of("X'0001'", "X'0002'")) {
+      proposeWrite(
+          "XA START " + xid,
+          "INSERT INTO shop.notes VALUES (1)",
+          "XA END " + xid,
+          "XA PREPARE " + xid);
+    }
+    commitWithoutAcknowledgment(2);
+
+    restartPrimary();
+
+    assertThat(primary.query("XA RECOVER")).hasSize(2);
+    write("XA COMMIT X'0001'", "XA ROLLBACK X'0002'");
+    assertThat(sumIds("notes")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ON", "OFF"})
+  void doesNotRepeatDurableXaCommit(String detachMode) throws Exception {
+    write(
+        "SET xa_detach_on_prepare = " + detachMode,
+        "XA START 'a'",
+        "INSERT INTO shop.notes VALUES (1)",
+        "XA END 'a'",
+        "XA PREPARE 'a'",
+        "XA COMMIT 'a'",
+        "FLUSH LOCAL ENGINE LOGS");
+
+    restartPrimary();
+
+    assertThat(sumIds("notes")).isEqualTo("1");
+  }
+
+  @Test
+  void requiresCloneAfterCrashBetweenXaCommitAndItsGtid() throws Exception {
+    proposeXaCommits(/* isOnePhase= */ true, "'a'");
+    commitWithoutAcknowledgment(1);
+    primary.kill();
+    PrepareCheckpoint checkpoint = new PrepareCheckpoint(primary.mysql.getDataDirectory());
+    checkpoint.rewindBinlog(log.getCommitted());
+    primary.mysql.restartFenced();
+    try (Connection connection = primary.mysql.openConnection();
+        Statement statement = connection.createStatement()) {
+      // MySQL refuses to add a GTID that a session owns.
+      statement.execute(
+          "SET gtid_next = '" + readLogAfter(getLastPosition() - 1).get(0).getGtid() + "'");
+      assertThatThrownBy(() -> checkpoint.deleteCheckpoint(primary.mysql.getSession()))
+          .isInstanceOf(SQLException.class);
+    }
+    primary.query("FLUSH LOCAL ENGINE LOGS");
+
+    assertThatThrownBy(primary::rewindAndRestart).isInstanceOf(RebuildRequiredException.class);
+    replaceServers();
+  }
+
   @Test
   void ignoresCorruptBinlogAfterTheCheckpoint() throws Exception {
     Path binlogFile = getBinlogFile();
@@ -214,6 +322,21 @@ class PrepareCheckpointIT extends ReplicationFixture {
     assertThat(sumIds("notes")).isEqualTo("1");
   }
 
+  /** Leaves the commits of the rows 1, 2 and so on waiting for their acknowledgments. */
+  private void proposeXaCommits(boolean isOnePhase, String... xids) throws Exception {
+    write("ALTER TABLE shop.notes ADD content MEDIUMTEXT");
+    String script =
+        "XA START %1$s; INSERT INTO shop.notes VALUES (%2$d, REPEAT('x', 1 << 19)); XA END %1$s;";
+    for (int index = 0; index < xids.length && !isOnePhase; index++) {
+      write((script + "XA PREPARE %1$s").formatted(xids[index], index + 1).split(";"));
+    }
+    log.pauseCommits();
+    String commitScript = isOnePhase ? script + "XA COMMIT %1$s ONE PHASE" : "XA COMMIT %1$s";
+    for (int index = 0; index < xids.length; index++) {
+      proposeWrite(commitScript.formatted(xids[index], index + 1).split(";"));
+    }
+  }
+
   private Path getBinlogFile() throws SQLException {
     String fileName = primary.query("SHOW BINARY LOG STATUS").get(0).get("File");
     return primary.mysql.getDataDirectory().resolve(fileName);
@@ -233,10 +356,11 @@ class PrepareCheckpointIT extends ReplicationFixture {
     log.discardProposals();
     primary.rewindAndRestart();
     var recoveredGtids = primary.mysql.getAdmin().readExecutedGtids();
+    var loggedGtids = log.getCommitted().getEnd().gtidSet();
     var binlogFiles = primary.query("SHOW BINARY LOGS");
     primary.startReplica();
     primary.promote();
-    assertThat(recoveredGtids).isEqualTo(log.getCommitted().getEnd().gtidSet());
+    assertThat(recoveredGtids).isEqualTo(loggedGtids);
     assertThat(binlogFiles).hasSize(1);
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.log.Genesis;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -32,12 +33,14 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class ReplicationFixture {
   private final ExecutorService executor = Executors.newCachedThreadPool();
+  private Path directory;
   SingleNodeLog log;
   ReplicatedServer primary;
   ReplicatedServer replica;
 
   @BeforeAll
   void startServers(@TempDir Path logDirectory) throws Exception {
+    directory = logDirectory;
     log = new SingleNodeLog(logDirectory);
     log.supportsFormat2 = startsWithFormat2();
     log.appendGenesis(new Genesis(1, GtidSet.EMPTY, false, Catalog.EMPTY)).join();
@@ -51,10 +54,20 @@ abstract class ReplicationFixture {
 
   @AfterAll
   void stopServers() throws Exception {
+    closeServers();
+    executor.shutdownNow();
+  }
+
+  /** Starts again with new servers, after a test that leaves one in need of a clone. */
+  void replaceServers() throws Exception {
+    closeServers();
+    startServers(Files.createTempDirectory(directory, "log"));
+  }
+
+  private void closeServers() throws Exception {
     primary.close();
     replica.close();
     log.close();
-    executor.shutdownNow();
   }
 
   void write(String... statements) throws SQLException {
