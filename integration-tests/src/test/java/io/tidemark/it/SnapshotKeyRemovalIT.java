@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -89,6 +92,21 @@ class SnapshotKeyRemovalIT {
         .filteredOn(line -> line.at("/source/table").asText().equals("c"))
         .extracting(line -> line.at("/after/id").asInt())
         .containsExactly(11);
+  }
+
+  @Test
+  void keepsATablePendingInCursorsBeforeItsDrop() throws Exception {
+    startSnapshot();
+    commitAndWait("ALTER TABLE s.a DROP PRIMARY KEY");
+    String cursor = readRemainingLines("snapshot").get(0).get("cursor").asText();
+    commitAndWait("INSERT s.b VALUES (1)", "DROP TABLE s.b");
+
+    // A fork can lose the DROP TABLE and keep the insert, whose cursor then resumes.
+    assertThat(readRemainingLines(cursor))
+        .filteredOn(line -> line.path("op").asText().equals("c"))
+        .map(line -> ScanState.fromCursor(SnapshotCursor.parse(line.get("cursor").asText())))
+        .map(state -> state.isComplete(TableName.parse("s.b")))
+        .containsExactly(false);
   }
 
   /** Returns a later cursor inside s.a, after the log so far has expired. */

@@ -112,7 +112,10 @@ final class SnapshotScanner {
         windows.readSchemaChanges(position, Math.min(lowPosition, forkPosition))) {
       // A chunk's state selects the preceding events of rows without a key, and a row move changes
       // which tables are complete. So one chunk ends before such a statement, and one ends at it.
-      if (statement.mayMoveRows() && lastChunkPosition < statement.position() - 1) {
+      // The next table's selection depends on all DDL, which a fork can lose, so the cursors of
+      // earlier events must not include it.
+      if ((statement.mayMoveRows() || state.current() == null)
+          && lastChunkPosition < statement.position() - 1) {
         return createEmptyChunk(statement.position() - 1);
       }
       applySchemaChange(statement);
