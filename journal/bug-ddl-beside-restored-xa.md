@@ -5,6 +5,7 @@
 **Cause.** A `BINLOG` statement takes no metadata lock on the tables of its checks and cascades.
 
 **Fix.** The restored transaction first locks the metadata of all tables that foreign keys connect to its own.
+The lock is a read lock: a write lock failed every promotion if a parent was in a `READ ONLY` database, as the tester of this fix found.
 
 **Test.** `XaTranslatorIT.restoredCascadeBlocksDdlOfItsChildTable`.
 

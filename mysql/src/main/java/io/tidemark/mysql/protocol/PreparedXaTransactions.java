@@ -94,7 +94,7 @@ public final class PreparedXaTransactions {
       throws SQLException {
     for (TableName table : tables) {
       try {
-        statement.execute("SELECT 1 FROM " + table.toSql() + " LIMIT 0 FOR UPDATE");
+        statement.execute("SELECT 1 FROM " + table.toSql() + " LIMIT 0");
       } catch (SQLException e) {
         if (!UNKNOWN_TABLE_ERROR_CODES.contains(e.getErrorCode())) {
           throw e;

@@ -97,6 +97,22 @@ class XaTranslatorIT extends ReplicationFixture {
     assertCopiesEqual();
   }
 
+  @Test
+  void restoresAChildWhoseParentIsInAReadOnlyDatabase() throws Exception {
+    write(
+        "CREATE DATABASE fixed",
+        "CREATE TABLE fixed.countries (id INT KEY) SELECT 1 id",
+        "CREATE TABLE shop.depots (id INT KEY, FOREIGN KEY (id) REFERENCES fixed.countries (id))",
+        "ALTER DATABASE fixed READ ONLY = 1");
+    write("XA START 'f'", "INSERT INTO shop.depots VALUES (1)", "XA END 'f'", "XA PREPARE 'f'");
+
+    switchOver();
+
+    write("XA COMMIT 'f'");
+    assertThat(primary.query("TABLE shop.depots")).hasSize(1);
+    assertCopiesEqual();
+  }
+
   private void assertCopiesHold(String expectedIds) throws Exception {
     assertCopiesEqual();
     for (String table : new String[] {"xa", "audit"}) {
