@@ -62,7 +62,17 @@ class TableQueriesIT {
     server.execute(RandomTable.SESSION_SQL, table.getCreateSql(), table.nextInsert(30));
     TableQueries queries = new TableQueries(connection.readLayout(TABLE));
     if (table.getCreateSql().contains("JSON")) {
+      String sql =
+          queries.formatQuery(
+              String.join(
+                  ", ",
+                  queries.getLayout().columns().stream()
+                      .map(column -> "CAST(" + column.getQuotedName() + " AS BINARY)")
+                      .toList()),
+              "TRUE");
+      List<RawRow> originalRows = connection.queryRows(sql);
       reinsertFromLiterals(queries); // A literal keeps a document's text, but not its types.
+      assertThat(connection.queryRows(sql)).containsExactlyInAnyOrderElementsOf(originalRows);
     }
     List<RawRow> rows = connection.queryRows(queries.formatKeyQuery("TRUE"));
 
