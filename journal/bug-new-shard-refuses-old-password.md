@@ -19,3 +19,5 @@ in one statement, unless its account has been through any step of a rotation. `d
 
 **Cost.** One request per other shard when a process first becomes primary, repeated each second until it is answered. As with service logins, the copy takes
 seconds, and needs a shard that still has the password.
+
+With `password_history`, MySQL refused that statement, as the tester of this fix found. It now also lifts the reuse policy of that one account, whose passwords are random.

@@ -77,7 +77,8 @@ class AddedShardIT {
 
   /** Returns a cluster of one shard whose fixture also reserves the ports of a second one. */
   static TestCluster createClusterWithSparePorts() throws IOException {
-    TestCluster newCluster = TestCluster.builder().shardCount(2).create();
+    TestCluster newCluster =
+        TestCluster.builder().shardCount(2).mysqlOption("password_history", "5").create();
     ClusterDirectory directory = newCluster.getLocalCluster().getDirectory();
     ClusterConfig config = newCluster.getConfig();
     directory.changeFiles(

@@ -83,7 +83,9 @@ public record MysqlAccounts(
     String account = formatApplicationAccount();
     return "ALTER USER %s IDENTIFIED WITH caching_sha2_password AS 0x%s, %s IDENTIFIED BY %s"
             .formatted(account, HexFormat.of().formatHex(hash), account, quote(applicationPassword))
-        + " RETAIN CURRENT PASSWORD";
+        + " RETAIN CURRENT PASSWORD"
+        // A reuse policy would refuse the current password.
+        + " PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY";
   }
 
   String getNodePasswordStatement() {
