@@ -7,6 +7,6 @@
 **Fix.** Between two tables, an empty chunk ends before each DDL statement, so no cursor reflects DDL after its token.
 Extending `minEndPosition` was rejected, because a keyless table cannot be scanned again.
 
-**Test.** The script `snapshot_omits_table_whose_drop_a_fork_lost.py`, also with `--keyless`. `SnapshotKeyRemovalIT.keepsATablePendingInCursorsBeforeItsDrop` checks the cursor, but it also passed in one run without the fix, for an unknown reason, so it does not yet guard against this bug.
+**Test.** `SnapshotKeyRemovalIT.keepsATablePendingInCursorsBeforeItsDrop`.
 
 **Cost.** One empty chunk for each such statement. A cursor from an earlier release keeps the defect.

@@ -97,9 +97,15 @@ class SnapshotKeyRemovalIT {
   @Test
   void keepsATablePendingInCursorsBeforeItsDrop() throws Exception {
     startSnapshot();
-    commitAndWait("ALTER TABLE s.a DROP PRIMARY KEY");
-    String cursor = readRemainingLines("snapshot").get(0).get("cursor").asText();
-    commitAndWait("INSERT s.b VALUES (1)", "DROP TABLE s.b");
+    commitAndWait("ALTER TABLE s.a DROP PRIMARY KEY", "CREATE TABLE s.d LIKE s.b");
+    String cursor =
+        readRemainingLines("snapshot").stream()
+            .filter(line -> line.path("op").asText().equals("r"))
+            .findFirst()
+            .orElseThrow()
+            .get("cursor")
+            .asText();
+    commitAndWait("INSERT s.d VALUES (1)", "DROP TABLE s.b");
 
     // A fork can lose the DROP TABLE and keep the insert, whose cursor then resumes.
     assertThat(readRemainingLines(cursor))
