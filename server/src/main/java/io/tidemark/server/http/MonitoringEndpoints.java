@@ -24,7 +24,7 @@ public record MonitoringEndpoints(ServingState servingState, PrometheusMeterRegi
   }
 
   private CompletableFuture<ApiResponse> checkRole(NodeRole expectedRole) {
-    NodeRole role = servingState.getRole();
+    NodeRole role = servingState.getReportedRole();
     if (role != expectedRole) {
       throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node's role is " + role);
     }

@@ -1,6 +1,5 @@
 package io.tidemark.server.node;
 
-import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.config.NodeSpec;
@@ -35,12 +34,12 @@ record LocalNodeControl(
     long visiblePosition = watermarks.visible().get();
     long primaryVisiblePosition = watermarks.emittable().get();
     QuarantineState quarantine = watermarks.quarantine().getState();
+    // Read before the role, so that no serving role is reported without a process.
     Long mysqlPid = mysql.getPid();
     return new NodeStatus(
         self.id(),
         self.shard(),
-        // The role machine learns of the server's end only in its next step.
-        mysqlPid == null ? NodeRole.RECOVERING : servingState.getRole(),
+        servingState.getReportedRole(),
         ProcessHandle.current().pid(),
         mysqlPid,
         self.dataDirectory().toString(),

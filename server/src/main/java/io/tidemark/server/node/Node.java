@@ -124,6 +124,7 @@ public final class Node implements AutoCloseable {
             watermarks,
             registry);
     components.push(mysql::shutDown);
+    servingState.setMysqlCheck(() -> mysql.getPid() != null);
     RoleContext roleContext =
         new RoleContext(
             config.self().id(),

@@ -37,7 +37,8 @@ final class NodeMetrics {
                     .tag("watermark", name)
                     .register(registry));
     for (NodeRole role : List.of(NodeRole.PRIMARY, NodeRole.REPLICA, NodeRole.RECOVERING)) {
-      Gauge.builder("tidemark.node.role", () -> node.servingState().getRole() == role ? 1 : 0)
+      Gauge.builder(
+              "tidemark.node.role", () -> node.servingState().getReportedRole() == role ? 1 : 0)
           .description("1 for the node's current role")
           .tag("role", role.toString())
           .register(registry);

@@ -3,12 +3,26 @@ package io.tidemark.server.watermark;
 import io.tidemark.protocol.NodeRole;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 
 /** What the role state machine allows the listeners to serve. One writer, any number of readers. */
 public final class ServingState {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile NodeRole role = NodeRole.RECOVERING;
   private volatile boolean hasLeader;
+  private volatile BooleanSupplier isMysqlRunning = () -> true;
+
+  public void setMysqlCheck(BooleanSupplier check) {
+    isMysqlRunning = check;
+  }
+
+  /**
+   * Returns the role for the status, the health checks and the metrics. It reflects the end of
+   * MySQL at once, which the role machine notices only in its next step.
+   */
+  public NodeRole getReportedRole() {
+    return isMysqlRunning.getAsBoolean() ? role : NodeRole.RECOVERING;
+  }
 
   /** Returns the role. A node answers reads only while {@link NodeRole#isServing}. */
   public NodeRole getRole() {

@@ -115,6 +115,19 @@ class HttpServerTest {
   }
 
   @Test
+  void failsTheHealthCheckAsSoonAsMysqlEnds() throws IOException {
+    startServer(SETTINGS);
+    for (NodeRole role : List.of(NodeRole.PRIMARY, NodeRole.REPLICA)) {
+      String request = formatGet("/health/" + role, CLOSE);
+      state.update(role, true);
+      state.setMysqlCheck(() -> true);
+      assertThat(exchangeText(request)).startsWith("HTTP/1.1 200");
+      state.setMysqlCheck(() -> false);
+      assertThat(exchangeText(request)).startsWith("HTTP/1.1 503");
+    }
+  }
+
+  @Test
   void sendsContinueOnlyForAnAcceptedRequest() throws IOException {
     startServer(SETTINGS);
     String head = "POST /echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n" + CLOSE;
