@@ -26,8 +26,5 @@ all of them if it returns to a name that it had, and otherwise only its replaced
 
 **Cost.** Logged conversions have two more fields. A column that a shadow table drops and adds again gives `KEY_MISMATCH` for earlier tokens, even if its values are copied unchanged.
 
-**Open.** Both have an expected-failure test.
-
-- `INSERT ... SELECT id + 1` into a shadow table changes keys without DDL. Only a comparison of both tables' rows could tell it from an ordinary copy.
-- A replica of 0.1.0 writes checkpoints without the conversions that an upgraded primary logs, and forgets them once they expire. Rebuilding the summary needs a replay of
-  the retained log at the upgrade, which was not attempted. Refusing every token before such a checkpoint would make tokens expire.
+**Open.** `INSERT ... SELECT id + 1` into a shadow table changes keys without DDL. Only a comparison of both tables' rows could tell it from an ordinary copy. It has an expected-failure test.
+Conversions that a replica applied before its upgrade have [their own fix](bug-upgrade-forgets-conversions.md).

@@ -7,8 +7,6 @@ and adds it again as AUTO_INCREMENT, and the partition is exchanged back. No sta
 --control moves the rows with RENAME TABLE instead.
 
 Failure: a read with an earlier token and the unpaid order's key returns the paid order.
-ColumnRedefinition.parseClauses ignores EXCHANGE PARTITION, so TableMoveTracker does not pass the
-logged replacement to the partitioned table.
 """
 
 import sys

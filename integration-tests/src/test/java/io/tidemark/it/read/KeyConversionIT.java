@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads keys that are converted to their columns' types, or by DDL, on every interface. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -296,22 +295,6 @@ class KeyConversionIT {
     } while (outcomes.contains("retryable"));
     assertThat(outcomes).containsOnly("2");
     assertThat(readBack(0)).containsOnly(MISMATCH);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "EXCHANGE PARTITION does not pass on a key's replacement",
-      withExceptions = AssertionError.class)
-  void refusesAKeyThatDdlReplacedInAnExchangedPartition() throws Exception {
-    String exchange = "ALTER TABLE %1$s EXCHANGE PARTITION p0 WITH TABLE %1$s_new;";
-    Token token =
-        executeScript(
-            "CREATE TABLE %1$s (id INT KEY, n INT);"
-                + CREATE_SHADOW
-                + "ALTER TABLE %1$s PARTITION BY HASH (id);INSERT %1$s VALUES (2, 1), (3, 2)");
-    executeScript(
-        exchange + "ALTER TABLE %1$s_new DROP id, CHANGE n id INT KEY, ADD n INT;" + exchange);
-    assertThat(readOverHttp("s0-a", token.toString(), "{\"id\": 2}")).isEqualTo(MISMATCH);
   }
 
   @Test

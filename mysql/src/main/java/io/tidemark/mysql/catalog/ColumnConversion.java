@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param before the column before the statement, or null if it is unknown or the table is new
  * @param after the column of the table that has received the name, or null for other effects
  * @param source the former name of the table that has received the name, for {@link
- *     Effect#NAME_REASSIGNED}
+ *     Effect#NAME_REASSIGNED}, or the other table of an EXCHANGE PARTITION
  */
 public record ColumnConversion(
     TableName table,
@@ -60,7 +60,15 @@ public record ColumnConversion(
     /** A table to which DDL added the column receives the name of a table that has it too. */
     ADDED_IN_COPY,
     /** TRUNCATE TABLE deletes all rows. It affects no column by itself. */
-    EMPTIED
+    EMPTIED,
+    /**
+     * A partition receives the rows of the table {@code source}. It affects no column by itself.
+     */
+    PARTITION_EXCHANGED,
+    /**
+     * The table receives the rows of a partition of {@code source}. It affects no column by itself.
+     */
+    TABLE_EXCHANGED
   }
 
   /** Creates a conversion without a {@code source}. */
@@ -83,10 +91,21 @@ public record ColumnConversion(
     return effect == Effect.ADDED || effect == Effect.ADDED_IN_COPY;
   }
 
+  /** Returns whether the table {@code source} receives the name {@code table}. */
+  public boolean isRename() {
+    return effect == Effect.NAME_REASSIGNED && source != null;
+  }
+
+  /** Returns whether no table has the name {@code table} afterwards. */
+  public boolean releasesName() {
+    return effect == Effect.NAME_REASSIGNED && source == null;
+  }
+
   /** Returns whether this conversion concerns the column {@code name}. */
   public boolean affectsColumn(String name) {
     return effect != Effect.NAME_REASSIGNED
         && effect != Effect.EMPTIED
+        && source == null
         && (column.equals(ALL_COLUMNS) || column.equalsIgnoreCase(name));
   }
 

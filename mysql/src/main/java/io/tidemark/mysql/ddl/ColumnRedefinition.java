@@ -69,6 +69,7 @@ public final class ColumnRedefinition {
   private boolean dropsTables;
   private boolean dropsDatabase;
   private boolean emptiesTable;
+  private boolean exchangesPartition;
   private boolean transcodesText;
   private boolean convertsTextToBytes;
 
@@ -179,6 +180,16 @@ public final class ColumnRedefinition {
     }
     if (emptiesTable) {
       addColumns(tables.get(0), Set.of(ALL_COLUMNS), Effect.EMPTIED, conversions);
+    }
+    if (exchangesPartition) {
+      TableName partitioned = tables.get(0);
+      TableName other = tables.get(1);
+      conversions.add(
+          new ColumnConversion(
+              partitioned, ALL_COLUMNS, Effect.PARTITION_EXCHANGED, null, null, other));
+      conversions.add(
+          new ColumnConversion(
+              other, ALL_COLUMNS, Effect.TABLE_EXCHANGED, null, null, partitioned));
     }
     if (!addedColumns.isEmpty()) {
       addColumns(getAlteredTableName(), addedColumns, Effect.ADDED, conversions);
@@ -306,6 +317,7 @@ public final class ColumnRedefinition {
             moveTable(tables.get(0), tables.get(tables.size() - 1));
           }
         }
+        case "EXCHANGE" -> exchangesPartition = tables.size() == 2;
         case "CONVERT" -> {
           transcodesText = true;
           convertsTextToBytes |= words.contains("BINARY") || words.contains("'BINARY'");

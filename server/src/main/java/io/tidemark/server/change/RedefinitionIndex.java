@@ -1,12 +1,11 @@
 package io.tidemark.server.change;
 
-import io.tidemark.mysql.binlog.BinlogEventReader;
-import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.ColumnConversion;
-import io.tidemark.mysql.ddl.ColumnRedefinition;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.ConversionRecovery;
+import io.tidemark.server.log.ConversionSummary.LoggedConversion;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import java.util.HashMap;
@@ -39,7 +38,7 @@ public final class RedefinitionIndex {
   }
 
   /** Returns the conversions of {@code table} in log order, or null if the range is not indexed. */
-  public synchronized @Nullable List<ColumnConversion> findConversions(
+  public synchronized @Nullable List<LoggedConversion> findEntries(
       TableName table, long afterPosition, long lastPosition) {
     if (findIndexedEnd(afterPosition) < lastPosition) {
       return null;
@@ -47,8 +46,11 @@ public final class RedefinitionIndex {
     NavigableMap<Long, List<ColumnConversion>> statements = statementsByTable.get(table);
     return statements == null || afterPosition >= lastPosition
         ? List.of()
-        : statements.subMap(afterPosition, false, lastPosition, true).values().stream()
-            .flatMap(List::stream)
+        : statements.subMap(afterPosition, false, lastPosition, true).entrySet().stream()
+            .flatMap(
+                statement ->
+                    statement.getValue().stream()
+                        .map(conversion -> new LoggedConversion(statement.getKey(), conversion)))
             .toList();
   }
 
@@ -76,10 +78,7 @@ public final class RedefinitionIndex {
 
   private void addStatement(LoggedTransaction transaction) {
     Map<TableName, List<ColumnConversion>> conversionsByTable =
-        Objects.requireNonNullElseGet(
-                transaction.getInfo().attributes().conversions(),
-                () -> parseConversions(transaction))
-            .stream()
+        ConversionRecovery.readConversions(transaction).stream()
             .collect(Collectors.groupingBy(ColumnConversion::table));
     synchronized (this) {
       conversionsByTable.forEach(
@@ -88,17 +87,6 @@ public final class RedefinitionIndex {
                   .computeIfAbsent(table, name -> new TreeMap<>())
                   .put(transaction.getPosition(), conversions));
     }
-  }
-
-  private static List<ColumnConversion> parseConversions(LoggedTransaction transaction) {
-    QueryEvent query;
-    try (BinlogEventReader events = transaction.openEvents()) {
-      query = QueryEvent.parse(events.readNextQuery());
-      if (query.isTransactionControl()) {
-        query = QueryEvent.parse(events.readNextQuery()); // BEGIN precedes CREATE TABLE ... SELECT.
-      }
-    }
-    return new ColumnRedefinition(query, transaction.getCatalog()).listPossibleConversions();
   }
 
   private synchronized void addRange(long afterPosition, long lastPosition) {

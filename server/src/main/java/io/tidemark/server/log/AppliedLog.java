@@ -109,6 +109,11 @@ final class AppliedLog implements CommittedLog {
   }
 
   @Override
+  public ConversionSummary getExpiredConversions() {
+    return seekIndex.getBase().conversions();
+  }
+
+  @Override
   public long getLastPosition() {
     return state.getPosition();
   }

@@ -66,6 +66,15 @@ final class CheckpointFiles {
         getCheckpointFile(checkpoint.getIndex()), CheckpointCodec.encodeCheckpoint(checkpoint));
   }
 
+  /** Rewrites the checkpoint at the index of {@code state}, unless it is missing or corrupt. */
+  void replaceState(LogState state) throws IOException {
+    ByteBuffer content = LogFiles.readEnvelope(getCheckpointFile(state.getIndex()));
+    if (content != null) {
+      Checkpoint stored = new CheckpointCodec().decodeCheckpoint(content);
+      writeCheckpoint(new Checkpoint(state, stored.creationTimeMillis(), stored.snapshots()));
+    }
+  }
+
   /** Copies the events of the prepares that are unresolved at {@code base} out of the log. */
   void preservePrepares(LogState base, EntryReader entryReader) throws IOException {
     for (TransactionLocation location : base.prepared().values()) {

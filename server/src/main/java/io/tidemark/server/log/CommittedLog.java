@@ -47,6 +47,14 @@ public interface CommittedLog {
     return ConversionSummary.createUnknown(Long.MAX_VALUE);
   }
 
+  /**
+   * Returns the conversions before at least an earlier result of {@link #getFirstPosition()},
+   * including those that {@link ConversionRecovery} derived.
+   */
+  default ConversionSummary getExpiredConversions() {
+    return getConversions();
+  }
+
   /** Returns the position of the last committed transaction, or 0 if there is none. */
   long getLastPosition();
 

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.log.ConversionSummary.Entry;
+import io.tidemark.server.log.ConversionSummary.LoggedConversion;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +47,7 @@ final class ConversionEvictions {
   }
 
   /** Returns these evictions followed by {@code entries}, which are in log order. */
-  ConversionEvictions extendBy(List<Entry> entries) {
+  ConversionEvictions extendBy(List<LoggedConversion> entries) {
     if (entries.isEmpty()) {
       return this;
     }
@@ -55,7 +55,7 @@ final class ConversionEvictions {
     for (int index = 0; index < positions.length; index++) {
       positionsByHash.put(tableHashes[index], positions[index]);
     }
-    for (Entry entry : entries) {
+    for (LoggedConversion entry : entries) {
       if (entry.conversion().effect() != Effect.NAME_REASSIGNED) {
         long tableHash = computeHash(entry.conversion().table());
         positionsByHash.remove(tableHash);

@@ -20,22 +20,23 @@ public final class ConversionSummary {
 
   static final int MAX_ENTRY_COUNT = 4_096;
 
-  record Entry(long position, ColumnConversion conversion) {}
+  /** A conversion by the statement at {@code position}. */
+  public record LoggedConversion(long position, ColumnConversion conversion) {}
 
   private final ConversionEvictions evictions;
 
   /** An upper bound of the positions of all conversions that {@link #entries} lacks. */
   private final long omittedPosition;
 
-  private final List<Entry> entries;
-  private final Map<TableName, List<Entry>> entriesByTable = new HashMap<>();
+  private final List<LoggedConversion> entries;
+  private final Map<TableName, List<LoggedConversion>> entriesByTable = new HashMap<>();
 
   private ConversionSummary(
-      ConversionEvictions evictions, long omittedPosition, List<Entry> entries) {
+      ConversionEvictions evictions, long omittedPosition, List<LoggedConversion> entries) {
     this.evictions = evictions;
     this.omittedPosition = omittedPosition;
     this.entries = List.copyOf(entries);
-    for (Entry entry : entries) {
+    for (LoggedConversion entry : entries) {
       entriesByTable
           .computeIfAbsent(entry.conversion.table(), table -> new ArrayList<>())
           .add(entry);
@@ -48,7 +49,7 @@ public final class ConversionSummary {
   }
 
   /** Returns the conversions of all tables in log order. */
-  List<Entry> getEntries() {
+  List<LoggedConversion> getEntries() {
     return entries;
   }
 
@@ -71,13 +72,20 @@ public final class ConversionSummary {
    */
   public List<ColumnConversion> listConversions(
       TableName table, long afterPosition, long lastPosition) {
-    List<Entry> tableEntries = entriesByTable.get(table);
+    return listEntries(table, afterPosition, lastPosition).stream()
+        .map(LoggedConversion::conversion)
+        .toList();
+  }
+
+  /** Like {@link #listConversions}, with the positions. */
+  public List<LoggedConversion> listEntries(
+      TableName table, long afterPosition, long lastPosition) {
+    List<LoggedConversion> tableEntries = entriesByTable.get(table);
     return tableEntries == null
             || tableEntries.get(tableEntries.size() - 1).position <= afterPosition
         ? List.of()
         : tableEntries.stream()
             .filter(entry -> entry.position > afterPosition && entry.position <= lastPosition)
-            .map(Entry::conversion)
             .toList();
   }
 
@@ -90,10 +98,10 @@ public final class ConversionSummary {
       return this;
     }
     // Dropped scratch tables would evict everything else, and their rows are truly absent.
-    List<Entry> extended = new ArrayList<>(entries);
+    List<LoggedConversion> extended = new ArrayList<>(entries);
     conversions.stream()
         .filter(conversion -> conversion.effect() != Effect.TABLE_REMOVED)
-        .forEach(conversion -> extended.add(new Entry(position, conversion)));
+        .forEach(conversion -> extended.add(new LoggedConversion(position, conversion)));
     int evictedCount = Math.max(0, extended.size() - MAX_ENTRY_COUNT);
     long evictedPosition = evictedCount == 0 ? 0 : extended.get(evictedCount - 1).position;
     return new ConversionSummary(
@@ -104,11 +112,18 @@ public final class ConversionSummary {
         extended.subList(evictedCount, extended.size()));
   }
 
+  /** Returns this summary, which is then incomplete wherever {@code other} is. */
+  ConversionSummary withOmissionsOf(ConversionSummary other) {
+    return new ConversionSummary(
+        evictions, Math.max(omittedPosition, other.omittedPosition), entries);
+  }
+
   void writeTo(ByteBuf output) {
     evictions.writeTo(output);
     output.writeLong(omittedPosition);
     FieldCodec.writeBytes(
-        output, ColumnConversion.encodeList(entries.stream().map(Entry::conversion).toList()));
+        output,
+        ColumnConversion.encodeList(entries.stream().map(LoggedConversion::conversion).toList()));
     entries.forEach(entry -> output.writeLong(entry.position));
   }
 
@@ -117,9 +132,10 @@ public final class ConversionSummary {
       ByteBuf input, Map<ColumnConversion, ColumnConversion> interned) {
     ConversionEvictions evictions = ConversionEvictions.readFrom(input);
     long omittedPosition = input.readLong();
-    List<Entry> entries = new ArrayList<>();
+    List<LoggedConversion> entries = new ArrayList<>();
     for (ColumnConversion conversion : ColumnConversion.decodeList(FieldCodec.readBytes(input))) {
-      entries.add(new Entry(input.readLong(), interned.computeIfAbsent(conversion, key -> key)));
+      entries.add(
+          new LoggedConversion(input.readLong(), interned.computeIfAbsent(conversion, key -> key)));
     }
     return new ConversionSummary(evictions, omittedPosition, entries);
   }

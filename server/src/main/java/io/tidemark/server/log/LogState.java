@@ -33,6 +33,11 @@ record LogState(
           Map.of(),
           ConversionSummary.EMPTY);
 
+  LogState withConversions(ConversionSummary summary) {
+    return new LogState(
+        lastId, nextSequence, genesis, catalog, prefix, firstChunkIndex, prepared, summary);
+  }
+
   long getIndex() {
     return lastId.index();
   }

@@ -189,7 +189,7 @@ public final class PersistentLog implements Closeable {
             maxDeletablePosition,
             clock.millis());
     if (corruptCount + expiredCount > 0) {
-      removeOldestCheckpoints(Math.max(corruptCount, expiredCount));
+      removeOldestCheckpoints(Math.max(corruptCount, limitToOneReplay(expiredCount)));
     }
   }
 
@@ -300,8 +300,35 @@ public final class PersistentLog implements Closeable {
 
   private void removeOldestCheckpoints(int count) throws IOException {
     files.preservePrepares(checkpoints.get(count).state(), entryReader);
-    setCheckpoints(checkpoints.subList(count, checkpoints.size()));
+    List<Checkpoint> retained = new ArrayList<>(checkpoints.subList(count, checkpoints.size()));
+    retained.set(0, preserveConversions(count));
+    setCheckpoints(retained);
     deleteFilesBeforeBase();
+  }
+
+  /** Returns how many of {@code expiredCount} checkpoints one maintenance removes. */
+  private int limitToOneReplay(int expiredCount) {
+    for (int count = 1; count < expiredCount; count++) {
+      if (ConversionRecovery.needsReplay(
+          checkpoints.get(count - 1).state(), checkpoints.get(count).state())) {
+        return count;
+      }
+    }
+    return expiredCount;
+  }
+
+  /** Stores all earlier conversions in the checkpoint at {@code baseIndex}, and returns it. */
+  private Checkpoint preserveConversions(int baseIndex) throws IOException {
+    LogState state = checkpoints.get(0).state();
+    for (Checkpoint next : checkpoints.subList(1, baseIndex + 1)) {
+      state = ConversionRecovery.advanceBase(state, next.state(), getStore(), entryReader);
+    }
+    Checkpoint base = checkpoints.get(baseIndex);
+    if (state.conversions().equals(base.state().conversions())) {
+      return base;
+    }
+    files.replaceState(state);
+    return new Checkpoint(state, base.creationTimeMillis(), Map.of());
   }
 
   private void deleteFilesBeforeBase() throws IOException {

@@ -3,7 +3,7 @@ package io.tidemark.server.log;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.log.ConversionSummary.Entry;
+import io.tidemark.server.log.ConversionSummary.LoggedConversion;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -15,19 +15,19 @@ import java.util.function.Predicate;
  */
 final class TableLineage {
 
-  private final Deque<Entry> entries = new ArrayDeque<>();
+  private final Deque<LoggedConversion> entries = new ArrayDeque<>();
 
   private TableLineage(ConversionSummary summary, TableName table, boolean skipsRelease) {
-    List<Entry> allEntries = summary.getEntries();
+    List<LoggedConversion> allEntries = summary.getEntries();
     TableName name = table;
     long movePosition = Long.MAX_VALUE;
     for (int index = allEntries.size() - 1; index >= 0; index--) {
-      Entry entry = allEntries.get(index);
+      LoggedConversion entry = allEntries.get(index);
       ColumnConversion conversion = entry.conversion();
       if (entry.position() >= movePosition || !conversion.table().equals(name)) {
         continue;
       }
-      if (!releasesName(conversion)) {
+      if (!conversion.releasesName()) {
         entries.addFirst(entry);
       } else if (!skipsRelease || !entries.isEmpty()) {
         break;
@@ -49,34 +49,34 @@ final class TableLineage {
     return new TableLineage(summary, name, true);
   }
 
-  static boolean releasesName(ColumnConversion conversion) {
-    return conversion.effect() == Effect.NAME_REASSIGNED && conversion.source() == null;
-  }
-
   /** Returns whether the column's values can be unrelated to earlier ones under its name. */
   static boolean isReplacement(ColumnConversion conversion) {
     return conversion.effect() == Effect.REPLACED || conversion.isAddition();
   }
 
   long findLastArrival(TableName name) {
-    return findLastPosition(move -> move.source() != null && move.table().equals(name));
+    return findLastPosition(move -> move.isRename() && move.table().equals(name));
   }
 
   long findLastDeparture(TableName name) {
-    return findLastPosition(move -> name.equals(move.source()));
+    return findLastPosition(move -> move.isRename() && name.equals(move.source()));
   }
 
   /** Returns whether the table was renamed, and no TRUNCATE TABLE has followed. */
   boolean hasRowsFromBeforeLastRename() {
-    return findLastPosition(move -> move.source() != null)
+    return findLastPosition(ColumnConversion::isRename)
         > findLastPosition(conversion -> conversion.effect() == Effect.EMPTIED);
+  }
+
+  boolean hasReceivedPartition() {
+    return findLastPosition(conversion -> conversion.effect() == Effect.TABLE_EXCHANGED) > 0;
   }
 
   /** Returns the conversions of columns in log order. */
   List<ColumnConversion> listConversionsAfter(long position) {
     return entries.stream()
         .filter(entry -> entry.position() > position)
-        .map(Entry::conversion)
+        .map(LoggedConversion::conversion)
         .filter(conversion -> conversion.affectsColumn(conversion.column()))
         .toList();
   }
@@ -89,7 +89,7 @@ final class TableLineage {
   private long findLastPosition(Predicate<ColumnConversion> predicate) {
     return entries.stream()
         .filter(entry -> predicate.test(entry.conversion()))
-        .mapToLong(Entry::position)
+        .mapToLong(LoggedConversion::position)
         .max()
         .orElse(0);
   }

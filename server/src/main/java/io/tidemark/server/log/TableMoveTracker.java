@@ -1,7 +1,5 @@
 package io.tidemark.server.log;
 
-import static io.tidemark.server.log.TableLineage.releasesName;
-
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.protocol.row.TableName;
@@ -25,11 +23,14 @@ public final class TableMoveTracker {
     lastPosition = log.getLastPosition();
   }
 
-  /** Returns a statement's {@code conversions}, preceded by those of the tables that it renames. */
+  /** Returns a statement's {@code conversions}, preceded by those of the tables that it moves. */
   public List<ColumnConversion> addStatement(List<ColumnConversion> conversions) {
     List<ColumnConversion> result = new ArrayList<>();
     for (ColumnConversion move : conversions) {
-      if (move.source() != null) {
+      if (move.source() != null && move.effect() == Effect.PARTITION_EXCHANGED) {
+        findReplacementsInCopy(move.source())
+            .forEach(conversion -> result.add(moveConversion(conversion, move.table(), List.of())));
+      } else if (move.source() != null && move.isRename()) {
         List<ColumnConversion> differences =
             conversions.stream()
                 .filter(next -> next.table().equals(move.table()) && !next.equals(move))
@@ -44,16 +45,27 @@ public final class TableMoveTracker {
     return result;
   }
 
+  /**
+   * Returns the replaced and added columns of {@code source} at its first EXCHANGE PARTITION. Its
+   * rows can be copies, so these also concern the tokens between those statements and the exchange.
+   */
+  private Stream<ColumnConversion> findReplacementsInCopy(TableName source) {
+    TableLineage incoming = TableLineage.traceOwner(summary, source);
+    return incoming.hasReceivedPartition()
+        ? Stream.empty()
+        : selectReplacements(incoming.listConversionsAfter(0));
+  }
+
   /** Returns whether {@code conversion} would only evict entries from the summary. */
   private boolean isRedundant(ColumnConversion conversion) {
     if (conversion.effect() == Effect.EMPTIED) {
       return !TableLineage.traceOwner(summary, conversion.table()).hasRowsFromBeforeLastRename();
     }
-    if (!releasesName(conversion)) {
+    if (!conversion.releasesName()) {
       return false;
     }
     List<ColumnConversion> earlier = summary.listConversions(conversion.table(), 0, lastPosition);
-    return earlier.isEmpty() || releasesName(earlier.get(earlier.size() - 1));
+    return earlier.isEmpty() || earlier.get(earlier.size() - 1).releasesName();
   }
 
   /**

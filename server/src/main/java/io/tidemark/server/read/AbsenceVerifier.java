@@ -12,6 +12,7 @@ import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.RedefinitionIndex;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.ConversionSummary;
+import io.tidemark.server.log.ConversionSummary.LoggedConversion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,34 +39,47 @@ final class AbsenceVerifier {
   /** Implements {@link RowLoader#hasStableKeys}. */
   boolean hasStableKeys(
       TableName table, List<String> keyColumns, long position, long lastPosition) {
-    List<ColumnConversion> conversions = findConversions(table, position, lastPosition);
-    if (conversions == null || hasLostConversions(table, position)) {
+    List<LoggedConversion> entries =
+        addExchangedEntries(findEntries(table, position, lastPosition), position, lastPosition);
+    if (entries == null || hasLostConversions(table, position)) {
       return false;
     }
-    return conversions.isEmpty()
-        || conversions.stream()
-            .noneMatch(next -> keyColumns.stream().anyMatch(next::affectsColumn));
+    return entries.isEmpty()
+        || entries.stream()
+            .noneMatch(next -> keyColumns.stream().anyMatch(next.conversion()::affectsColumn));
+  }
+
+  /** Applies {@link ExchangeTracer#traceEntries} to a result of {@link #findEntries}. */
+  private @Nullable List<LoggedConversion> addExchangedEntries(
+      @Nullable List<LoggedConversion> entries, long position, long lastPosition) {
+    return entries == null || entries.isEmpty()
+        ? entries
+        : new ExchangeTracer(
+                table -> findEntries(table, position, lastPosition),
+                table -> hasLostConversions(table, position))
+            .traceEntries(entries);
   }
 
   /** Returns the conversions in log order, or null if the log must be indexed first. */
-  private @Nullable List<ColumnConversion> findConversions(
+  private @Nullable List<LoggedConversion> findEntries(
       TableName table, long position, long lastPosition) {
     boolean isCommitted = lastPosition <= log.getLastPosition();
     ConversionSummary summary = log.getConversions();
     if (isCommitted && summary.isCompleteAfter(position)) {
-      return summary.listConversions(table, position, lastPosition);
+      return summary.listEntries(table, position, lastPosition);
     }
     long expiredPosition = log.getFirstPosition() - 1;
-    List<ColumnConversion> retained =
-        index.findConversions(table, Math.max(position, expiredPosition), lastPosition);
+    ConversionSummary expired = log.getExpiredConversions();
+    List<LoggedConversion> retained =
+        index.findEntries(table, Math.max(position, expiredPosition), lastPosition);
     if (retained == null || expiredPosition != log.getFirstPosition() - 1) {
       return null;
     }
     return position >= expiredPosition
         ? retained
         : Stream.concat(
-                summary
-                    .listConversions(table, position, Math.min(expiredPosition, lastPosition))
+                expired
+                    .listEntries(table, position, Math.min(expiredPosition, lastPosition))
                     .stream(),
                 retained.stream())
             .toList();
@@ -95,22 +109,30 @@ final class AbsenceVerifier {
               }
               for (int readIndex = 0; readIndex < requests.size(); readIndex++) {
                 ReadRequest request = requests.get(readIndex);
-                List<ColumnConversion> conversions =
-                    findConversions(request.table(), position, lastPosition);
-                List<ColumnConversion> databaseDrops =
-                    findConversions(
+                List<LoggedConversion> ownEntries =
+                    findEntries(request.table(), position, lastPosition);
+                List<LoggedConversion> allEntries =
+                    addExchangedEntries(ownEntries, position, lastPosition);
+                List<LoggedConversion> databaseDrops =
+                    findEntries(
                         new TableName(request.table().database(), ""), position, lastPosition);
-                if (conversions == null || databaseDrops == null) {
+                if (ownEntries == null || allEntries == null || databaseDrops == null) {
                   index.indexNextPart(position, lastPosition);
                   submitStep(requests, results, position, lastPosition, future);
                   return;
                 }
                 if (results.get(readIndex).dependsOnKeys(request.keyColumns())) {
-                  checkResult(
-                      request,
-                      results.get(readIndex),
-                      Stream.concat(databaseDrops.stream(), conversions.stream()).toList(),
-                      position);
+                  // Another table's former types must not hide those of the rows that stayed.
+                  for (List<LoggedConversion> entries :
+                      Stream.of(ownEntries, allEntries).distinct().toList()) {
+                    checkResult(
+                        request,
+                        results.get(readIndex),
+                        Stream.concat(databaseDrops.stream(), entries.stream())
+                            .map(LoggedConversion::conversion)
+                            .toList(),
+                        position);
+                  }
                 }
               }
               future.complete(results);
@@ -189,6 +211,6 @@ final class AbsenceVerifier {
   }
 
   private boolean hasLostConversions(TableName table, long position) {
-    return !isRetained(position) && log.getConversions().hasEvictionAfter(table, position);
+    return !isRetained(position) && log.getExpiredConversions().hasEvictionAfter(table, position);
   }
 }

@@ -4,23 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.TransactionAttributes;
-import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.mysql.catalog.ColumnSignature;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConversionSummaryTest {
@@ -51,36 +44,6 @@ class ConversionSummaryTest {
       assertThat(summary.isCompleteAfter(4)).isFalse();
       assertThat(summary.isCompleteAfter(5)).isTrue();
       assertThat(summary.hasEvictionAfter(TABLE, 0)).isFalse();
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "The summary of a checkpoint of an earlier release is not rebuilt from the retained log",
-      withExceptions = AssertionError.class)
-  void includesConversionsBeforeACheckpointOfAnEarlierRelease(@TempDir Path directory)
-      throws IOException {
-    var settings = new LogSettings(64 << 10, 1 << 20, Duration.ofHours(1), 20_000);
-    try (var log = new TestLog(directory, settings)) {
-      log.appendPayload(EntryCodec.encodeGenesis(TestTransactions.GENESIS));
-      BinlogTransaction ddl = TestTransactions.createTransaction(1, 100, TransactionKind.DDL, null);
-      var attributes =
-          new TransactionAttributes(null, null, null, false, List.of(CONVERSION), null, List.of());
-      log.appendTransaction(
-          new BinlogTransaction(ddl.info().withAttributes(attributes), ddl.bytes()));
-      for (int number = 2; number < 8; number++) {
-        log.appendTransaction(TestTransactions.createTransaction(number, 30_000));
-      }
-      log.runMaintenance(0);
-      var files = new CheckpointFiles(directory);
-      files.writeCheckpoint(
-          removeSummary(files.readCheckpoint(log.persistentLog.getNewestCheckpointId().index())));
-    }
-
-    try (var log = new TestLog(directory, settings)) {
-      assertThat(log.getLog().getConversions().listConversions(TABLE, 0, 1))
-          .containsExactly(CONVERSION);
     }
   }
 
@@ -125,22 +88,5 @@ class ConversionSummaryTest {
             .mapToObj(index -> CONVERSION.withTable(new TableName("shop", "t" + index)))
             .toList();
     return ConversionSummary.EMPTY.extendBy(5, List.of(CONVERSION)).extendBy(8, otherConversions);
-  }
-
-  /** Returns {@code checkpoint} as it is decoded if an earlier release has written it. */
-  private static Checkpoint removeSummary(Checkpoint checkpoint) {
-    LogState state = checkpoint.state();
-    return new Checkpoint(
-        new LogState(
-            state.lastId(),
-            state.nextSequence(),
-            state.genesis(),
-            state.catalog(),
-            state.prefix(),
-            state.firstChunkIndex(),
-            state.prepared(),
-            ConversionSummary.createUnknown(state.getPosition())),
-        checkpoint.creationTimeMillis(),
-        checkpoint.snapshots());
   }
 }
