@@ -16,7 +16,6 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.log.store.LogFiles;
-import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -195,8 +194,10 @@ public final class PrepareCheckpoint {
     GtidSet committed = GtidSet.parse(fields[1]);
     long position = log.findLongestPrefix(committed);
     LogCursor cursor = position == CommittedLog.NO_POSITION ? null : log.openCursor(position);
-    Path binlogFile = dataDirectory.resolve(fields[0]);
-    try (InputStream binlog = new BufferedInputStream(Files.newInputStream(binlogFile))) {
+    LoggedTransaction next = cursor == null ? null : log.openCursor(position).poll();
+    GtidSet startGtids = next == null ? committed : committed.with(next.getGtid());
+    try (InputStream binlog =
+        CheckpointedBinlog.openFiles(dataDirectory, fields[0], startGtids::contains)) {
       return RecoveryBinlog.buildFile(
           binlog,
           committed,

@@ -167,6 +167,22 @@ class PrepareCheckpointIT extends ReplicationFixture {
     assertThat(primary.query("XA RECOVER")).isEmpty();
   }
 
+  @Test
+  void keepsRowBehindAnXaCommitThatWaitsInAnEarlierBinlog() throws Exception {
+    write("XA START 'a'", "INSERT INTO shop.notes VALUES (1)", "XA END 'a'", "XA PREPARE 'a'");
+    log.pauseCommits();
+    proposeWrite("XA COMMIT 'a'");
+    primary.query("FLUSH LOCAL BINARY LOGS");
+    primary.query("FLUSH LOCAL BINARY LOGS");
+    proposeWrite(UNLOGGED_INSERT.split(";"));
+    commitWithoutAcknowledgment(2);
+
+    restartPrimary();
+
+    assertThat(sumIds("notes")).isEqualTo("1");
+    assertThat(sumIds("orders")).isEqualTo("3");
+  }
+
   /** MySQL's recovery cannot order these xids, and rolls one transaction back. */
   @ParameterizedTest
   @CsvSource(
