@@ -2,6 +2,7 @@ package io.tidemark.server.apply;
 
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.watermark.QuarantineSet;
 import java.sql.SQLException;
@@ -23,7 +24,7 @@ public final class AcceptedLoss {
   private AcceptedLoss() {}
 
   /** Commits the record on a server that has its acknowledger, and then clears the marks. */
-  public static void commitRecord(AdminSession session, QuarantineSet quarantine)
+  public static void commitRecord(AdminSession session, QuarantineSet quarantine, CommittedLog log)
       throws SQLException {
     session.execute(TIMEOUT, "SET GLOBAL super_read_only = OFF, SESSION sql_log_bin = ON");
     Iterator<TableName> tables = quarantine.getState().marks().keySet().iterator();
@@ -34,6 +35,7 @@ public final class AcceptedLoss {
       }
       session.execute(TIMEOUT, STATEMENT.formatSql(content.toString()));
     }
+    quarantine.recordAcceptedLoss(log.getLastPosition());
     quarantine.clearMarks();
   }
 

@@ -180,7 +180,11 @@ public final class QuarantinePolicy implements FeedPolicy {
       followSchemaChanges(transaction);
     }
     markLoggedCauses(transaction, causes.keySet());
-    markTables(AcceptedLoss.findTables(transaction), QuarantineReason.ACCEPTED_LOSS, position);
+    Set<TableName> lossTables = AcceptedLoss.findTables(transaction);
+    if (!lossTables.isEmpty()) {
+      markTables(lossTables, QuarantineReason.ACCEPTED_LOSS, position);
+      quarantine.recordAcceptedLoss(position);
+    }
     markTables(differenceFinder.apply(transaction), QuarantineReason.COMPARISON, position);
     int failureCount = failures.getFailureCount(position);
     if (failureCount > 0) {

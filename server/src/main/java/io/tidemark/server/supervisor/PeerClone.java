@@ -31,6 +31,10 @@ record PeerClone(
   private static final long RETRY_INTERVAL_MS = 250;
   private static final long SPACE_CHECK_INTERVAL_MS = 1000;
 
+  private interface DonorRequest<T> {
+    T fetchResponse() throws ExecutionException, InterruptedException;
+  }
+
   /** A new, empty server receives the clone, because the old data may be unable to start. */
   void replaceData(
       String donorId,
@@ -47,7 +51,8 @@ record PeerClone(
     long startPosition = quarantineFile.getAppliedPosition(donorId);
     QuarantineState earlierMarks = fetchMarks(donorId, Long.MAX_VALUE, recipient);
     while (!directory.hasSpaceForCopy()) {
-      if (!mustPreserveData(mayHaveDiscardedWrites, earlierMarks)) {
+      if (!mustPreserveData(
+          mayHaveDiscardedWrites, earlierMarks, fetchLossPosition(donorId, recipient))) {
         directory.delete();
         break;
       }
@@ -66,10 +71,12 @@ record PeerClone(
     QuarantineState marks = earlierMarks.merge(fetchMarks(donorId, Long.MAX_VALUE, recipient));
     // The copy's position can also lie within a quarantine that began and ended meanwhile.
     QuarantineState copyMarks = marks.merge(fetchMarks(donorId, startPosition, recipient));
+    long lossPosition = fetchLossPosition(donorId, recipient);
     recipient.kill();
+    AcceptedLossFile.writePosition(copy, lossPosition);
     QuarantineFile.writeState(copy, copyMarks);
     HistoryFile.writeVerification(copy, verification);
-    if (mustPreserveData(mayHaveDiscardedWrites, marks)) {
+    if (mustPreserveData(mayHaveDiscardedWrites, marks, lossPosition)) {
       directory.preserveData();
     }
     directory.replaceWith(copy, newState);
@@ -93,12 +100,23 @@ record PeerClone(
     }
   }
 
-  /** Retries during a stall of the donor, until the role machine kills {@code recipient}. */
   private QuarantineState fetchMarks(String donorId, long sincePosition, MysqlProcess recipient)
+      throws ExecutionException, InterruptedException {
+    return retryRequest(() -> quarantineFile.fetchStateSince(donorId, sincePosition), recipient);
+  }
+
+  /** Must follow {@link #fetchMarks}, because the donor stores this before it drops its marks. */
+  private long fetchLossPosition(String donorId, MysqlProcess recipient)
+      throws ExecutionException, InterruptedException {
+    return retryRequest(() -> quarantineFile.getLossFile().fetchPeerPosition(donorId), recipient);
+  }
+
+  /** Retries during a stall of the donor, until the role machine kills {@code recipient}. */
+  private static <T> T retryRequest(DonorRequest<T> request, MysqlProcess recipient)
       throws ExecutionException, InterruptedException {
     while (true) {
       try {
-        return quarantineFile.fetchStateSince(donorId, sincePosition);
+        return request.fetchResponse();
       } catch (ExecutionException e) {
         if (!recipient.isAlive()) {
           throw e;
@@ -109,11 +127,14 @@ record PeerClone(
   }
 
   /** Returns whether the data may hold the only version of a saved write. */
-  private boolean mustPreserveData(boolean mayHaveDiscardedWrites, QuarantineState donorState)
+  private boolean mustPreserveData(
+      boolean mayHaveDiscardedWrites, QuarantineState donorState, long peerLossPosition)
       throws IOException {
     DatabaseState state = directory.readState();
     return state != null
         && state.origin() == DatabaseState.Origin.JOINED
-        && (mayHaveDiscardedWrites || quarantineFile.mayHaveBetterRowsThan(donorState));
+        && (mayHaveDiscardedWrites
+            || peerLossPosition > quarantineFile.getLossFile().getPosition()
+            || quarantineFile.mayHaveBetterRowsThan(donorState));
   }
 }

@@ -39,6 +39,7 @@ final class QuarantineFile {
   private final Path file;
   private final QuarantineSet quarantine;
   private final Consensus consensus;
+  private final AcceptedLossFile lossFile;
 
   /** Loads the marks, which no comparison lifts until {@link #loadState} is called again. */
   QuarantineFile(Path dataDirectory, QuarantineSet quarantine, Consensus consensus)
@@ -46,6 +47,8 @@ final class QuarantineFile {
     this.file = dataDirectory.resolve(FILE_NAME);
     this.quarantine = quarantine;
     this.consensus = consensus;
+    lossFile = new AcceptedLossFile(dataDirectory, consensus);
+    quarantine.setLossStore(lossFile::raisePosition);
     loadState(Long.MAX_VALUE);
     consensus.registerService(
         SERVICE_NAME,
@@ -62,8 +65,13 @@ final class QuarantineFile {
 
   /** Loads the marks of the current data, none of whose causes is after {@code lastPosition}. */
   void loadState(long lastPosition) throws IOException {
+    lossFile.loadPosition();
     quarantine.restoreState(
         () -> readState(lastPosition), state -> LogFiles.writeEnvelope(file, state));
+  }
+
+  AcceptedLossFile getLossFile() {
+    return lossFile;
   }
 
   /** Returns the current state of {@code peerId}. Blocks. */

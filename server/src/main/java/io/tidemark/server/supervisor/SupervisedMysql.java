@@ -441,7 +441,7 @@ public final class SupervisedMysql implements Database {
           try (AdminSession eventSession = new AdminSession(getEndpoint())) {
             new ScheduledEvents(eventSession).enableEventsOn(getEndpoint());
             if (quarantine.getState().mayLackChanges()) {
-              AcceptedLoss.commitRecord(eventSession, quarantine);
+              AcceptedLoss.commitRecord(eventSession, quarantine, log);
               quarantinedPromotions.increment();
             }
           }

@@ -34,6 +34,11 @@ public final class QuarantineSet {
     void write(byte[] encodedState) throws IOException;
   }
 
+  /** Stores the position of an accepted loss durably. */
+  public interface LossStore {
+    void writePosition(long position) throws IOException;
+  }
+
   /** Reads the stored state. */
   public interface Loader {
     QuarantineState read() throws IOException;
@@ -47,6 +52,7 @@ public final class QuarantineSet {
   private volatile QuarantineState state = QuarantineState.EMPTY;
   private final AtomicLong releaseCount = new AtomicLong();
   private Store store = encodedState -> {};
+  private volatile LossStore lossStore = position -> {};
 
   /** The recently lifted marks, oldest first, each with the position of its last comparison. */
   private final Deque<Map.Entry<TableName, QuarantineMark>> liftedMarks = new ArrayDeque<>();
@@ -63,6 +69,20 @@ public final class QuarantineSet {
     widenedPositions.clear();
     releaseCount.incrementAndGet();
     publishState(storedState);
+  }
+
+  public void setLossStore(LossStore newStore) {
+    lossStore = newStore;
+  }
+
+  /** Records that this copy has reached the accepted loss at {@code position}, with its marks. */
+  public void recordAcceptedLoss(long position) {
+    try {
+      lossStore.writePosition(position);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot store the accepted loss at position " + position + ": " + e.getMessage(), e);
+    }
   }
 
   public QuarantineState getState() {
