@@ -9,12 +9,12 @@
 | Clients took 5.84 s to fall back from killed gateways | Read the code | It concerned a fallback that was never merged |
 | Failovers without a fault, and stalls of 2.5 to 14 s | [Overload and pauses](election-timing.md) | Unexplained. A leader that alone gets no CPU for 1 s is replaced, which fits but was not shown |
 | `GroupService` keeps the shard count of its start after `add-shard` | Read the code | Not a wrong answer: each shard still has one owner, but the members' shares can be uneven until the nodes restart |
+| A binlog rotation beside a waiting `XA COMMIT` may void the checkpoint | `failover/rotation_beside_xa_commit_discards_checkpoint.py` | Reproduced and [fixed](bug-rotation-voids-checkpoint.md) |
 
 ## Seen once or only in the code, and not examined
 
 - A replica whose disk filled during a large `UPDATE` had not recovered 60 s after space was freed. The rewind of a binlog needs free space too.
 - An empty `.prepared` file counts as intact.
-- A binlog rotation beside a waiting `XA COMMIT` may void the checkpoint.
 - A virtual `WEEK(dt)` column created under `default_week_format=3` made both replicas need a clone.
 - A foreign data directory beside an empty peer, which accepts any history.
 - Keys that are equal in two partitions were not tried with the comparison, a repair or the cache.
