@@ -12,3 +12,5 @@
 | Report the fork's position in the result | The second read could return an older state than the first |
 | Refuse the first read | Plain read-backs, which work, would fail |
 | Send old clients all events with the current history | Redelivered events would have other tokens, and those received before the fork would still fail |
+
+**Test.** `NewHistoryIT.acceptsTheResultTokenThatAClientOfTheFirstReleaseBuildsAfterAFork` sends that client's frames, and is expected to fail.

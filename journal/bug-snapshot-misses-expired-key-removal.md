@@ -11,4 +11,4 @@ Storing the tables in the cursor was rejected, because released clients encode e
 
 **Test.** `SnapshotKeyRemovalIT.refusesToOmitADeleteAfterTheKeysRemovalHasExpired`.
 
-**Cost.** Such a snapshot decodes its events once more, which was not measured. It is also refused for an unscanned table that never had a key, if that has an update or delete.
+**Cost.** Such a snapshot decodes its events once more, which was not measured. It is also refused for an unscanned table that never had a key, if that has an update or delete and [DDL has set its bit](bug-retained-snapshot-cursor-expires.md).

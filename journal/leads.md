@@ -4,6 +4,7 @@
 | --- | --- | --- |
 | A large row is uncounted after its hand-off of 500 ms, so the heap may run out | `reads/large_rows_beside_pauses.py`: 120 pauses of 0.6 s, rows of 32 MiB and a heap of 256 MiB. It got 21 rows, 25 events and 247 retryable refusals | Not reproduced |
 | A large prepared XA transaction blocks a promotion without a timeout | Read the code | Not a bug: every node would have to prepare it, so a timeout could only repeat the work |
+| Keys that are equal in two partitions may break a repair or the cache | Damaged and read such keys on a cluster | Not reproduced. [The comparison skipped rows](bug-comparison-skips-equal-keys.md), which is fixed |
 | An overdue one-time event is disabled without running | Read the code | Not a bug: the promise is at most once, and MySQL does not log that it ran |
 | `ReleaseArchiveIT` once lost its leader while the only follower was starting, at a load average near 70 | `failover/starting_follower_costs_leadership.py`: eight restarts each, on four cores of a busy machine. The longest commit took 81 ms on 80b3936 and 94 ms now | Not reproduced, and a start shows no stall of its own. A leader now also [waits for its follower's MySQL](bug-only-copy-confirms-writes.md) before it takes a write |
 | Clients took 5.84 s to fall back from killed gateways | Read the code | It concerned a fallback that was never merged |
@@ -17,6 +18,5 @@
 - An empty `.prepared` file counts as intact.
 - A virtual `WEEK(dt)` column created under `default_week_format=3` made both replicas need a clone.
 - A foreign data directory beside an empty peer, which accepts any history.
-- Keys that are equal in two partitions were not tried with the comparison, a repair or the cache.
 - A server-sent event's id for several shards can exceed the header limit with long snapshot keys.
 - The Kafka connector does not notice a widened API key if `tables` is unset.

@@ -1,11 +1,13 @@
 package io.tidemark.it;
 
+import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.SnapshotCursor;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.snapshot.ScanState;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -34,11 +36,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer applies a snapshot and the stream to tables of (id, v), and must equal SELECT. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SnapshotIT {
   private static final List<String> NODES = List.of("s0-a", "s0-b", "s0-c");
+  private static final String VIRTUAL_COLUMNS =
+      "id INT, t TIMESTAMP DEFAULT NOW() INVISIBLE, h INT AS (HOUR(t)) INVISIBLE";
   private static final String CHILD_KEY =
       "id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parents (id) ON UPDATE CASCADE";
   private static TestCluster cluster;
@@ -106,11 +111,7 @@ class SnapshotIT {
 
   @Test
   void resumesATableWithoutAKeyWhoseLogHasOtherVirtualValues() throws Exception {
-    createTable(
-        "audit",
-        "id INT, t TIMESTAMP DEFAULT NOW() INVISIBLE, h INT AS (HOUR(t)) INVISIBLE",
-        "n",
-        2000);
+    createTable("audit", VIRTUAL_COLUMNS, "n", 2000);
     var rowCount = new AtomicInteger();
     JsonNode row =
         consumeUntil(line -> isRowOf(line, "audit") && rowCount.incrementAndGet() == 1000);
@@ -121,12 +122,40 @@ class SnapshotIT {
     consumeUntil(line -> line.path("op").asText().equals("c"));
     assertMatchesSelect("audit", "SELECT CONCAT(id, '/', v), COUNT(*) FROM s.audit GROUP BY 1");
 
-    // A cursor of an earlier release counts rows in the order of their whole hashes.
+    useCursorOfEarlierRelease(row);
+    assertThat(readLastLine()).contains("INVALID_REQUEST", "was changed by DELETE");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The log's row images do not give the hashes by which an earlier release ordered rows",
+      withExceptions = AssertionError.class)
+  void resumesACursorOfAnEarlierReleaseInAChangedTableWithVirtualValues() throws Exception {
+    JsonNode line =
+        runSetup(
+            () -> {
+              createTable("audit", VIRTUAL_COLUMNS, "n", 2000);
+              useCursorOfEarlierRelease(consumeUntil(next -> isRowOf(next, "audit")));
+              commitAndWait("DELETE FROM s.audit WHERE id <= 600");
+              try (HttpEventStream stream = resumeStream()) {
+                JsonNode next;
+                do {
+                  next = Json.MAPPER.readTree(stream.readLine());
+                } while (next.has("cursor") && !isRowOf(next, "audit"));
+                return next;
+              }
+            });
+
+    assertThat(line.toString()).doesNotContain("was changed by DELETE");
+  }
+
+  /** A cursor of an earlier release counts rows in the order of their whole hashes. */
+  private void useCursorOfEarlierRelease(JsonNode row) {
     SnapshotCursor cursor = SnapshotCursor.parse(row.get("cursor").asText());
     ScanState state = ScanState.fromCursor(cursor);
     state = state.withCurrent(state.current().moveToRange(null).moveByRows(1, null));
     resumePosition = state.toProgress(cursor.getLogToken()).cursor().toString();
-    assertThat(readLastLine()).contains("INVALID_REQUEST", "was changed by DELETE");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.it;
 
+import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Snapshots that resume after a table has been without its primary key for a time. */
 class SnapshotKeyRemovalIT {
@@ -92,6 +94,24 @@ class SnapshotKeyRemovalIT {
         .filteredOn(line -> line.at("/source/table").asText().equals("c"))
         .extracting(line -> line.at("/after/id").asInt())
         .containsExactly(11);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The cursor does not record that an altered table has never had a key",
+      withExceptions = AssertionError.class)
+  void deliversAKeylessTableWhoseAlterationHasExpired() throws Exception {
+    List<JsonNode> lines =
+        runSetup(
+            () -> {
+              String cursor = startSnapshot();
+              commitAndWait("ALTER TABLE s.c MODIFY id BIGINT");
+              cursor = resumeUntilLogExpires(cursor);
+              commitAndWait("DROP TABLE s.filler");
+              return readRemainingLines(cursor);
+            });
+
+    assertThat(lines).noneMatch(line -> line.toString().contains("start position"));
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads related rows with the Java client, a gateway, HTTP and the CLI. */
 @Timeout(300)
@@ -40,6 +41,22 @@ class RelatedReadsIT {
   @AfterAll
   static void stopCluster() throws Exception {
     interfaces.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "MySQL searches only the partition of the given spelling",
+      withExceptions = AssertionError.class)
+  void findsEqualKeysInAllPartitions() throws Exception {
+    Token token =
+        interfaces.executeSql(
+            "CREATE TABLE spellings (k CHAR(20) PRIMARY KEY) PARTITION BY KEY () PARTITIONS 7",
+            "INSERT spellings VALUES ('Jose'), ('José')");
+    String body =
+        "{\"token\": \"%s\", \"table\": \"shop.spellings\", \"where\": {\"k\": \"Jose\"}}";
+
+    assertThat(interfaces.cluster.postJson("s0-b", "/v1/read", body.formatted(token)).body())
+        .contains("Jose", "José");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tidemark.mysql.compare;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.query.KeyPartitioning;
 import io.tidemark.mysql.query.PrimaryIndex;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
  * @param primaryKey the parts of {@code primaryIndex}; empty for a keyless table
  * @param uniqueKeys the parts of each other unique index that a query can search
  * @param hasUnsearchableKey whether there is a further unique index
+ * @param mayHaveEqualKeys whether different partitions can hold equal keys
  */
 public record TableLayout(
     TableName table,
@@ -30,7 +32,8 @@ public record TableLayout(
     PrimaryIndex primaryIndex,
     List<Operand> primaryKey,
     List<List<Operand>> uniqueKeys,
-    boolean hasUnsearchableKey) {
+    boolean hasUnsearchableKey,
+    boolean mayHaveEqualKeys) {
   /** No query can select a multi-valued part, and the dictionary garbles text beyond ASCII. */
   private static final Pattern UNSEARCHABLE_EXPRESSION = Pattern.compile(" array\\)$|\\P{ASCII}");
 
@@ -59,7 +62,8 @@ public record TableLayout(
           primaryIndex,
           primaryKey == null ? List.of() : primaryKey,
           List.copyOf(uniqueKeys.values()),
-          hasUnsearchableKey);
+          hasUnsearchableKey,
+          KeyPartitioning.readMaxEqualKeyCount(connection, table, primaryIndex) > 1);
     }
   }
 
@@ -69,7 +73,14 @@ public record TableLayout(
 
   /** Returns the leading parts of the primary key by which the table can be split into ranges. */
   public List<Operand> getRangeKey() {
-    return primaryKey.stream().takeWhile(Operand::supportsRanges).toList();
+    List<Operand> parts = primaryKey.stream().takeWhile(Operand::supportsRanges).toList();
+    for (int index = 0; mayHaveEqualKeys && index < parts.size(); index++) {
+      if (KeyPartitioning.hasInconsistentHash(parts.get(index).definition())) {
+        // MySQL would prune a range within one value of this column to one of its partitions.
+        return parts.subList(0, index + 1);
+      }
+    }
+    return parts;
   }
 
   /** Returns the columns that are not virtual. */

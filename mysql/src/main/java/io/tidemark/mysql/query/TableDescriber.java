@@ -8,7 +8,6 @@ import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.mysql.charset.Collation;
 import io.tidemark.mysql.query.TableDescription.FieldSignature;
-import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.sql.Connection;
@@ -24,9 +23,6 @@ final class TableDescriber {
   private static final String TABLE_SQL =
       "SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.TABLES"
           + " WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?";
-  private static final String KEY_PARTITION_COUNT_SQL =
-      "SELECT COUNT(*) FROM information_schema.PARTITIONS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?"
-          + " AND (PARTITION_METHOD LIKE '%KEY%' OR SUBPARTITION_METHOD LIKE '%KEY%')";
 
   private TableDescriber() {}
 
@@ -98,33 +94,6 @@ final class TableDescriber {
         primaryIndex,
         BtreeIndexes.readIndexes(statement, table),
         signatures,
-        readMaxEqualKeyCount(connection, table, primaryIndex));
-  }
-
-  /**
-   * Returns whether PARTITION BY KEY can hash equal values differently: 0 and -0, a NO PAD CHAR,
-   * whose padding is hashed, and some characters of a few collations.
-   */
-  private static boolean hasInconsistentHash(ColumnDefinition definition) {
-    ColumnType type = definition.column().type();
-    return type.isFloatingPoint()
-        || (type == ColumnType.CHAR && SqlText.isNoPad(definition))
-        || ((type == ColumnType.CHAR || type == ColumnType.VARCHAR)
-            && definition.collation().matches(".*_unicode_520_ci|latin2_czech_cs|tis620_thai_ci"));
-  }
-
-  /** MySQL enforces a key's uniqueness only within each partition. */
-  private static int readMaxEqualKeyCount(
-      Connection connection, TableName table, PrimaryIndex primaryIndex) throws SQLException {
-    if (primaryIndex.columns().stream().noneMatch(TableDescriber::hasInconsistentHash)) {
-      return 1;
-    }
-    try (PreparedStatement statement = connection.prepareStatement(KEY_PARTITION_COUNT_SQL)) {
-      statement.setString(1, table.database());
-      statement.setString(2, table.table());
-      try (ResultSet result = statement.executeQuery()) {
-        return result.next() ? Math.max(1, result.getInt(1)) : 1;
-      }
-    }
+        KeyPartitioning.readMaxEqualKeyCount(connection, table, primaryIndex));
   }
 }

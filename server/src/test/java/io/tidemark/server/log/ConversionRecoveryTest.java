@@ -1,25 +1,18 @@
 package io.tidemark.server.log;
 
+import static io.tidemark.server.log.TestTransactions.createDdl;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.TransactionAttributes;
-import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -111,23 +104,5 @@ class ConversionRecoveryTest {
       files.replaceState(
           state.withConversions(ConversionSummary.createUnknown(state.getPosition())));
     }
-  }
-
-  /** Returns a transaction of one query event, without attributes. */
-  private static BinlogTransaction createDdl(String sql) {
-    int headerBytes = 19;
-    // The fixed fields, a status variable with three collations, and an empty database name.
-    byte[] prefix = HexFormat.of().parseHex("00".repeat(11) + "0700" + "04ff00ff00ff00" + "00");
-    int sizeBytes = headerBytes + prefix.length + sql.length() + BinlogEvent.CHECKSUM_BYTES;
-    ByteBuffer event = ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
-    event.put(BinlogEvent.TYPE_OFFSET, (byte) EventType.QUERY);
-    event.putInt(BinlogEvent.LENGTH_OFFSET, sizeBytes);
-    event.position(headerBytes).put(prefix).put(sql.getBytes(StandardCharsets.US_ASCII));
-    var checksum = new CRC32();
-    checksum.update(event.array(), 0, event.position());
-    event.putInt((int) checksum.getValue());
-    return new BinlogTransaction(
-        TestTransactions.createTransaction(1, sizeBytes, TransactionKind.DDL, null).info(),
-        event.array());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.Catalog;
@@ -13,8 +14,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -49,6 +52,23 @@ public final class TestTransactions {
     Gtid gtid = new Gtid(SERVER_UUID, number);
     return new BinlogTransaction(
         new TransactionInfo(gtid, kind, xid, number * 1_000_000, sizeBytes), bytes);
+  }
+
+  /** Returns transaction 1 as one query event, without attributes. */
+  public static BinlogTransaction createDdl(String sql) {
+    int headerBytes = 19;
+    // The fixed fields, a status variable with three collations, and an empty database name.
+    byte[] prefix = HexFormat.of().parseHex("00".repeat(11) + "0700" + "04ff00ff00ff00" + "00");
+    int sizeBytes = headerBytes + prefix.length + sql.length() + BinlogEvent.CHECKSUM_BYTES;
+    ByteBuffer event = ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
+    event.put(BinlogEvent.TYPE_OFFSET, (byte) EventType.QUERY);
+    event.putInt(BinlogEvent.LENGTH_OFFSET, sizeBytes);
+    event.position(headerBytes).put(prefix).put(sql.getBytes(StandardCharsets.US_ASCII));
+    var checksum = new CRC32();
+    checksum.update(event.array(), 0, event.position());
+    event.putInt((int) checksum.getValue());
+    return new BinlogTransaction(
+        createTransaction(1, sizeBytes, TransactionKind.DDL, null).info(), event.array());
   }
 
   public static void verifyContent(LoggedTransaction transaction) throws IOException {

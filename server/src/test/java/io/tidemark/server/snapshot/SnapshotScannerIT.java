@@ -2,12 +2,14 @@ package io.tidemark.server.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.SafetySettingsCheck;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.query.TableReader;
 import io.tidemark.mysql.testing.TestMysqlServer;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.snapshot.ScanState;
@@ -15,6 +17,7 @@ import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.Genesis;
 import io.tidemark.server.log.LogSettings;
 import io.tidemark.server.log.TestLog;
+import io.tidemark.server.log.TestTransactions;
 import io.tidemark.server.stream.SyntheticTransactions;
 import io.tidemark.server.watermark.Watermarks;
 import java.nio.file.Path;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotScannerIT {
   private static final LogSettings LOG_SETTINGS =
@@ -39,6 +43,29 @@ class SnapshotScannerIT {
   @ValueSource(booleans = {false, true})
   void endsOnlyAfterADroppedRowOrTheEventThatReplacesIt(
       boolean isEventLost, @TempDir Path directory, @TempDir Path forkDirectory) throws Exception {
+    var insert = new SyntheticTransactions.Insert(new TableName("shop", "other"), 1, "");
+    resumeAfterDroppedRow(
+        directory,
+        forkDirectory,
+        isEventLost
+            ? SyntheticTransactions.createTransaction(
+                1, TransactionKind.ROWS, null, List.of(insert))
+            : null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cursor that depends on a lost transaction gives INVALID_TOKEN after any DDL",
+      withExceptions = TidemarkException.class)
+  void resumesAfterAForkAndDdlThatKeepsTheKey(@TempDir Path directory, @TempDir Path forkDirectory)
+      throws Exception {
+    resumeAfterDroppedRow(
+        directory, forkDirectory, TestTransactions.createDdl("ALTER TABLE shop.orders COMMENT ''"));
+  }
+
+  /** Resumes in a fork that has {@code forkTransaction}, or if that is null in the same log. */
+  private static void resumeAfterDroppedRow(
+      Path directory, Path forkDirectory, BinlogTransaction forkTransaction) throws Exception {
     try (TestMysqlServer mysql = TestMysqlServer.start();
         Connection connection = mysql.openConnection();
         var log = new TestLog(directory, LOG_SETTINGS)) {
@@ -63,8 +90,10 @@ class SnapshotScannerIT {
       assertThat(chunk.rows()).extracting(row -> row.getLong("id")).containsExactly(1L);
 
       var cursor = chunk.getEndState().toProgress(Token.endOf(1, 0, chunk.position())).cursor();
-      if (isEventLost) {
-        assertThat(scanAfterFork(connection, forkDirectory, ScanState.resumeFrom(cursor)))
+      if (forkTransaction != null) {
+        assertThat(
+                scanAfterFork(
+                    connection, forkDirectory, ScanState.resumeFrom(cursor), forkTransaction))
             .containsExactly(1L, 2L);
         return;
       }
@@ -107,15 +136,14 @@ class SnapshotScannerIT {
   }
 
   /** Returns the ids that follow {@code state} in a log that has forked at position 0. */
-  private static List<Long> scanAfterFork(Connection connection, Path directory, ScanState state)
+  private static List<Long> scanAfterFork(
+      Connection connection, Path directory, ScanState state, BinlogTransaction transaction)
       throws Exception {
     try (var log = new TestLog(directory, LOG_SETTINGS)) {
       GtidSet executed = SafetySettingsCheck.checkCommitGate(connection);
       log.appendPayload(EntryCodec.encodeGenesis(new Genesis(1, executed, true, Catalog.EMPTY)));
       log.appendFork();
-      var insert = new SyntheticTransactions.Insert(new TableName("shop", "other"), 1, "");
-      log.appendTransaction(
-          SyntheticTransactions.createTransaction(1, TransactionKind.ROWS, null, List.of(insert)));
+      log.appendTransaction(transaction);
       var watermarks = new Watermarks();
       watermarks.durable().advance(1);
       watermarks.fed().advance(1);
