@@ -13,7 +13,6 @@ import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.limit.RateLimiter;
 import io.tidemark.server.node.NodeSettings;
-import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.supervisor.MysqlConfigs;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import java.io.IOException;
@@ -176,10 +175,9 @@ public final class BackupCommand extends BaseCommand {
   }
 
   private BackupSource describeSource(NodeConfig node, NodeStatus status) throws IOException {
-    DatabaseState state =
-        Objects.requireNonNull(new MysqlDataDirectory(node.self().dataDirectory()).readState());
+    long historyId = new MysqlDataDirectory(node.self().dataDirectory()).readHistoryId();
     long position = Objects.requireNonNull(status.visiblePosition());
-    Token token = Token.endOf(state.historyId(), status.shard(), position);
+    Token token = Token.endOf(historyId, status.shard(), position);
     return new BackupSource(
         status.shard(), nodeId, position, token.toString(), mayBeStale, node.getMysqlOptions());
   }

@@ -3,11 +3,15 @@ package io.tidemark.it.adoption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ProcessIdentity;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.Key;
 import io.tidemark.server.config.NodeSpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -82,6 +86,23 @@ class BackupIT {
     }
     assertThat(target.queryRows(target.waitForPrimary(1), "SELECT id FROM shop.orders"))
         .containsExactly("1", "2");
+  }
+
+  @Test
+  void tokenOfABackupIsValidAfterAFork() throws Exception {
+    try (TidemarkClient client = source.connectClient()) {
+      long oldHistoryId = source.getCommitToken(client, 0).historyId();
+      Launcher.runCommand("cluster", "stop", "--data-dir", source.getDirectory()).assertSuccess();
+      source.start();
+      source.executeSql(0, "CREATE DATABASE after_fork");
+      assertThat(source.getCommitToken(client, 0).historyId()).isNotEqualTo(oldHistoryId);
+
+      runBackup(source.getReplicas(0).get(0).id(), "forked").assertSuccess();
+
+      Path manifestFile = backupsDirectory.resolve("forked").resolve(MANIFEST_FILE);
+      String token = Json.MAPPER.readTree(manifestFile.toFile()).at("/source/token").asText();
+      assertThat(client.readRow(Token.parse(token), "shop.orders", Key.of(1))).isNotNull();
+    }
   }
 
   @Test

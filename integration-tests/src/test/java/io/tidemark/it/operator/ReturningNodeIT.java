@@ -93,6 +93,34 @@ class ReturningNodeIT {
         .doesNotContain("outside the log");
   }
 
+  @Test
+  void copyOfThePrimarysDiskSkipsNoWriteAfterAMaintenanceStatement() throws Exception {
+    cluster.executeSql(0, "CREATE DATABASE shop", "CREATE TABLE shop.orders (note INT KEY)");
+    cluster.assertAllCopiesReturn(QUERY);
+    String uuidQuery = "SELECT @@server_uuid";
+    List<String> firstUuid = cluster.queryRows(cluster.getStatus("s0-a"), uuidQuery);
+    cluster.stopNode("s0-b");
+    cluster.stopNode("s0-a");
+    DurableFiles.deleteRecursively(getDataDirectory("s0-b"));
+    copyDirectory(getDataDirectory("s0-a"), getDataDirectory("s0-b"));
+    cluster.start();
+    cluster.switchOver("s0-a");
+
+    cluster.queryRows(cluster.getStatus("s0-b"), "REPAIR TABLE shop.orders");
+    cluster.executeSql(0, "INSERT shop.orders VALUES (1)");
+
+    cluster.assertAllCopiesReturn(QUERY, "1");
+    // The primary can log the statement's GTID before the write, which would hide an equal UUID.
+    assertThat(firstUuid)
+        .isEqualTo(cluster.queryRows(cluster.getStatus("s0-a"), uuidQuery))
+        .isNotEqualTo(cluster.queryRows(cluster.getStatus("s0-b"), uuidQuery));
+  }
+
+  private static void copyDirectory(Path source, Path target) throws Exception {
+    Process copy = new ProcessBuilder("cp", "-a", source.toString(), target.toString()).start();
+    assertThat(copy.waitFor()).isZero();
+  }
+
   /** Leaves s0-b stopped with a discarded row, whose GTID s0-a has given to a new row. */
   private void forkWithoutSecondNode() throws Exception {
     cluster.executeSql(
@@ -101,9 +129,7 @@ class ReturningNodeIT {
     Path firstDirectory = getDataDirectory("s0-a");
     Path oldDisk = cluster.getDirectory().resolve("old-disk");
     cluster.stopNode("s0-a");
-    Process copy =
-        new ProcessBuilder("cp", "-a", firstDirectory.toString(), oldDisk.toString()).start();
-    assertThat(copy.waitFor()).isZero();
+    copyDirectory(firstDirectory, oldDisk);
     cluster.startNode("s0-a");
     cluster.switchOver("s0-a");
     cluster.stopNode("s0-c");

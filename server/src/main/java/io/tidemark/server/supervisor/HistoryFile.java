@@ -48,7 +48,7 @@ final class HistoryFile {
     long term = consensus.getState().term();
     LogPrefix end = log.getEnd();
     Lineage lineage = log.getLineage();
-    Verification recorded = readVerification();
+    Verification recorded = readVerification(directory);
     if (recorded != null
         && recorded.historyId() != lineage.getCurrentId()
         && !isWithinPrefix(executed, lineage.getEndPosition(recorded.historyId()))) {
@@ -72,7 +72,8 @@ final class HistoryFile {
   boolean mayHaveDiscardedTransactions() throws IOException {
     Lineage lineage = log.getLineage();
     Verification recorded =
-        Objects.requireNonNullElse(readVerification(), new Verification(lineage.genesisId(), 0));
+        Objects.requireNonNullElse(
+            readVerification(directory), new Verification(lineage.genesisId(), 0));
     // A new epoch precedes its fork.
     return TermEpochs.isInLaterEpoch(consensus.getState().term(), recorded.term())
         || lineage.getLastForkTerm() > recorded.term()
@@ -97,7 +98,7 @@ final class HistoryFile {
   }
 
   /** Returns null for data that has not joined the shard, or was last run by an earlier release. */
-  private @Nullable Verification readVerification() throws IOException {
+  static @Nullable Verification readVerification(MysqlDataDirectory directory) throws IOException {
     DatabaseState state = directory.readState();
     Path file = directory.getPath().resolve(FILE_NAME);
     if (state == null || state.origin() != DatabaseState.Origin.JOINED || !Files.exists(file)) {

@@ -10,9 +10,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +107,28 @@ public final class MysqlDataDirectory {
             .formatted(STATE_VERSION, state.origin(), state.historyId(), state.primaryTerm());
     DurableFiles.writeAtomically(
         directory.resolve(STATE_FILE_NAME), text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the id of the history that the data follows. The data must exist. */
+  public long readHistoryId() throws IOException {
+    HistoryFile.Verification verification = HistoryFile.readVerification(this);
+    return verification != null
+        ? verification.historyId()
+        : Objects.requireNonNull(readState()).historyId();
+  }
+
+  /**
+   * Gives the stopped server a random UUID that ends with {@code serverId}, unless it has one. With
+   * the UUID of a peer's copied data, it would assign that peer's GTIDs.
+   */
+  void assignServerUuid(long serverId) throws IOException {
+    Path file = path.resolve("auto.cnf");
+    String suffix = "%08x\n".formatted(serverId);
+    if (Files.notExists(file)
+        || !Files.readString(file, StandardCharsets.ISO_8859_1).endsWith(suffix)) {
+      String text = "[auto]\nserver-uuid=%.28s%s".formatted(UUID.randomUUID(), suffix);
+      DurableFiles.writeAtomically(file, text.getBytes(StandardCharsets.ISO_8859_1));
+    }
   }
 
   /** Returns an empty directory on the same file system. */

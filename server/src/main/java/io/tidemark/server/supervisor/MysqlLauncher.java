@@ -29,6 +29,7 @@ final class MysqlLauncher {
   /** Starts a server on the node's data. An {@link IOException} is no evidence against the data. */
   void startOnData(MysqlServerConfig config)
       throws IOException, InterruptedException, DatabaseException {
+    directory.assignServerUuid(config.serverId());
     MysqlProcess server;
     try {
       server = startServer(config, directory.getPath());
