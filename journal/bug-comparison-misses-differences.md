@@ -21,4 +21,4 @@ The plain `JSON_STORAGE_SIZE` would report false differences: it gave 77 bytes a
 **Cost.** The time above. A replica that differs in a newly compared definition is cloned.
 
 **Open.** Types with equal text and equal total size look alike (`TableQueriesIT.checksumsTellSignedFromUnsignedJsonIntegers`); events and reads have only the text.
-Quotes inside an expression's literals are still ignored, because the unlogged `sql_quote_show_create` decides the quotes around its names.
+Quotes inside an expression's literals were [fixed later](bug-comparison-ignores-quotes-in-literals.md).

@@ -16,6 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class DefinitionQueries {
   private static final String TABLE_KEY = "TABLE_SCHEMA TABLE_NAME ";
 
+  private static final String LITERAL_REGEX = "'(?:[^'\\\\]++|\\\\.)*+'";
+
+  /** The dictionary escapes a table's whole expression as a string, including its literals. */
+  private static final String ESCAPED_LITERAL_REGEX = "\\\\'(?:[^\\\\]++|\\\\\\\\\\\\?.)*+\\\\'";
+
+  /** A search in a much longer expression would exceed the default {@code regexp_time_limit}. */
+  private static final int MAX_SEARCHED_LENGTH = 16_384;
+
   /** What an aspect's items are. */
   public enum Kind {
     /** Tables or columns, which hold data. */
@@ -156,16 +164,15 @@ public final class DefinitionQueries {
   /** Returns the value of {@code column} without the parts in which equal copies can differ. */
   private static String formatComparedValue(String column) {
     String value = TableName.quoteIdentifier(column);
-    // Stored expressions have backticks only if the unlogged sql_quote_show_create was on.
-    String unquotedValue = "REPLACE(REPLACE(" + value + ", '`', ''), '\"', '')";
+    String unquotedValue = formatUnquotedExpression(value, ESCAPED_LITERAL_REGEX);
     return switch (column) {
       case "GENERATION_EXPRESSION",
           "EXPRESSION",
           "CHECK_CLAUSE",
           "PARTITION_EXPRESSION",
-          "SUBPARTITION_EXPRESSION",
-          "VIEW_DEFINITION" ->
+          "SUBPARTITION_EXPRESSION" ->
           unquotedValue;
+      case "VIEW_DEFINITION" -> formatUnquotedExpression(value, LITERAL_REGEX);
       case "COLUMN_DEFAULT" ->
           "IF(INSTR(EXTRA, 'DEFAULT_GENERATED'), " + unquotedValue + ", " + value + ")";
       // A view's comment is the error of the session that last resolved it.
@@ -174,6 +181,17 @@ public final class DefinitionQueries {
       case "SQL_MODE" -> "REPLACE(REPLACE(" + value + ", 'NO_DIR_IN_CREATE', ''), ',', '')";
       default -> value;
     };
+  }
+
+  /**
+   * Returns {@code value} without the quotes around names, which it has only if the unlogged {@code
+   * sql_quote_show_create} was on. Matches of {@code literalRegex} keep their quotes.
+   */
+  private static String formatUnquotedExpression(String value, String literalRegex) {
+    String withoutQuotes = "REPLACE(REPLACE(" + value + ", '`', ''), '\"', '')";
+    String tokenRegex = "(?s)(" + literalRegex + ")|`([^`]*)`|\"([^\"]*)\"";
+    return "IF(INSTR(%1$s, '''') AND CHAR_LENGTH(%2$s) <= %3$s, REGEXP_REPLACE(%1$s, %4$s, '$1$2$3'), %2$s)"
+        .formatted(value, withoutQuotes, MAX_SEARCHED_LENGTH, formatText(tokenRegex));
   }
 
   private static String formatScope(

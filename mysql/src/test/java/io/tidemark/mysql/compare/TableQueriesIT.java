@@ -167,6 +167,14 @@ class TableQueriesIT {
           CREATE TABLE t (a INT) COMMENT '5%s'                     | "
           CREATE TABLE t (a INT, KEY (a) %s)                       | COMMENT 'k'
           CREATE TABLE t (a ENUM('5', '5"') DEFAULT '5%s')         | "
+          CREATE TABLE t (a CHAR(9), b TEXT AS (CONCAT(a, '5%s'))) | "
+          CREATE TABLE t (a CHAR(9), b TEXT AS (CONCAT(a, '5%s'))) | `
+          CREATE TABLE t (a TEXT DEFAULT ('it''s%s'))              | `
+          CREATE TABLE t (`it's` TEXT CHECK (`it's` <> '5%s'))     | `
+          CREATE TABLE t (a CHAR(9), KEY ((CONCAT('\\\\', a, '%s')))) | `
+          CREATE VIEW v AS SELECT '5%s' a                          | "
+          CREATE VIEW v AS SELECT '\\\\' `it's`, 'it''s%s' a       | `
+          SET default_week_format = 0%s; CREATE TABLE t (d DATE, w INT AS (WEEK(d))) | 3
           CREATE FUNCTION f() RETURNS ENUM('5%s') RETURN 1         | "
           CREATE PROCEDURE p() DO '5%s'                            | `
           CREATE PROCEDURE p() %s DO 1                             | DETERMINISTIC
@@ -257,7 +265,17 @@ class TableQueriesIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "an expression above 16,384 characters is not searched for literals",
+      withExceptions = AssertionError.class)
+  void definitionsTellQuotesInLongExpressionsApart() throws SQLException {
+    definitionsTellSimilarObjectsApart(
+        "CREATE VIEW v AS SELECT '" + "x".repeat(20_000) + "%s' a", "`");
+  }
+
+  @Test
   void definitionsIgnoreHowTheWriterQuotedNames() throws SQLException {
+    String expression = "CONCAT(a, '\\'', a, '\\\\', a, `it's`, a, '`\"é\\n', `b\"```, a, '', a)";
     Set<List<RawRow>> definitions = new HashSet<>();
     for (String setting : List.of("sql_quote_show_create = 0", "sql_quote_show_create = 1")) {
       server.execute(
@@ -265,7 +283,24 @@ class TableQueriesIT {
           "DROP TABLE IF EXISTS compared.t",
           "CREATE TABLE compared.t (a INT CHECK (a > 0), b INT AS (a + 1), c INT DEFAULT (a),"
               + " INDEX ((a * 2))) PARTITION BY HASH (a)",
-          "CREATE OR REPLACE VIEW compared.v AS SELECT a FROM compared.t");
+          "CREATE OR REPLACE VIEW compared.v AS SELECT a FROM compared.t",
+          "DROP TABLE IF EXISTS compared.u",
+          """
+          CREATE TABLE compared.u (a CHAR(9), `it's` INT, `b"``` INT, c BLOB AS (%1$s),
+            d BLOB DEFAULT (%1$s), CHECK (%1$s <> a), INDEX ((CRC32(%1$s))))
+          """
+              .formatted(expression),
+          "CREATE OR REPLACE VIEW compared.w AS SELECT %s, '😀' e, _binary 0xff27 f, a FROM compared.u"
+              .formatted(expression));
+      // The lengths are on both sides of the limit of the search for literals.
+      for (int count : List.of(5_000, 100_000)) {
+        server.execute(
+            "SET " + setting,
+            "CREATE OR REPLACE VIEW compared.long_%d AS SELECT '' IN (%s '') a"
+                .formatted(count, "'',".repeat(count)),
+            "CREATE OR REPLACE VIEW compared.escapes_%d AS SELECT '%s' a"
+                .formatted(count, "''x".repeat(count)));
+      }
       connection.openSnapshot();
       definitions.add(readDefinitions());
     }
