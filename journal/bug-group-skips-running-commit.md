@@ -20,10 +20,16 @@ A shard that missed the creation has only another shard's time:
 | Creating a group only while all shards answer | One down shard of 48 would stop every new group |
 | Always correcting by the measured clock difference | Its error is a round trip, so synchronized clusters would deliver writes from before the join |
 
-**Limit.** A shard that missed the creation has no causal order with it, so clocks remain in three cases, none of which was reproduced: a difference below the
+**Limit.** A shard that missed the creation has no causal order with it, so clocks remain in three cases, none of which was reproduced on a cluster: a difference below the
 member's round trip; a later change of leader, on either side, between nodes whose clocks differ; and case 3 with a commit that lasts over 60 s.
 An attempt to reproduce the second with libfaketime failed, because the node under it did not become a replica in time. Each node could record the creation by its own clock
 when it applies it, which would cover that case until the node restarts. That was not built.
+
+A developer later reproduced the second in a unit test: the member converted a former leader's time with its successor's clock, and got a creation time 10 s too late.
+It now uses the highest clock offset among the leaders that have reported that time, which gives the earliest start (`GroupOriginTest.changeOfLeaderDoesNotDelayTheCreationTime`).
+A member that joins after the change has never seen that clock. The time at which a node applies the creation would not close this: it is an upper bound, and a skip is excluded only by a lower one.
+`GroupOriginTest.memberThatJoinsAfterAChangeOfLeaderConvertsTheCreationTime` shows that, and `OffsetResolverTest.restartedLeaderOmitsEventsFromBeforeTheCreation` the earlier events of case 3.
+A smaller margin there would skip long commits.
 
 **Tests.** `ConsumerGroupIT.groupsCreatedOrResetDuringACommitDoNotSkipIt`, `OffsetResolverTest.latestPrecedesATransactionThatWasLoggedButNotVisible` and
 `GroupOriginTest.creationTimeIsConvertedToTheClockOfTheTargetShard`.

@@ -34,6 +34,13 @@ final class GroupOrigin {
 
   private final int shardCount;
   private final Map<Integer, ClockOffset> clockOffsetsByShard = new HashMap<>();
+
+  /**
+   * The highest offset among the leaders that have reported a shard's creation time. Any of them
+   * can have recorded it, and the highest gives the earliest time.
+   */
+  private final Map<Integer, ClockOffset> creatorOffsetsByShard = new HashMap<>();
+
   private final Map<Integer, GroupStatus> statusesByShard = new HashMap<>();
   private final Set<Integer> queriedShards = new HashSet<>();
 
@@ -43,6 +50,10 @@ final class GroupOrigin {
 
   /** Records the answer to a request; both times are values of {@link System#nanoTime}. */
   synchronized void recordStatus(GroupStatus status, long sendTimeNs, long receiveTimeNs) {
+    GroupStatus previous = statusesByShard.put(status.shard(), status);
+    if (previous != null && !Objects.equals(previous.creationTimeMs(), status.creationTimeMs())) {
+      creatorOffsetsByShard.remove(status.shard());
+    }
     Long leaderTimeMs = status.leaderTimeMs();
     if (leaderTimeMs != null) {
       // Both clocks are truncated to milliseconds.
@@ -50,9 +61,11 @@ final class GroupOrigin {
           new ClockOffset(
               leaderTimeMs - NANOSECONDS.toMillis(receiveTimeNs) - 1,
               leaderTimeMs - NANOSECONDS.toMillis(sendTimeNs) + 1);
-      clockOffsetsByShard.merge(status.shard(), offset, ClockOffset::mergeBounds);
+      ClockOffset bounds =
+          clockOffsetsByShard.merge(status.shard(), offset, ClockOffset::mergeBounds);
+      creatorOffsetsByShard.merge(
+          status.shard(), bounds, (former, next) -> former.minMs() > next.maxMs() ? former : next);
     }
-    statusesByShard.put(status.shard(), status);
     queriedShards.add(status.shard());
   }
 
@@ -101,9 +114,10 @@ final class GroupOrigin {
 
   /** Corrects {@code timeMs} if the two clocks provably differ, to its earliest possible value. */
   private long convertTime(long timeMs, int sourceShard, int targetShard) {
-    ClockOffset source = clockOffsetsByShard.get(sourceShard);
+    ClockOffset source = creatorOffsetsByShard.get(sourceShard);
     ClockOffset target = clockOffsetsByShard.get(targetShard);
     return timeMs == BEFORE_ALL_HISTORIES
+            || sourceShard == targetShard
             || source == null
             || target == null
             || source.overlaps(target)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.GroupStatus;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupOriginTest {
   private final GroupOrigin origin = new GroupOrigin(2);
@@ -50,6 +51,41 @@ class GroupOriginTest {
     recordStatus(1, 100_000, history, 100_000L);
     assertThat(origin.getCreationTimeMs(0)).isEqualTo(150_000);
     assertThat(origin.getCreationTimeMs(1)).isBetween(89_950L, 90_000L);
+  }
+
+  @Test
+  void changeOfLeaderDoesNotDelayTheCreationTime() {
+    var history = new GroupStatus.History(100, false, false);
+    // Only the clock of shard 0's first leader is 60 s ahead.
+    recordStatus(0, 150_000, history, 160_000L);
+    recordStatus(0, 150_000, history, 100_000L);
+    recordStatus(1, 100_000, history, 100_000L);
+
+    assertThat(origin.getCreationTimeMs(0)).isEqualTo(100_000);
+    assertThat(origin.getCreationTimeMs(1)).isBetween(89_950L, 90_000L);
+  }
+
+  @Test
+  void recreatedGroupUsesTheClockOfTheNewLeader() {
+    var history = new GroupStatus.History(100, false, false);
+    recordStatus(0, 150_000, history, 160_000L);
+    recordStatus(0, 95_000, history, 100_000L);
+    recordStatus(1, 100_000, history, 100_000L);
+
+    assertThat(origin.getCreationTimeMs(1)).isEqualTo(95_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no status describes the clock of the leader that recorded the creation",
+      withExceptions = AssertionError.class)
+  void memberThatJoinsAfterAChangeOfLeaderConvertsTheCreationTime() {
+    var history = new GroupStatus.History(100, false, false);
+    // A former leader, whose clock is 60 s ahead, recorded the group 10 s before shard 1.
+    recordStatus(0, 150_000, history, 100_000L);
+    recordStatus(1, 100_000, history, 100_000L);
+
+    assertThat(origin.getCreationTimeMs(1)).isLessThanOrEqualTo(90_000L);
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OffsetResolverTest {
   private static final LogSettings SETTINGS =
@@ -73,6 +74,21 @@ class OffsetResolverTest {
       assertThat(
               createResolver(log).resolveFirstOffset(createGroup(101_000, 100), "latest", 90_500))
           .isEqualTo(Token.endOf(GENESIS.historyId(), 0, 30).toString());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the log has commit times, but not the times at which commits became visible",
+      withExceptions = AssertionError.class)
+  void restartedLeaderOmitsEventsFromBeforeTheCreation(@TempDir Path directory) throws IOException {
+    try (TestLog log = new TestLog(directory, SETTINGS)) {
+      log.appendPayload(EntryCodec.encodeGenesis(GENESIS));
+      // Its commit time is 1 s.
+      log.appendTransaction(TestTransactions.createTransaction(1, 500));
+
+      assertThat(createResolver(log).resolveFirstOffset(createGroup(40_000, 1), "latest", 30_000))
+          .isEqualTo(Token.endOf(GENESIS.historyId(), 0, 1).toString());
     }
   }
 
