@@ -3,6 +3,7 @@ package io.tidemark.server.capture;
 import static io.tidemark.mysql.ddl.ColumnRedefinition.MAX_CONVERSION_COUNT;
 
 import io.tidemark.mysql.binlog.DivergenceRisk;
+import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.catalog.SystemDatabases;
@@ -13,6 +14,7 @@ import io.tidemark.mysql.ddl.CreateTableReader;
 import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.ddl.TableAlteration;
 import io.tidemark.mysql.gtid.Gtid;
+import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
@@ -228,8 +230,11 @@ final class WriterInspector {
   @Nullable DivergenceRisk assessDdl(DdlStatement statement, boolean hasExpressions)
       throws SQLException {
     TableAlteration alteration = new TableAlteration(statement.getQuery().createTokenizer());
-    if (!alteration.canComputeRows() || statement.getTables().isEmpty()) {
+    if (statement.getTables().isEmpty()) {
       return null;
+    }
+    if (!alteration.canComputeRows()) {
+      return mayStoreOtherWeekFormat(statement.getQuery()) ? DivergenceRisk.UNLOGGED_STATE : null;
     }
     if (alteration.importsTablespace()) {
       return DivergenceRisk.TABLESPACE_IMPORT;
@@ -272,6 +277,18 @@ final class WriterInspector {
       conversions = statement.listPossibleConversions();
     }
     return conversions.size() > MAX_CONVERSION_COUNT ? null : conversions;
+  }
+
+  /** A view stores its writer's {@code default_week_format} as the mode of {@code WEEK(date)}. */
+  private boolean mayStoreOtherWeekFormat(QueryEvent query) throws SQLException {
+    SqlTokenizer tokens = query.createTokenizer();
+    tokens.skipPastKeyword("VIEW");
+    while (!tokens.isAtEnd()) {
+      if (tokens.readKeyword().equals("WEEK") && tokens.acceptKeyword("(")) {
+        return mayHaveChangedVariables(query.getConnectionId(), Set.of("default_week_format"));
+      }
+    }
+    return false;
   }
 
   private boolean usesOldAlterTable(String writerId) throws SQLException {

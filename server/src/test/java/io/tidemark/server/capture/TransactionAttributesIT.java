@@ -122,6 +122,21 @@ class TransactionAttributesIT extends ReplicationFixture {
     assertCopiesEqual();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, WEEK(ts), UNLOGGED_STATE", "0, WEEK(ts),", "3, ts + INTERVAL 1 WEEK,"})
+  void marksAViewThatStoresTheWeekFormatOfItsWriter(
+      int weekFormat, String expression, DivergenceRisk expectedRisk) throws Exception {
+    writeScript(
+        "SET default_week_format = %d; CREATE VIEW weeks AS SELECT %s w FROM t"
+            .formatted(weekFormat, expression));
+
+    var attributes = getLastAttributes();
+    writeScript("DROP VIEW weeks");
+
+    assertThat(attributes.divergenceRisk()).isEqualTo(expectedRisk);
+    assertThat(attributes.tables()).containsExactly(TableName.parse("shop.weeks"));
+  }
+
   @Test
   void marksAnInPlaceRebuildOnlyOnAnAffectedVersion() throws Exception {
     writeScript("ALTER TABLE t FORCE, ALGORITHM = INPLACE");
