@@ -21,5 +21,15 @@ Renames, `ALTER COLUMN` and foreign key clauses no longer count as rebuilds.
 **Cost.** Only on those versions, after DDL that overrides the default. Until the comparison ends, no node serves uncached rows or snapshots of the table, or any wait.
 If the primary has lost a row, waits are refused until the repair. With one equal replica the primary serves again, so a node that is down adds no delay.
 
-**Open,** from the code and without tests. `OPTIMIZE TABLE` under `old_alter_table = OFF` commits before it is logged, so a read in between precedes the mark.
-A replica of an earlier release does not stop its purge, nor does one that lacks `sys.sys_config` or whose feed reconnects during the statement.
+**Open.** `OPTIMIZE TABLE` under `old_alter_table = OFF` commits before it is logged, so a read in between precedes the mark
+(`InPlaceRebuildIT.primaryWithholdsALostRowBeforeOptimizeIsLogged`). On a standalone 8.4.2, `OPTIMIZE TABLE a, b` showed 9,998 of the 10,000 rows of `a`
+while it waited for `b`, and the binlog was empty. It was logged even after `KILL QUERY`. Two ways to detect it after each query were tried on that server:
+
+| Attempt | Result |
+| --- | --- |
+| Look for its metadata lock | It has none on the rebuilt table any more |
+| Search `performance_schema.threads` for its text, in the query that follows each read | It missed a statement after a comment of 1,100 bytes. That query took 281 µs instead of 143, and 806 instead of 281 with 500 idle connections (one run on a busy machine) |
+
+The second would slow every uncached read on the primary, also for users who keep the default, and was not built into the node.
+
+**Open,** from the code and without tests. A replica of an earlier release does not stop its purge, nor does one that lacks `sys.sys_config` or whose feed reconnects during the statement.

@@ -8,4 +8,4 @@
 
 **Test.** `InPlaceRebuildIT.replicaThatNumberedRowsDifferentlyDoesNotBecomePrimary`.
 
-**Cost.** If the copies differ, none is known to be right, so the shard refuses waits until an operator runs `repair`. The tester's script still fails at that wait.
+**Cost.** If the copies differ, none is known to be right, so the shard refuses waits until an operator runs `repair`. [A later fix](bug-row-numbers-block-waits.md) removed that for copies that differ only in their row numbers.

@@ -1,5 +1,6 @@
 package io.tidemark.it.schema;
 
+import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,9 +14,11 @@ import io.tidemark.protocol.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Overrides the default of copying on a MySQL 8.4 whose in-place rebuild loses rows, whichever
@@ -32,6 +36,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(600)
 class InPlaceRebuildIT {
   private static final String REBUILD_SQL = "ALTER TABLE shop.orders FORCE, ALGORITHM = INPLACE";
+  private static final String NUMBERING_SQL =
+      "ALTER TABLE shop.payments ADD id INT AUTO_INCREMENT KEY, ALGORITHM = INPLACE";
   private static final String COUNT_QUERY = "SELECT COUNT(*) FROM shop.orders";
 
   private static TestCluster cluster;
@@ -70,6 +76,7 @@ class InPlaceRebuildIT {
   void dropTables() throws Exception {
     cluster.executeSql(0, "DROP DATABASE shop");
     shard.waitUntilEqual();
+    shard.waitUntilUndecided();
   }
 
   @Test
@@ -92,16 +99,84 @@ class InPlaceRebuildIT {
   }
 
   @Test
-  void replicaThatNumberedRowsDifferentlyDoesNotBecomePrimary() throws Exception {
-    cluster.executeSql(0, "CREATE TABLE shop.payments (amount INT)");
-    try (Connection writer = cluster.openPrimaryConnection(0)) {
-      writer.setAutoCommit(false);
-      writer.createStatement().execute("INSERT INTO shop.payments VALUES (100)");
-      cluster.executeSql(0, "INSERT INTO shop.payments VALUES (200)");
-      writer.commit();
+  void rowNumbersAreRepairedWithoutAnOperator() throws Exception {
+    createPaymentsInReverseCommitOrder();
+
+    numberPaymentsAndWrite("INSERT INTO shop.payments VALUES (300, 3)");
+
+    assertThat(waitUntilRepairedOrUndecided()).isEmpty();
+    cluster.assertAllCopiesReturn(
+        "SELECT id, amount FROM shop.payments", "1 100", "2 200", "3 300");
+  }
+
+  @Test
+  void repairOfRowNumbersKeepsARowThatThePrimaryLost() throws Exception {
+    createPaymentsInReverseCommitOrder();
+    shard.damagePrimary("DELETE FROM shop.payments WHERE amount = 200");
+
+    // The insert replaces a row on the replicas, so that all copies have two rows.
+    numberPaymentsAndWrite("INSERT INTO shop.payments VALUES (300, 2)");
+
+    shard.waitUntilUndecided("shop.payments");
+    assertRefused(postRequest(shard.getPrimaryId(), "/v1/wait", ""));
+    for (NodeStatus replica : cluster.getReplicas(0)) {
+      assertThat(cluster.queryRows(replica, "SELECT amount FROM shop.payments")).contains("200");
     }
-    cluster.executeSql(
-        0, "ALTER TABLE shop.payments ADD id INT AUTO_INCREMENT KEY, ALGORITHM = INPLACE");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the replicas keep the deleted row, which looks like one that the primary lost",
+      withExceptions = AssertionError.class)
+  void rowNumbersAreRepairedAfterAWriteOfARenumberedRow() throws Exception {
+    createPaymentsInReverseCommitOrder();
+
+    numberPaymentsAndWrite("DELETE FROM shop.payments WHERE id = 1");
+
+    assertThat(runSetup(this::waitUntilRepairedOrUndecided)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "MySQL logs OPTIMIZE TABLE only after it has committed the rebuild",
+      withExceptions = AssertionError.class)
+  void primaryWithholdsALostRowBeforeOptimizeIsLogged() throws Exception {
+    JsonNode reply = runSetup(this::readLostRowDuringOptimize);
+
+    assertThat(reply.at("/rows/0").isNull()).as("row 1 is null in %s", reply).isFalse();
+  }
+
+  private JsonNode readLostRowDuringOptimize() throws Exception {
+    String primaryId = shard.getPrimaryId();
+    // DDL removes the rows from the cache.
+    cluster.executeSql(0, "ALTER TABLE shop.orders ALGORITHM = COPY, FORCE");
+    token = shard.getToken();
+    try (Connection blocker = cluster.openPrimaryConnection(0);
+        Connection writer = cluster.openPrimaryConnection(0)) {
+      blocker.createStatement().execute("LOCK TABLES shop.notes READ");
+      writer.createStatement().execute("SET old_alter_table = OFF");
+      var optimization =
+          new FutureTask<>(
+              () -> writer.createStatement().execute("OPTIMIZE TABLE shop.orders, shop.notes"));
+      new Thread(optimization).start();
+      try {
+        cluster.waitUntil(
+            "OPTIMIZE has rebuilt shop.orders and waits for shop.notes",
+            () -> hasPendingLockOnNotes(primaryId));
+        // The real loss depends on a race with the purge.
+        shard.damagePrimary("DELETE FROM shop.orders WHERE id = 1");
+        return readRow(primaryId, "orders", 1);
+      } finally {
+        blocker.createStatement().execute("UNLOCK TABLES");
+        optimization.get();
+      }
+    }
+  }
+
+  @Test
+  void replicaThatNumberedRowsDifferentlyDoesNotBecomePrimary() throws Exception {
+    createPaymentsInReverseCommitOrder();
+    cluster.executeSql(0, NUMBERING_SQL);
     String primaryId = shard.getPrimaryId();
 
     cluster.killNode(primaryId);
@@ -177,6 +252,43 @@ class InPlaceRebuildIT {
 
     cluster.assertAllCopiesReturn(COUNT_QUERY, "2");
     assertThat(shard.readMetric(replicaId, metric)).isEqualTo(quarantineCount);
+  }
+
+  private static void createPaymentsInReverseCommitOrder() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.payments (amount INT)");
+    try (Connection writer = cluster.openPrimaryConnection(0)) {
+      writer.setAutoCommit(false);
+      writer.createStatement().execute("INSERT INTO shop.payments VALUES (100)");
+      cluster.executeSql(0, "INSERT INTO shop.payments VALUES (200)");
+      writer.commit();
+    }
+  }
+
+  /** The lock makes {@code writeSql} precede the first comparison. */
+  private static void numberPaymentsAndWrite(String writeSql) throws Exception {
+    cluster.executeSql(
+        0, "LOCK TABLES shop.payments WRITE", NUMBERING_SQL, writeSql, "UNLOCK TABLES");
+  }
+
+  /** Returns the undecided tables. */
+  private List<String> waitUntilRepairedOrUndecided() throws Exception {
+    cluster.waitUntil(
+        "the rebuilt table is repaired or undecided",
+        () ->
+            !shard.getComparisonStatus().undecidedTables().isEmpty()
+                || !postRequest(shard.getPrimaryId(), "/v1/wait", "").has("error"));
+    return shard.getComparisonStatus().undecidedTables();
+  }
+
+  private static boolean hasPendingLockOnNotes(String nodeId) throws IOException {
+    String query =
+        "SELECT 1 FROM performance_schema.metadata_locks"
+            + " WHERE OBJECT_NAME = 'notes' AND LOCK_STATUS = 'PENDING'";
+    try (Connection connection = shard.openNodeConnection(nodeId)) {
+      return connection.createStatement().executeQuery(query).next();
+    } catch (SQLException e) {
+      throw new IOException(e);
+    }
   }
 
   /** Waits by SQL, because a copy with a quarantined table refuses waits for a token. */

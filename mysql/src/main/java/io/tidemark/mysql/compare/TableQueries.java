@@ -62,6 +62,15 @@ public final class TableQueries {
     return formatQuery("COUNT(*), SUM(" + rowChecksum + ")", condition);
   }
 
+  /** Like {@link #formatChecksumQuery}, for all rows without generated or AUTO_INCREMENT values. */
+  public String formatUnnumberedChecksumQuery() {
+    List<Operand> columns =
+        layout.getBaseColumns().stream()
+            .filter(column -> !column.definition().isAutoIncrement())
+            .toList();
+    return formatQuery("COUNT(*), SUM(" + formatChecksum(columns) + ")", "TRUE");
+  }
+
   /** Selects count, sum of checksums and number of each bucket. Buckets divide rows by key. */
   public String formatBucketQuery(String condition, long bucketCount) {
     String selection = "COUNT(*), SUM(" + rowChecksum + "), " + keyChecksum + " % " + bucketCount;

@@ -44,6 +44,13 @@ record CopyTrust(
     return new CopyTrust(copies.getReplicaIds(), overwritableIds, protectedIds, undecidedIds);
   }
 
+  /** Returns the trust under which the primary is also right against {@code nodeIds}. */
+  CopyTrust withOverwritableIds(Set<String> nodeIds) {
+    Set<String> allIds = new HashSet<>(overwritableIds);
+    allIds.addAll(nodeIds);
+    return new CopyTrust(replicaIds, allIds, protectedIds, undecidedIds);
+  }
+
   /** Returns the trust under which no key is repaired. */
   CopyTrust protectAllReplicas() {
     return new CopyTrust(replicaIds, Set.of(), Set.copyOf(replicaIds), Set.of());

@@ -19,6 +19,7 @@ final class RepairProgress {
 
   private final Set<String> clonedNodeIds = new HashSet<>();
   private final Set<KeyDifference> repairedDifferences = new HashSet<>();
+  private final RenumberingCheck renumberingCheck = new RenumberingCheck();
   private Set<String> undecidedNodeIds = Set.of();
   private Set<Key> narrowedKeys = Set.of();
   private List<Object> inputs = List.of();
@@ -84,6 +85,10 @@ final class RepairProgress {
   /** Returns whether exactly this difference has been repaired since the latest cause. */
   boolean wasRepaired(KeyDifference difference) {
     return repairedDifferences.contains(difference);
+  }
+
+  RenumberingCheck getRenumberingCheck() {
+    return renumberingCheck;
   }
 
   /** Returns the nodes that were cloned for this difference. The caller may change the set. */

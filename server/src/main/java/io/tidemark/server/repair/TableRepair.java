@@ -4,6 +4,7 @@ import io.tidemark.mysql.compare.RowKey;
 import io.tidemark.mysql.compare.TableLayout;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.watermark.QuarantineReason;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
@@ -40,13 +41,13 @@ final class TableRepair implements AutoCloseable {
   private final TableName table;
   private final Map<String, MarkRequest.Mark> marksByNode;
   private final RepairProgress progress;
-  private final CopyTrust trust;
   private final boolean isForced;
   private final Set<String> markedNodeIds = new HashSet<>();
   private final Set<String> unsettledNodeIds = new HashSet<>();
   private final Set<String> undecidedNodeIds = new TreeSet<>();
   private final Map<String, String> cloneReasonsByNode = new HashMap<>();
   private final List<RowKey> exampleKeys = new ArrayList<>();
+  private CopyTrust trust;
   private @Nullable Set<Key> undecidedKeys = new HashSet<>();
   private @Nullable KeyRepairer repairer;
   private boolean hasUndecidedKey;
@@ -163,6 +164,13 @@ final class TableRepair implements AutoCloseable {
 
   private void compareRows() throws SQLException, IOException, InterruptedException {
     TableComparator comparator = new TableComparator(shard, copies, table, CHUNK_TIME);
+    if (CopyTrust.hasReason(
+        marksByNode.get(copies.getPrimaryId()), QuarantineReason.IN_PLACE_REBUILD)) {
+      RenumberingCheck check = progress.getRenumberingCheck();
+      trust =
+          trust.withOverwritableIds(
+              check.findOverwritableIds(shard, copies, comparator.getLayout()));
+    }
     if (comparator.getLayout().hasUnsearchableKey()) {
       // An upsert can displace any differing row, so all must be decided and saved before the
       // first.
