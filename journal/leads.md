@@ -9,6 +9,7 @@
 | `ReleaseArchiveIT` once lost its leader while the only follower was starting, at a load average near 70 | `failover/starting_follower_costs_leadership.py`: eight restarts each, on four cores of a busy machine. The longest commit took 81 ms on 80b3936 and 94 ms now | Not reproduced, and a start shows no stall of its own. A leader now also [waits for its follower's MySQL](bug-only-copy-confirms-writes.md) before it takes a write |
 | Clients took 5.84 s to fall back from killed gateways | Read the code | It concerned a fallback that was never merged |
 | Failovers without a fault, and stalls of 2.5 to 14 s | [Overload and pauses](election-timing.md) | Unexplained. A leader that alone gets no CPU for 1 s is replaced, which fits but was not shown |
+| A virtual `WEEK(dt)` column created under `default_week_format=3` made both replicas need a clone | Repeated it. They were cloned in turn, and all copies were equal after 15 s | Not a bug: the primary stores `week(dt,3)` and an applier `week(dt,0)`, and a clone is the repair of a definition. [Views](bug-view-stores-week-format.md) lacked the quarantine |
 | `GroupService` keeps the shard count of its start after `add-shard` | Read the code | Not a wrong answer: each shard still has one owner, but the members' shares can be uneven until the nodes restart |
 | A binlog rotation beside a waiting `XA COMMIT` may void the checkpoint | `failover/rotation_beside_xa_commit_discards_checkpoint.py` | Reproduced and [fixed](bug-rotation-voids-checkpoint.md) |
 
@@ -16,7 +17,7 @@
 
 - A replica whose disk filled during a large `UPDATE` had not recovered 60 s after space was freed. The rewind of a binlog needs free space too.
 - An empty `.prepared` file counts as intact.
-- A virtual `WEEK(dt)` column created under `default_week_format=3` made both replicas need a clone.
+- A standalone MySQL 8.4.2 crashed in `DROP DATABASE` under `NO_BACKSLASH_ESCAPES`. A table's expressions had literals with quotes and backslashes.
 - A foreign data directory beside an empty peer, which accepts any history.
 - A server-sent event's id for several shards can exceed the header limit with long snapshot keys.
 - The Kafka connector does not notice a widened API key if `tables` is unset.
