@@ -6,7 +6,7 @@ One bit of that file flips on one replica. The transaction is then committed.
 Failure: that replica delivers a `cascade` event without values, and the other copies deliver
 the `c` event. A consumer of the replica never receives the row.
 
-Control (--control): the file stays intact.
+Control (--control): the file stays intact. With --empty, it is truncated instead.
 """
 
 import sys
@@ -32,7 +32,9 @@ def check_events(cluster: Cluster) -> str:
                 connection.execute_sql(f"INSERT INTO orders VALUES ({row_id}, REPEAT('x', 40000))")
             directory = control.get_data_directory(nodes[1]["id"])
             [path] = wait_until(lambda: list(directory.glob("log/*.prepared")), "a .prepared file")
-            if "--control" not in sys.argv:
+            if "--empty" in sys.argv:
+                path.write_bytes(b"")
+            elif "--control" not in sys.argv:
                 path.write_bytes(path.read_bytes().replace(b"unpaid", b"unpaie"))
             [[gtid_set]] = connection.execute_sql("SELECT @@GLOBAL.gtid_executed")
             token = cluster.request_with_retries(

@@ -79,12 +79,30 @@ final class CheckpointFiles {
   void preservePrepares(LogState base, EntryReader entryReader) throws IOException {
     for (TransactionLocation location : base.prepared().values()) {
       Path file = getPreparedFile(location.position());
+      if (hasWrongSize(file, location)) {
+        LOGGER.error("Deleting the truncated file {}", file);
+        Files.delete(file);
+      }
       if (Files.notExists(file)) {
         try (InputStream events = new TransactionInputStream(location, entryReader)) {
           DurableFiles.writeAtomically(file, events);
         }
       }
     }
+  }
+
+  /** Returns whether {@code file} is a prepare of {@code base} that lacks whole events. */
+  boolean isTruncatedPrepare(Path file, LogState base) throws IOException {
+    for (TransactionLocation location : base.prepared().values()) {
+      if (file.equals(getPreparedFile(location.position()))) {
+        return hasWrongSize(file, location);
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasWrongSize(Path file, TransactionLocation location) throws IOException {
+    return Files.exists(file) && Files.size(file) != location.info().sizeBytes();
   }
 
   /** Returns whether the checksums of an existing checkpoint or prepared file match. */

@@ -118,7 +118,7 @@ final class EntryReader {
 
   /** Reports and throws the corruption of a checkpoint or prepared file. */
   void verifyFile(Path file) throws IOException {
-    if (!CheckpointFiles.isIntact(file)) {
+    if (!CheckpointFiles.isIntact(file) || files.isTruncatedPrepare(file, seekIndex.getBase())) {
       var error = new CorruptLogException(file);
       corruptionListener.accept(error);
       throw error;

@@ -17,10 +17,13 @@ import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.store.CorruptLogException;
+import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.StoredEntry;
 import io.tidemark.server.log.store.TestFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -187,6 +190,19 @@ class PersistentLogTest {
     appendSegments(12);
     log.runMaintenance(Long.MAX_VALUE);
     assertThat(TestFiles.listFiles(directory, ".prepared")).isEmpty();
+  }
+
+  @Test
+  void treatsTruncatedPreparedFileAsCorrupt() throws IOException {
+    log.appendTransaction(createTransaction(1, 500, TransactionKind.XA_PREPARE, XID));
+    appendSegments(12);
+    log.runMaintenance(Long.MAX_VALUE);
+    Path file = Files.write(TestFiles.listFiles(directory, ".prepared").get(0), new byte[0]);
+
+    assertThatThrownBy(() -> log.persistentLog.verifySnapshotFile(file))
+        .isInstanceOf(CorruptLogException.class);
+    assertThat(log.persistentLog.open().getLastId()).isEqualTo(EntryId.NONE);
+    assertThat(file).doesNotExist();
   }
 
   @Test
