@@ -6,8 +6,8 @@
 
 **Cause.** MySQL logs the row as it read it, with the statement's changes. InnoDB writes only the changed columns, so the cascade's value stays.
 
-**Fix.** `RecentCascades` applies the cascades since the table's previous logged row to the images. If it cannot tell the result, the event keeps the logged values, and a `cascade` without values follows.
-That stays open for cascades that may have been skipped, an update of part of a composite foreign key, second-level cascades, text that Java cannot compare, chained values, more than 10,000 cascades, and columns that a key, a virtual column or another foreign key can use.
+**Fix.** `RecentCascades` applies the cascades since the table's previous logged row to the images. Each column of a composite key that the statement left unchanged gets the cascade's value. If it cannot tell the result, the event keeps the logged values, and a `cascade` without values follows.
+That stays open for cascades that may have been skipped, second-level cascades, text that Java cannot compare, chained values, more than 10,000 cascades, and columns that a key, a virtual column or another foreign key can use.
 A cascading delete needs no correction: on 9.3.0 the update then brings the row back, with the logged values.
 
 | Rejected | Reason |

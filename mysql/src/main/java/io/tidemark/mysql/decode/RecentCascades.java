@@ -102,10 +102,10 @@ final class RecentCascades {
         // The result is unknown. Omitting the event would lose its change of the other columns.
         return new Images(before, after);
       }
-      correctedBefore = replaceValues(correctedBefore, update.after);
-      if (correctedAfter != null
-          && correctedAfter.selectColumns(names).equals(before.selectColumns(names))) {
-        correctedAfter = replaceValues(correctedAfter, update.after);
+      correctedBefore = replaceValues(correctedBefore, update.after, names);
+      if (correctedAfter != null && after != null) {
+        correctedAfter =
+            replaceValues(correctedAfter, update.after, listUnchangedNames(before, after, names));
       }
     }
     return new Images(correctedBefore, correctedAfter);
@@ -160,11 +160,21 @@ final class RecentCascades {
     return rowKey.equals(valueKey) ? Match.EQUAL : Match.DIFFERENT;
   }
 
-  private static Row replaceValues(Row row, Row values) {
+  private static List<String> listUnchangedNames(Row before, Row after, List<String> names) {
+    return names.stream()
+        .filter(
+            name -> after.selectColumns(List.of(name)).equals(before.selectColumns(List.of(name))))
+        .toList();
+  }
+
+  /** Returns {@code row} with the columns {@code names} taken from {@code values}. */
+  private static Row replaceValues(Row row, Row values, List<String> names) {
     RowWriter writer = new RowWriter();
     for (int index = 0; index < row.getSchema().getColumnCount(); index++) {
       int valueIndex = values.getSchema().findColumnIndex(row.getSchema().getColumn(index).name());
-      (valueIndex < 0 ? row.seekColumn(index) : values.seekColumn(valueIndex)).copyValue(writer);
+      boolean isReplaced =
+          valueIndex >= 0 && names.contains(values.getSchema().getColumn(valueIndex).name());
+      (isReplaced ? values.seekColumn(valueIndex) : row.seekColumn(index)).copyValue(writer);
     }
     return writer.toRow(row.getSchema());
   }

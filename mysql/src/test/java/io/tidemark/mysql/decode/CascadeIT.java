@@ -158,6 +158,34 @@ class CascadeIT extends RecordingTest {
         .endsWith(expectedChange, "cascade shop.item");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE FROM slot WHERE x = 1             | y = 2         | [7, null, 2]
+          DELETE FROM slot WHERE x = 1             | x = 1, y = 2  | [7, null, 2]
+          DELETE FROM slot WHERE x = 1             | id = 8, y = 2 | [8, null, 2]
+          UPDATE slot SET x = 3 WHERE x = 1        | y = 2         | [7, 3, 2]
+          UPDATE slot SET x = 4, y = 2 WHERE x = 1 | x = 3         | [7, 3, 2]
+          DELETE FROM slot WHERE x = 1             | x = 3, y = 2  | [7, 3, 2]
+          """)
+  void appliesATriggersCascadeToTheUnchangedColumnsOfACompositeKey(
+      String triggerSql, String assignments, String expectedRow) throws Exception {
+    createTable("slot (x INT, y INT, PRIMARY KEY (x, y))");
+    createTable(
+        "item (id INT KEY, x INT, y INT, FOREIGN KEY (x, y) REFERENCES slot (x, y) ON DELETE SET NULL ON UPDATE CASCADE)");
+    session.recordChanges(
+        "INSERT INTO slot VALUES (1, 1), (3, 2)",
+        "INSERT INTO item VALUES (7, 1, 1)",
+        "CREATE TRIGGER on_update BEFORE UPDATE ON item FOR EACH ROW " + triggerSql);
+
+    List<String> changes = summarizeChanges("UPDATE item SET " + assignments);
+
+    assertThat(session.selectRows("item").get(0).getValues()).hasToString(expectedRow);
+    assertThat(changes.get(changes.size() - 2)).endsWith(expectedRow);
+  }
+
   @Test
   void keepsTheValuesOfARowThatWasReadAfterTheCascade() throws Exception {
     createItem("KEY");
