@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the events of statements for which the binlog has other values or text than the table. */
@@ -51,6 +52,60 @@ class CorrectedEventsIT {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "unchecked, 0, 1, false, null",
+    "checked, 1, 2, false, {\"order_id\":1}",
+    "earlier_term, 1, 2, true, null"
+  })
+  void cascadeOfAnXaTransactionHasNoValuesThatMatchASurvivingChild(
+      String database,
+      int foreignKeyChecks,
+      int orderId,
+      boolean changesPrimary,
+      String expectedBefore)
+      throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE DATABASE " + database,
+        "USE " + database,
+        "CREATE TABLE orders (id INT PRIMARY KEY)",
+        "CREATE TABLE items (id INT PRIMARY KEY, order_id INT,"
+            + " FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE)",
+        "INSERT INTO orders VALUES (1), (2)",
+        "INSERT INTO items VALUES (10, 1)");
+    Token start = new RepairCluster(cluster).getToken();
+
+    cluster.executeSql(
+        0,
+        "USE " + database,
+        "SET transaction_isolation = 'READ-COMMITTED'",
+        "XA START 'delete_order'",
+        "DELETE FROM orders WHERE id = 1",
+        "XA END 'delete_order'",
+        "XA PREPARE 'delete_order'",
+        "SET foreign_key_checks = " + foreignKeyChecks,
+        "INSERT INTO items VALUES (11, " + orderId + ")");
+    if (changesPrimary) {
+      cluster.waitUntilHealthy();
+      cluster.runCommand("switchover", "--shard=0").assertSuccess();
+      cluster.waitUntilHealthy();
+    }
+    cluster.executeSql(0, "XA COMMIT 'delete_order'");
+
+    assertThat(
+            cluster.queryRows(cluster.waitForPrimary(0), "SELECT id FROM " + database + ".items"))
+        .containsExactly("11");
+    cluster.assertAllCopiesReturn("SELECT 1", "1");
+    new RepairCluster(cluster).waitUntilEqual();
+    for (NodeStatus node : cluster.getStatuses()) {
+      JsonNode insert = readFirstEvent(node, database + ".items", start.toString());
+      JsonNode cascade = readFirstEvent(node, database + ".items", insert.get("token").asText());
+      assertThat(cascade.get("op").asText()).isEqualTo("cascade");
+      assertThat(cascade.get("before")).as(node.id()).hasToString(expectedBefore);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 3_000_000})
   void ddlEventOfCreateTableSelectHasTheTableOptions(int rowBytes) throws Exception {
     String table = "shop.copied_" + rowBytes;
@@ -72,12 +127,18 @@ class CorrectedEventsIT {
     for (NodeStatus node : cluster.getStatuses()) {
       JsonNode event = null;
       while (event == null || event.get("op").asText().equals("cascade")) {
-        String query =
-            "table=" + table + "&from=" + (event == null ? start : event.get("token").asText());
-        event = Json.MAPPER.readTree(HttpEventStream.readFirstEventLine(cluster, node.id(), query));
+        event =
+            readFirstEvent(
+                node, table, event == null ? start.toString() : event.get("token").asText());
       }
       events.add(event);
     }
     return events;
+  }
+
+  private static JsonNode readFirstEvent(NodeStatus node, String table, String from)
+      throws Exception {
+    String query = "table=" + table + "&from=" + from;
+    return Json.MAPPER.readTree(HttpEventStream.readFirstEventLine(cluster, node.id(), query));
   }
 }

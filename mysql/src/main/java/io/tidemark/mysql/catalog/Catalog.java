@@ -192,6 +192,11 @@ public final class Catalog {
     return foreignKeysByChild.containsKey(table);
   }
 
+  /** Returns the children of all cascading foreign keys. */
+  public Set<TableName> getCascadeTargets() {
+    return Collections.unmodifiableSet(foreignKeysByChild.keySet());
+  }
+
   /** Returns the policy of logged rows of {@code schema}, whose table map gives {@code base}. */
   public CachePolicy restrictPolicy(TableSchema schema, CachePolicy base) {
     CachePolicy policy =

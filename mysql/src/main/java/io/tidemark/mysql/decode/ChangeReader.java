@@ -55,6 +55,7 @@ public final class ChangeReader implements AutoCloseable {
   private boolean needsFallbackTables;
   private @Nullable List<TableName> fallbackTables;
   private List<TableName> undeterminedTables = List.of();
+  private List<TableName> tablesWithoutCascadeValues = List.of();
   private @Nullable Gtid unreportedTransactionId;
   private long maxRowBytes = HeapLimit.ROW.getMaxBytes();
 
@@ -115,6 +116,12 @@ public final class ChangeReader implements AutoCloseable {
     return this;
   }
 
+  /** Removes the values from the cascades into {@code tables}, and adds no change. */
+  public ChangeReader omitCascadeValues(List<TableName> tables) {
+    tablesWithoutCascadeValues = tables;
+    return this;
+  }
+
   /**
    * Returns the next change, or null at the end of the transaction.
    *
@@ -134,7 +141,8 @@ public final class ChangeReader implements AutoCloseable {
     }
     return change != null
             && change.operation() == Operation.CASCADE
-            && undeterminedTables.contains(change.table())
+            && (undeterminedTables.contains(change.table())
+                || tablesWithoutCascadeValues.contains(change.table()))
         ? RowsEventReader.createUndeterminedCascade(change.schema())
         : change;
   }

@@ -113,7 +113,12 @@ public final class BinlogCapture extends ReplicationTask {
       var unsafePrograms = new UnsafeProgramTracker(addResource(sessions.get()), inspector);
       annotator =
           new TransactionAnnotator(
-              catalogTracker, inspector, corrector, unsafePrograms, new TableMoveTracker(log));
+              catalogTracker,
+              inspector,
+              corrector,
+              unsafePrograms,
+              new TableMoveTracker(log),
+              log.listPreparedTransactions());
       dump =
           DumpClient.open(
               openConnection(endpoint), SourceSession.SERVER_ID, log.getEnd().gtidSet(), true);

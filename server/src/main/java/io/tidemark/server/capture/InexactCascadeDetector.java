@@ -3,6 +3,8 @@ package io.tidemark.server.capture;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.BinlogTransaction;
+import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ForeignKey;
@@ -13,6 +15,7 @@ import io.tidemark.mysql.decode.TransactionDecoder;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.log.LoggedTransaction;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,7 +37,7 @@ import java.util.concurrent.TimeUnit;
  *       log shows.
  *   <li>At any isolation level, another session can write a child row with {@code
  *       foreign_key_checks=0} between a cascade and its commit. That row precedes the cascade in
- *       the log.
+ *       the log. After an XA transaction's prepare, {@link PreparedCascades} tracks that.
  * </ul>
  */
 final class InexactCascadeDetector {
@@ -53,8 +56,10 @@ final class InexactCascadeDetector {
   private final TransactionRewriter rewriter = new TransactionRewriter();
   private final TransactionDecoder decoder = new TransactionDecoder();
   private final Map<TableName, LastWrite> lastWritesByTable = new HashMap<>();
+  private final PreparedCascades preparedCascades;
 
-  InexactCascadeDetector(WriterInspector inspector) {
+  InexactCascadeDetector(WriterInspector inspector, List<LoggedTransaction> earlierPrepares) {
+    preparedCascades = new PreparedCascades(earlierPrepares);
     this.inspector = inspector;
   }
 
@@ -66,6 +71,15 @@ final class InexactCascadeDetector {
    */
   Set<TableName> addTransaction(CapturedTransaction captured, Catalog catalog, boolean setsChecks)
       throws SQLException {
+    TransactionInfo info = captured.getTransaction().info();
+    preparedCascades.addUncheckedWrites(
+        setsChecks ? captured.getTables() : captured.getUncheckedTables());
+    if (info.xid() != null) {
+      if (info.kind() != TransactionKind.XA_PREPARE) {
+        return preparedCascades.removePrepare(info.xid());
+      }
+      preparedCascades.addPrepare(info.xid(), findDescendants(captured.getTables(), catalog));
+    }
     if (!captured.hasWriter()) {
       return Set.of();
     }

@@ -13,6 +13,7 @@ import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.capture.UnsafeProgramTracker.ProgramUse;
+import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.log.TableMoveTracker;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -45,14 +46,15 @@ final class TransactionAnnotator {
       WriterInspector inspector,
       StatementCorrector corrector,
       UnsafeProgramTracker unsafePrograms,
-      TableMoveTracker tableMoves) {
+      TableMoveTracker tableMoves,
+      List<LoggedTransaction> earlierPrepares) {
     this.tableMoves = tableMoves;
     this.unsafePrograms = unsafePrograms;
     failedStatements = new FailedStatementDetector(inspector);
     this.catalogTracker = catalogTracker;
     this.inspector = inspector;
     this.corrector = corrector;
-    inexactCascades = new InexactCascadeDetector(inspector);
+    inexactCascades = new InexactCascadeDetector(inspector, earlierPrepares);
   }
 
   /**
@@ -126,8 +128,9 @@ final class TransactionAnnotator {
     Set<TableName> undeterminedTables =
         inexactCascades.addTransaction(
             captured, catalog, programUse.defects().contains(Defect.FOREIGN_KEY_CHECKS));
+    // Replicas derive the quarantine at an XA COMMIT, which has no writer, from the log.
     isUncertain |=
-        !undeterminedTables.isEmpty()
+        (captured.hasWriter() && !undeterminedTables.isEmpty())
             || inexactCascades.hasInexactParent(captured, catalog)
             || mayUseUnloggedVariables(captured, catalog);
     String timeZone = null;

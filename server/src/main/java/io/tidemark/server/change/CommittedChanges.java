@@ -23,6 +23,7 @@ public final class CommittedChanges {
         : decoder
             .openChanges(source.openCorrectedEvents(), source.getCatalog())
             .setUndeterminedTables(source.getInfo().attributes().undeterminedTables())
+            .omitCascadeValues(transaction.getInfo().attributes().undeterminedTables())
             .enableFallback(transaction.getTables(), transaction.getGtid());
   }
 
