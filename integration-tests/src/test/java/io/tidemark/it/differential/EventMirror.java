@@ -30,6 +30,12 @@ final class EventMirror {
     final Map<String, Object> values;
     boolean mayBeDeleted;
 
+    /** Whether an event has reported that MySQL can have omitted a change under LOCK TABLES. */
+    boolean mayHaveOmittedChange;
+
+    /** Whether a later event of a keyless table has this row's unique value. */
+    boolean isWrittenAgain;
+
     MirroredRow(Map<String, Object> values) {
       this.values = values;
     }
@@ -42,6 +48,9 @@ final class EventMirror {
   private final Map<Object, MirroredRow> rowsByKey = new LinkedHashMap<>();
 
   private final Set<Key> seenKeys = new HashSet<>();
+
+  /** The old row of the previous event, if it matched no row of a keyless table. */
+  private Row unmatchedBefore;
 
   EventMirror(SchemaLoad load, String table) {
     this.load = load;
@@ -80,11 +89,20 @@ final class EventMirror {
   }
 
   void applyEvent(ChangeEvent event) {
+    Row previousBefore = unmatchedBefore;
+    unmatchedBefore = null;
     switch (event.operation()) {
       case TRUNCATE -> rowsByKey.clear();
       case DDL -> applyDdl(event.ddl());
       case CASCADE -> applyCascade(event.before(), event.after());
       default -> applyRowChange(event);
+    }
+    // Known issue, journal/bug-event-before-own-cascade.md: the foreign key values of an event can
+    // be outdated if a cascade without values follows it. All other values must match.
+    if (previousBefore != null
+        && event.operation() == Operation.CASCADE
+        && event.before() == null) {
+      removeKeylessRow(previousBefore);
     }
   }
 
@@ -107,8 +125,14 @@ final class EventMirror {
         hasUnknownValues |= row.values.size() < values.size();
         row.values.putAll(values);
         row.mayBeDeleted = false;
+        row.mayHaveOmittedChange = false;
+        row.isWrittenAgain = false;
       }
     }
+    // Known issue, journal/bug-omitted-change-without-repair-event.md: the second write replaced
+    // the former version on the replicas through the unique index, so the repair has no event.
+    hasUnknownValues |=
+        rowsByKey.values().removeIf(row -> row.mayHaveOmittedChange && row.isWrittenAgain);
     rowsByKey.values().removeIf(row -> row.mayBeDeleted);
     return hasUnknownValues;
   }
@@ -142,11 +166,12 @@ final class EventMirror {
     if (event.key() != null) {
       seenKeys.add(event.key());
       rowsByKey.remove(event.key());
-    } else if (event.before() != null) {
-      // The outdated image of a suspect row can match another row whose values are unknown.
-      findRowKey(rowsByKey, toValues(event.before()))
-          .filter(key -> !rowsByKey.get(key).mayBeDeleted)
-          .ifPresent(rowsByKey::remove);
+    } else {
+      if (event.before() != null && !removeKeylessRow(event.before())) {
+        unmatchedBefore = event.before();
+      }
+      markWrittenRows(event.before());
+      markWrittenRows(event.after());
     }
     if (event.after() != null) {
       Map<String, Object> values = toValues(event.after());
@@ -157,9 +182,32 @@ final class EventMirror {
     }
   }
 
+  /** Returns whether a row that is known to exist matches {@code before}. */
+  private boolean removeKeylessRow(Row before) {
+    Optional<Object> key = findRowKey(rowsByKey, toValues(before));
+    if (key.isEmpty() || rowsByKey.get(key.get()).mayBeDeleted) {
+      return false;
+    }
+    MirroredRow row = rowsByKey.get(key.get());
+    // A row with unknown foreign key values can be another one than the event's.
+    row.mayBeDeleted = !row.values.keySet().containsAll(load.getSchema().getCascadeColumns(table));
+    if (!row.mayBeDeleted) {
+      rowsByKey.remove(key.get());
+    }
+    return true;
+  }
+
+  /** Marks the keyless rows that have the unique value of {@code image}, which may be null. */
+  private void markWrittenRows(Row image) {
+    Object id = image == null ? null : image.getObject("id");
+    if (id != null && load.getSchema().hasUniqueIndex(table)) {
+      rowsByKey.values().forEach(row -> row.isWrittenAgain |= id.equals(row.values.get("id")));
+    }
+  }
+
   private void applyCascade(Row before, Row after) {
     if (before == null) {
-      rowsByKey.forEach(this::applyUndeterminedCascade);
+      rowsByKey.values().forEach(this::applyUndeterminedCascade);
       return;
     }
     Set<Map.Entry<String, Object>> oldValues = toValues(before).entrySet();
@@ -174,15 +222,11 @@ final class EventMirror {
   }
 
   /** OPTIMIZE TABLE has this event too. Rows that the binlog lacks get events from their repair. */
-  private void applyUndeterminedCascade(Object key, MirroredRow row) {
+  private void applyUndeterminedCascade(MirroredRow row) {
     Set<String> cascadeColumns = load.getSchema().getCascadeColumns(table);
     removeRecomputedValues(row.values);
     row.values.keySet().removeAll(cascadeColumns);
-    // The outdated image of a suspect keyless row does not remove its former version. Nor does the
-    // repair, if MySQL omitted the row's change and a later write has corrected the replicas.
-    boolean mayHaveFormerVersion = !cascadeColumns.isEmpty() || load.hasFailedStatementUnderLock();
-    row.mayBeDeleted =
-        load.getSchema().hasCascadingDelete(table)
-            || (!(key instanceof Key) && mayHaveFormerVersion);
+    row.mayBeDeleted |= load.getSchema().hasCascadingDelete(table);
+    row.mayHaveOmittedChange |= load.mayHaveOmittedRows();
   }
 }

@@ -105,6 +105,10 @@ final class RandomSchema {
     return cascadeColumnsByTable.getOrDefault(table, Set.of());
   }
 
+  boolean hasUniqueIndex(String table) {
+    return tables.stream().anyMatch(other -> other.name.equals(table) && other.keyKind.isUnique());
+  }
+
   boolean hasCascadingDelete(String table) {
     return cascadingDeleteTables.contains(table);
   }

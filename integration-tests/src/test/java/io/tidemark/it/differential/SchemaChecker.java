@@ -169,6 +169,7 @@ final class SchemaChecker implements AutoCloseable {
               : "tables compared with events alone");
       assertEqualRows("the sum of the events", table, mirror.getRows());
     }
+    load.markTranscriptChecked();
   }
 
   private void consumeEvents(Subscription source, Token end, Map<TableName, EventMirror> targets)
@@ -231,9 +232,7 @@ final class SchemaChecker implements AutoCloseable {
           mirrors.get(table).removeRecomputedValues(base);
           baseCounts.merge(base, count, Integer::sum);
         });
-    boolean hasUniqueIndex =
-        load.getSchema().getTables().stream()
-            .anyMatch(other -> other.name().equals(table.table()) && other.keyKind().isUnique());
+    boolean hasUniqueIndex = load.getSchema().hasUniqueIndex(table.table());
     return baseCounts.values().stream().allMatch(count -> count == 0)
         && baseCounts.keySet().stream().allMatch(row -> !hasUniqueIndex || row.get("id") == null);
   }

@@ -15,6 +15,7 @@ final class SchemaLoad implements AutoCloseable {
   private final RandomSchema schema;
   private final List<SqlSession> sessions = new ArrayList<>();
   private final List<String> transcript = Collections.synchronizedList(new ArrayList<>());
+  private int checkedLineCount;
 
   /** Creates {@code database} through {@code connector}, which connects to the primary. */
   SchemaLoad(String database, Choices choices, Callable<Connection> connector, Counters counters)
@@ -46,14 +47,17 @@ final class SchemaLoad implements AutoCloseable {
   }
 
   /**
-   * Returns whether a statement can have failed under LOCK TABLES, after which MySQL can omit rows.
-   * The procedure's handler hides its failures.
+   * Returns whether a savepoint or a failure under LOCK TABLES, with which MySQL can omit rows, has
+   * occurred since {@link #markTranscriptChecked}. The procedure's handler hides its failures.
    */
-  boolean hasFailedStatementUnderLock() {
+  boolean mayHaveOmittedRows() {
     Set<String> lockingSessions = new HashSet<>();
-    for (String line : List.copyOf(transcript)) {
+    List<String> lines = List.copyOf(transcript);
+    for (String line : lines.subList(checkedLineCount, lines.size())) {
       String session = line.split("\\*/", 2)[0];
-      if (line.contains("-- error ") || line.contains("*/ CALL ")) {
+      if (line.contains("-- error ")
+          || line.contains("*/ CALL ")
+          || line.contains("*/ SAVEPOINT ")) {
         if (lockingSessions.contains(session)) {
           return true;
         }
@@ -64,6 +68,11 @@ final class SchemaLoad implements AutoCloseable {
       }
     }
     return false;
+  }
+
+  /** Records that the events of all statements so far have been checked. */
+  void markTranscriptChecked() {
+    checkedLineCount = transcript.size();
   }
 
   /** Returns whether {@code table} has or has had a BEFORE INSERT trigger. */
