@@ -19,7 +19,7 @@ Searching those indexes was tried first: `information_schema` returned the `é` 
 | Fault | Attempt | Expected failure in `KnownRepairIssuesIT` |
 | --- | --- | --- |
 | A document above 32 KiB in a row above 1 MiB is saved as text. A `BINARY(n)` value, or a `TIME` of 32 hours or more, inside any document is saved as the string that MySQL prints | A large value passes through user variables to bound the heap, and they hold JSON as text. Three expressions on a `BINARY(n)` column of `JSON_TABLE` all gave `VARBINARY`, and a typed literal of 630 hours gave 22 | `savedRowsKeepTheTypesInsideLargeJson` |
-| If only one replica is wrong, the repair's event has its row as `before` | Not built. Without an event, consumers would miss a change if the agreeing replica is a clone or a former primary. Without `before`, they would get a second `create`, and a `delete` needs the row | `repairSendsNoRowThatWasNeverSaved` |
+| If only one replica is wrong, the repair's event has its row as `before` | Built and removed: `findEventSourceId` named no replica if one agrees with the primary, so no event had `before`. The expected failure passed. But after the primary and one replica lost a row outside the log, as after a defect and a clone, the repair sent no `delete`, so consumers would keep that row. The three copies look the same in both cases; only the history of the key or of the agreeing copy tells them apart | `repairSendsNoRowThatWasNeverSaved` |
 
 The comparison still ignores the types inside JSON, which no token read shows, and table options, routines' `sql_mode` and most of events' schedules. No way to make those differ alone is known,
 except the table options that `CREATE TABLE ... SELECT` can lose at a failover.

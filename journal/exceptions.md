@@ -44,7 +44,7 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X33 | Rows that a cascade or DDL changes have no row events | **Outside**: the brief promises no event per row, and reads are exact |
 | X34 | A suspect row's event can have values from before a cascade; undecodable rows give events without values | [**Fixed**](bug-event-before-own-cascade.md) where the log determines the values: `CascadeIT`, `CorrectedEventsIT`. **Open** otherwise. Expected failure: `KnownIssuesIT.eventHasTheValuesAfterChainedCascadesOfItsStatement`. **Outside** for events without values, as X33 |
 | X35 | Rows without a table map quarantine all open tables, and send `cascade` events for unchanged ones | **Fixed**: `QuarantineIT.rowsWithoutTableMapQuarantineOnlyTheWritersTables` |
-| X36 | A repair sends events that no application wrote, with a replica's wrong row as `before` | **Open**: [both options were rejected](bug-repair-saves-inexact-rows.md) without being built. `after` is saved, but `before` may be a row that the primary never had. Expected failure: `KnownRepairIssuesIT.repairSendsNoRowThatWasNeverSaved` |
+| X36 | A repair sends events that no application wrote, with a replica's wrong row as `before` | **Open**: [an attempt](bug-repair-saves-inexact-rows.md) omitted a needed `delete` event. `after` is saved, but `before` may be a row that the primary never had. Expected failure: `KnownRepairIssuesIT.repairSendsNoRowThatWasNeverSaved` |
 | X37 | A `ddl` event with generated text, and after a failover the table, can lack table options | [**Fixed**](bug-generated-table-without-options.md): `CorrectedEventsIT`, `GeneratedStatementsIT`. **Open** for index options after a failover at the commit. Expected failure: `GeneratedStatementsIT.keepsTheIndexOptionsWithoutACorrection`. A copied `DEFAULT` expression of a `TEXT NOT NULL` column is missing only from the primary's `information_schema`; `SHOW CREATE TABLE` was equal on all copies |
 | X38 | A running handler overlaps with the next owner; a second snapshot repeats a token | **Outside**: both are redeliveries that tokens detect. No handler starts beside another owner (`GroupCoordinatorTest`) |
 | X39 | Statements that crash MySQL cause a failover | **Outside**: a delay |
