@@ -4,11 +4,13 @@ Usage: run_recovery_faults.py OUTPUT_DIRECTORY [options]. Each episode combines 
 as a partition, a crash of the primary and a second crash during its recovery. Only a replica's disk
 is ever lost, so the shard must recover from each episode without an operator (W5).
 check_recovery_record.py names the other promises. With --control there is no fault.
+The further episode `fill_disks` mounts a tmpfs for each node, and so needs root.
 """
 
 import argparse
 import itertools
 import json
+import os
 import random
 import shutil
 import signal
@@ -16,7 +18,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -258,9 +260,44 @@ def wait_for_detail(control: ClusterControl, node_id: str, text: str, timeout_s:
         time.sleep(0.05)
 
 
+def mount_disk(directory: Path, mounts: ExitStack) -> None:
+    """Move directory to a tmpfs, which mounts then unmounts."""
+    saved_directory = directory.rename(directory.with_name("saved"))
+    directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1500m", "tmpfs", directory], check=True)
+    mounts.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+    subprocess.run(["cp", "-a", f"{saved_directory}/.", directory], check=True)
+    shutil.rmtree(saved_directory)
+
+
+def fill_disks(control: ClusterControl) -> None:
+    """Fill one to three disks for some seconds, and restart the nodes that exit."""
+    fillers = []
+    for node_id in random.sample(list(control.nodes), random.choice([1, 1, 2, 3])):
+        directory = control.get_data_directory(node_id)
+        free_bytes = random.choice([0, 0, 100_000, 9 << 20])
+        print(f"  {time.strftime('%T')} {node_id} has {free_bytes} bytes free")
+        fillers.append(directory / "filler")
+        with suppress(OSError), open(fillers[-1], "wb") as filler:
+            while (excess_bytes := shutil.disk_usage(directory).free - free_bytes) > 0:
+                end_offset = filler.seek(0, os.SEEK_END)
+                os.posix_fallocate(filler.fileno(), end_offset, min(excess_bytes, 32 << 20))
+    time.sleep(random.choice([0.1, 1, 3, 6]))
+    for path in fillers:
+        path.unlink()
+    time.sleep(1)
+    for node_id in control.nodes:
+        if not control.is_running(node_id):
+            print(f"  {node_id} exited with {control.processes[node_id].returncode}")
+            control.start_node(node_id)
+
+
 def run_episode(control: ClusterControl, episode: str) -> None:
     primary_id, *replica_ids = control.wait_for_shard()
     random.shuffle(replica_ids)
+    if episode == "fill_disks":
+        fill_disks(control)
+        return
     if episode == "partitioned_crash":
         control.set_blocked(True, primary_id, replica_ids[0])
         time.sleep(random.random())
@@ -349,8 +386,12 @@ def check_recovery(cluster: Cluster) -> str:
     }
     mysql_options = dict(option.split("=", 1) for option in options.mysql_option)
     try:
-        with ClusterControl(cluster, settings, mysql_options) as control:
-            record_clients(cluster, control)
+        control = ClusterControl(cluster, settings, mysql_options)
+        with ExitStack() as mounts:
+            for node_id in control.nodes if "fill_disks" in options.episodes else []:
+                mount_disk(control.get_data_directory(node_id), mounts)
+            with control:
+                record_clients(cluster, control)
     finally:
         shutil.copytree(cluster.directory / "logs", options.output_directory / "logs")
         for log in cluster.directory.glob("data/*/mysql.log"):
