@@ -40,6 +40,13 @@ public final class SessionDependencies {
   private static final Pattern TEMPORAL_KEYWORD =
       Pattern.compile(".*(DATE|TIME|YEAR|QUARTER|MONTH|WEEK|DAY|HOUR|MINUTE|SECOND).*|CONVERT_TZ");
 
+  /** The functions and the cast type that give a TIME without an operand of that type. */
+  private static final Set<String> TIME_KEYWORDS =
+      Set.of("TIME", "MAKETIME", "SEC_TO_TIME", "TIMEDIFF");
+
+  private static final Pattern DATE_KEYWORD =
+      Pattern.compile(".*(DATE|TIMESTAMP|YEAR|QUARTER|MONTH|WEEK|DAY).*|TO_SECONDS|CONVERT_TZ");
+
   /** A quoted token, an operator other than division, a number, or a character set or collation. */
   private static final Pattern INDEPENDENT_TOKEN =
       Pattern.compile("[\\p{Punct}&&[^/]]?|([\\d_]|UTF8MB|LATIN1|ASCII)\\w*");
@@ -164,7 +171,16 @@ public final class SessionDependencies {
     return hasType(columns, Set.of(ColumnType.TIMESTAMP))
         || keywords.stream().anyMatch(keyword -> keyword.contains("UNIX"))
         || (hasTemporalValue && hasType(columns, TEXT_TYPES))
+        || canConvertTimeToDate(columns, keywords)
         || !Collections.disjoint(zoneDependentColumns, columns);
+  }
+
+  /** That conversion adds the current date of the session's time zone. */
+  private static boolean canConvertTimeToDate(List<Column> columns, Set<String> keywords) {
+    return (hasType(columns, Set.of(ColumnType.TIME))
+            || !Collections.disjoint(TIME_KEYWORDS, keywords))
+        && (hasType(columns, Set.of(ColumnType.DATE, ColumnType.DATETIME, ColumnType.YEAR))
+            || keywords.stream().anyMatch(DATE_KEYWORD.asMatchPredicate()));
   }
 
   private static boolean hasUnsignedOperand(String sql, List<Column> operands) {

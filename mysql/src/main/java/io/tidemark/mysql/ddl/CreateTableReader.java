@@ -22,7 +22,9 @@ import java.util.regex.Pattern;
  */
 public final class CreateTableReader {
   private static final String SESSION_SQL =
-      "SET sql_mode = '', sql_quote_show_create = 1, character_set_results = NULL";
+      "SET sql_mode = '', sql_quote_show_create = 1, character_set_results = NULL,"
+          + " time_zone = '+00:00'";
+  private static final String UTC_OFFSET = "+00:00";
   private static final String OPTIONS_SQL =
       "SELECT TABLE_COLLATION, CREATE_OPTIONS, QUOTE(TABLE_COMMENT) FROM information_schema.TABLES"
           + " WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND TABLE_TYPE = 'BASE TABLE'";
@@ -42,6 +44,10 @@ public final class CreateTableReader {
                   + "(?:(?<options>[\\w ]*?) DEFAULT (?:%1$s|0x\\w+))?")
               .formatted(LITERAL));
 
+  /** A TIMESTAMP column up to the closing quote of its constant default, unless that is zero. */
+  private static final Pattern TIMESTAMP_DEFAULT =
+      Pattern.compile("\\n  (?:`[^`]*+`)++ timestamp[\\w ()/*!]*? DEFAULT '[12][-\\d :.]++(?=')");
+
   private CreateTableReader() {}
 
   /**
@@ -60,7 +66,12 @@ public final class CreateTableReader {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute(SESSION_SQL);
-      Matcher column = LABELED_COLUMN.matcher(readDefinition(statement, table));
+      String definition = readDefinition(statement, table);
+      if (!UTC_OFFSET.equals(ddl.getQuery().getTimeZone())) {
+        // An applier parses the text in the writer's zone, whose local times can be ambiguous.
+        definition = TIMESTAMP_DEFAULT.matcher(definition).replaceAll("$0" + UTC_OFFSET);
+      }
+      Matcher column = LABELED_COLUMN.matcher(definition);
       while (column.find()) {
         if (column.group("labels").contains("?")) {
           column.appendReplacement(

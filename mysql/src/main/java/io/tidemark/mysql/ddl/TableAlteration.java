@@ -25,6 +25,8 @@ public final class TableAlteration {
   private boolean canComputeRows = true;
   private boolean canRebuild;
   private boolean hasExpression;
+  private boolean convertsColumns;
+  private boolean mentionsPrimaryKey;
   private boolean importsTablespace;
   private boolean hasUnknownDefault;
   private String algorithm = "DEFAULT";
@@ -64,6 +66,21 @@ public final class TableAlteration {
     return canRebuild && hasUnknownDefault;
   }
 
+  /** Returns whether the statement can change the type or character set of a column. */
+  public boolean convertsColumns() {
+    return convertsColumns;
+  }
+
+  /** Returns false if the statement adds no primary key to an existing table. */
+  public boolean canAddPrimaryKey() {
+    return canRebuild && mentionsPrimaryKey;
+  }
+
+  /** Returns whether {@code old_alter_table} selects the statement's algorithm. */
+  public boolean usesDefaultAlgorithm() {
+    return algorithm.equals("DEFAULT");
+  }
+
   public boolean importsTablespace() {
     return importsTablespace;
   }
@@ -91,6 +108,7 @@ public final class TableAlteration {
     canRebuild |=
         !Set.of("RENAME", "ALTER").contains(action)
             && !Set.of("INDEX", "KEY", "FOREIGN").contains(tokens.peekKeyword());
+    convertsColumns |= Set.of("MODIFY", "CHANGE", "CONVERT").contains(action);
     importsTablespace |=
         action.equals("IMPORT") && Set.of("TABLESPACE", "PARTITION").contains(tokens.peekKeyword());
     tokens.acceptKeyword("COLUMN");
@@ -111,6 +129,7 @@ public final class TableAlteration {
   private void parseDefinition(String formerName) {
     String firstKeyword = tokens.readKeyword();
     hasExpression |= firstKeyword.equals("CHECK");
+    mentionsPrimaryKey |= firstKeyword.equals("PRIMARY");
     if (parseRemainder() && !NON_COLUMN_KEYWORDS.contains(firstKeyword)) {
       autoIncrementColumn = formerName;
     }
@@ -123,6 +142,7 @@ public final class TableAlteration {
     int depth = 0;
     for (String previous = ""; !tokens.isAtEnd(); previous = tokens.readKeyword()) {
       String keyword = tokens.peekKeyword();
+      mentionsPrimaryKey |= keyword.equals("PRIMARY");
       if (keyword.equals("(")) {
         hasExpression |= EXPRESSION_PREFIXES.contains(previous);
         isInDefault = depth == 0 ? previous.equals("DEFAULT") : isInDefault;

@@ -176,6 +176,8 @@ final class TransactionAnnotator {
             || tables.stream()
                 .map(catalogTracker.getCatalog()::getTableDefinition)
                 .anyMatch(TableDefinition::hasExpressions);
+    // An account statement that blocks this lookup also blocks those of assessDdl.
+    String timeZone = inspector.readDdlTimeZone(statement, hasExpressions);
     DivergenceRisk risk = inspector.assessDdl(statement, hasExpressions);
     String tableOptions =
         statement.getQuery().isGeneratedCreateTable() && !tables.isEmpty()
@@ -204,7 +206,7 @@ final class TransactionAnnotator {
     unsafePrograms.addStatement(statement);
     return new TransactionAttributes(
         limitTables(tables),
-        null,
+        timeZone,
         risk,
         corrections.containsKey(gtid),
         conversions == null ? null : tableMoves.addStatement(conversions),

@@ -15,6 +15,7 @@ import io.tidemark.mysql.ddl.DdlStatement;
 import io.tidemark.mysql.ddl.TableAlteration;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.sql.SqlTokenizer;
+import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -155,10 +157,7 @@ final class WriterInspector {
     String namesSql = names.stream().collect(Collectors.joining("', '", "'", "'"));
     return !isKnownTrue(
         connection ->
-            readVariables(connection, "CONNECTION_ID()", namesSql)
-                    .entrySet()
-                    .containsAll(
-                        readVariables(connection, Long.toString(connectionId), namesSql).entrySet())
+            !hasChangedVariables(connection, Long.toString(connectionId), namesSql)
                 && !hasVariableHint(connection, connectionId, names));
   }
 
@@ -244,20 +243,40 @@ final class WriterInspector {
         hasInPlaceRebuildBug
             && alteration.canRebuildInPlace(false)
             && alteration.canRebuildInPlace(usesOldAlterTable(writerId));
-    // Row numbers depend on the physical order, on the table's counter and on insert_id.
-    String column = alteration.getAutoIncrementColumn();
-    boolean numbersRows = column != null && !isAutoIncrement(statement.getTables().get(0), column);
     // MySQL logs OPTIMIZE after it releases the table, so later writes can precede it in the log.
     boolean isReordered = hasExpressions && DdlStatement.isMaintenance(statement.getQuery());
     boolean isInexact =
-        numbersRows
+        mayNumberRows(statement.getTables().get(0), alteration)
             || isReordered
             || alteration.hasUnknownDefault()
             || ((hasExpressions || alteration.hasExpression()) && !hasDefaultVariables(writerId));
     if (rebuildsInPlace) {
       return isInexact ? DivergenceRisk.INEXACT_REBUILD : DivergenceRisk.IN_PLACE_REBUILD;
     }
-    return isInexact ? DivergenceRisk.UNLOGGED_STATE : null;
+    return isInexact || convertsWithOtherAlgorithm(alteration, writerId)
+        ? DivergenceRisk.UNLOGGED_STATE
+        : null;
+  }
+
+  /**
+   * Returns the writer's {@code time_zone} if the unacknowledged {@code statement} can compute
+   * values with it, or null. MySQL logs none for the current date that it adds to a TIME, or for
+   * the rows of {@code CREATE TABLE ... SELECT}.
+   *
+   * @param hasExpressions whether the statement's tables can have had expressions before it
+   */
+  @Nullable String readDdlTimeZone(DdlStatement statement, boolean hasExpressions)
+      throws SQLException {
+    QueryEvent query = statement.getQuery();
+    TableAlteration alteration = new TableAlteration(query.createTokenizer());
+    boolean computesValues =
+        alteration.canComputeRows()
+            && (hasExpressions || alteration.hasExpression() || alteration.convertsColumns());
+    if (!computesValues || query.getTimeZone() != null) {
+      return null;
+    }
+    Map<Long, String> timeZones = readTimeZones(List.of(query.getConnectionId()));
+    return timeZones == null ? null : timeZones.get(query.getConnectionId());
   }
 
   /**
@@ -296,6 +315,15 @@ final class WriterInspector {
         connection -> readVariables(connection, writerId, "'old_alter_table'").containsValue("ON"));
   }
 
+  /** A copy pads and rounds values, which some conversions in place do not. */
+  private boolean convertsWithOtherAlgorithm(TableAlteration alteration, String writerId)
+      throws SQLException {
+    return alteration.convertsColumns()
+        && alteration.usesDefaultAlgorithm()
+        && isKnownTrue(
+            connection -> hasChangedVariables(connection, writerId, "'old_alter_table'"));
+  }
+
   private boolean hasDefaultVariables(String writerId) throws SQLException {
     return isKnownTrue(
         connection ->
@@ -303,15 +331,25 @@ final class WriterInspector {
                 .equals(readVariables(connection, "CONNECTION_ID()", UNLOGGED_VARIABLES)));
   }
 
+  /**
+   * Row numbers depend on the physical order, on the table's counter and on {@code insert_id}. An
+   * existing AUTO_INCREMENT column gets them instead of NULL when it becomes NOT NULL.
+   */
+  private boolean mayNumberRows(TableName table, TableAlteration alteration) throws SQLException {
+    String name = alteration.getAutoIncrementColumn();
+    return name == null
+        ? alteration.canAddPrimaryKey() && hasAutoIncrementColumn(table, Column::nullable)
+        : !hasAutoIncrementColumn(
+            table, column -> !column.nullable() && column.name().equalsIgnoreCase(name));
+  }
+
   /** The dictionary has the table's former definition until the statement is acknowledged. */
-  private boolean isAutoIncrement(TableName table, String columnName) throws SQLException {
+  private boolean hasAutoIncrementColumn(TableName table, Predicate<Column> condition)
+      throws SQLException {
     return isKnownTrue(
         connection ->
             ColumnDefinition.readColumns(connection, table).stream()
-                .anyMatch(
-                    column ->
-                        column.isAutoIncrement()
-                            && column.column().name().equalsIgnoreCase(columnName)));
+                .anyMatch(column -> column.isAutoIncrement() && condition.test(column.column())));
   }
 
   private boolean isKnownTrue(BackgroundSession.Query<Boolean> query) throws SQLException {
@@ -337,6 +375,13 @@ final class WriterInspector {
             .matcher(sql)
             .results()
             .anyMatch(hint -> names.contains(hint.group(1).toLowerCase(Locale.ROOT)));
+  }
+
+  private static boolean hasChangedVariables(Connection connection, String idSql, String namesSql)
+      throws SQLException {
+    return !readVariables(connection, "CONNECTION_ID()", namesSql)
+        .entrySet()
+        .containsAll(readVariables(connection, idSql, namesSql).entrySet());
   }
 
   private static Map<String, String> readVariables(

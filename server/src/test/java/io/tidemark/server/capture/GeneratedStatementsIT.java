@@ -74,6 +74,38 @@ class GeneratedStatementsIT extends ReplicationFixture {
     correctsAGeneratedCreateTable("SET sql_mode = ANSI;" + script);
   }
 
+  /** In the named zone, 01:30 UTC is the second 02:30 of 2030-10-27. */
+  @ParameterizedTest
+  @ValueSource(strings = {"+00:00", "+08:00", "Test/Daylight"})
+  void keepsTimestampDefaultsInAnyTimeZone(String timeZone) throws Exception {
+    write(
+        "INSERT IGNORE INTO mysql.time_zone VALUES (9001, 'N')",
+        "INSERT IGNORE INTO mysql.time_zone_name VALUES ('Test/Daylight', 9001)",
+        "INSERT IGNORE INTO mysql.time_zone_transition_type VALUES (9001, 0, 3600, 0, 'CET'), (9001, 1, 7200, 1, 'CEST')",
+        "INSERT IGNORE INTO mysql.time_zone_transition VALUES (9001, 1901149200, 1), (9001, 1919293200, 0)");
+    String columns =
+        """
+        (earliest TIMESTAMP NOT NULL STORAGE DISK DEFAULT '1970-01-01 00:00:01+00:00',
+        `due``at` TIMESTAMP(3) NULL DEFAULT '2030-10-27 01:30:00.250+00:00' ON UPDATE NOW(3),
+        zero TIMESTAMP DEFAULT 0, local_time DATETIME DEFAULT '2030-01-01',
+        `\n  ``a`` timestamp NULL DEFAULT '2030-01-01 00:00:00'` TIMESTAMP DEFAULT NOW())
+        """;
+
+    write(
+        "SET sql_mode = '', time_zone = '" + timeZone + "'",
+        "CREATE TEMPORARY TABLE shop.staging " + columns,
+        "CREATE TABLE shop.copied LIKE shop.staging",
+        "CREATE TABLE shop.selected SELECT * FROM shop.copied",
+        "SET sql_generate_invisible_primary_key = 1",
+        "CREATE TABLE shop.generated_key " + columns);
+
+    assertDefinitionsEqual();
+    for (String table : List.of("copied", "selected", "generated_key")) {
+      String sql = "SHOW CREATE TABLE shop." + table;
+      assertThat(replica.query(sql)).isEqualTo(primary.query(sql));
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "Under ANSI, only the correction has the options of indexes",
@@ -86,6 +118,21 @@ class GeneratedStatementsIT extends ReplicationFixture {
     replica.awaitCaughtUp();
     String sql = "SHOW CREATE TABLE shop.t";
     assertThat(replica.query(sql)).isEqualTo(primary.query(sql));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "MySQL logs the character set of EXECUTE, but has parsed the text with that of PREPARE",
+      withExceptions = AssertionError.class)
+  void keepsTheCharacterSetOfPreparedDdl() throws Exception {
+    write(
+        "CREATE TABLE shop.t (id INT PRIMARY KEY)",
+        "PREPARE alteration FROM 'ALTER TABLE shop.t ADD s CHAR(9) DEFAULT ''é'''",
+        "SET NAMES latin1",
+        "EXECUTE alteration");
+
+    assertDefinitionsEqual();
   }
 
   @ParameterizedTest

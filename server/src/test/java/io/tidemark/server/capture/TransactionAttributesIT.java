@@ -66,6 +66,23 @@ class TransactionAttributesIT extends ReplicationFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO u VALUES (1, '10:00'); ALTER TABLE u CHANGE v d DATE",
+        "INSERT INTO u VALUES (1, '10:00'); ALTER TABLE u ADD d CHAR(19) DEFAULT (TIMESTAMP(v))",
+        "ALTER TABLE u ADD d DATE AS (v) STORED, ADD KEY (d); INSERT INTO u SET id = 1, v = '10:00'"
+      })
+  void replicaAddsTheWritersDateToATime(String script) throws Exception {
+    writeScript("CREATE TABLE u (id INT PRIMARY KEY, v TIME)");
+
+    // The timestamp is 2020-01-01 20:00 UTC.
+    writeScript("SET timestamp = 1577908800, time_zone = '+08:00';" + script);
+
+    assertCopiesEqual();
+    assertThat(replica.queryValue("(SELECT LEFT(d, 10) FROM shop.u)")).isEqualTo("2020-01-02");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '~',
@@ -83,6 +100,8 @@ class TransactionAttributesIT extends ReplicationFixture {
           j JSON, g DATETIME AS (j->>'$.at') STORED | [g] | true
           g TEXT AS (FROM_UNIXTIME(id)) STORED | [g] | true
           CHECK (ts > '2000-01-01') | [] | true
+          g DATETIME AS (SEC_TO_TIME(id)) STORED | [g] | true
+          a TIME, b TIME, CHECK (a < b) | [] | false
           """)
   void catalogHasTheSessionDependencies(
       String definitions, String expectedColumns, boolean needsTimeZone) throws Exception {
@@ -108,7 +127,13 @@ class TransactionAttributesIT extends ReplicationFixture {
           SET div_precision_increment = 0; ALTER TABLE t ADD x INT DEFAULT (id / 7) | UNLOGGED_STATE
           SET default_week_format = 3; CREATE TABLE u (d DATE, v INT AS (WEEK(d))) | UNLOGGED_STATE
           ALTER TABLE t ADD g BLOB AS (AES_ENCRYPT(id, 'k')) STORED; SET block_encryption_mode = 'aes-256-ecb'; OPTIMIZE TABLE t | UNLOGGED_STATE
+          CREATE TABLE u (n INT AUTO_INCREMENT NULL UNIQUE); ALTER TABLE u MODIFY n BIGINT AUTO_INCREMENT | UNLOGGED_STATE
+          CREATE TABLE u (n INT AUTO_INCREMENT NULL UNIQUE); ALTER TABLE u ADD PRIMARY KEY (n), ALGORITHM = COPY | UNLOGGED_STATE
           CREATE TABLE u (id SERIAL); ALTER TABLE u MODIFY id INT AUTO_INCREMENT |
+          CREATE TABLE u (id SERIAL); ALTER TABLE u ADD PRIMARY KEY (id) |
+          ALTER TABLE t MODIFY id BIGINT |
+          SET old_alter_table = ON; ALTER TABLE t MODIFY id BIGINT, ALGORITHM = COPY |
+          SET old_alter_table = ON; ALTER TABLE t ADD x INT |
           ALTER TABLE t ADD x INT DEFAULT (id / 7), ADD g DATE AS (ts) STORED |
           SET div_precision_increment = 0; ALTER TABLE t ADD x INT |
           SET time_zone = '+09:00'; CREATE INDEX i ON t ((DATE(ts))) |
@@ -135,6 +160,20 @@ class TransactionAttributesIT extends ReplicationFixture {
 
     assertThat(attributes.divergenceRisk()).isEqualTo(expectedRisk);
     assertThat(attributes.tables()).containsExactly(TableName.parse("shop.weeks"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"MODIFY c BINARY(4)", "CHANGE d e DOUBLE(9, 1)", "CONVERT TO CHARSET binary"})
+  void marksAConversionThatOnlyThePrimaryCopies(String clause) throws Exception {
+    writeScript(
+        "CREATE TABLE u (c CHAR(4) CHARSET latin1, d DOUBLE(9, 3)); INSERT INTO u VALUES ()");
+
+    writeScript("SET old_alter_table = ON; ALTER TABLE u " + clause);
+
+    boolean copiesByDefault = primary.queryValue("@@global.old_alter_table").equals("1");
+    assertThat(getLastAttributes().divergenceRisk())
+        .isEqualTo(copiesByDefault ? null : DivergenceRisk.UNLOGGED_STATE);
   }
 
   @Test
