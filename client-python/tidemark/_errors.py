@@ -4,6 +4,7 @@
 # INVALID_REQUEST refuses a snapshot of that shard's tables.
 SHARD_ERROR_CODES = {
     "INTERNAL", "INVALID_REQUEST", "INVALID_TOKEN", "POSITION_EXPIRED", "REQUEST_TOO_LARGE",
+    "UNKNOWN_SHARD",
 }
 
 

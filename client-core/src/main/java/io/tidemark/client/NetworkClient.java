@@ -77,13 +77,17 @@ final class NetworkClient extends TidemarkClient {
     Connector connector = new Connector(eventLoops, eventLoop, configs, options.clientName());
     for (ClientConfig.Shard shard : config.shards()) {
       pendingRequests.add(new PendingRequests(options.maxPendingRequests()));
-      shardRouters.add(new Router(listEndpoints(shard), connector, clock, options));
+      shardRouters.add(new Router(listEndpoints(shard), List.of(), connector, clock, options));
     }
     routers.addAll(shardRouters);
     if (config.gateways().isEmpty()) {
       gatewayRouter = null;
     } else {
-      gatewayRouter = new Router(selectGateways(config), connector, clock, options);
+      List<Endpoint> gateways = shuffleGateways(config);
+      int linkCount = Math.min(gateways.size(), GATEWAYS_PER_CLIENT);
+      List<Endpoint> spareGateways = gateways.subList(linkCount, gateways.size());
+      gatewayRouter =
+          new Router(gateways.subList(0, linkCount), spareGateways, connector, clock, options);
       routers.add(gatewayRouter);
     }
     scheduleTick();
@@ -261,13 +265,13 @@ final class NetworkClient extends TidemarkClient {
     }
   }
 
-  private static List<Endpoint> selectGateways(ClientConfig config) {
+  private static List<Endpoint> shuffleGateways(ClientConfig config) {
     List<Endpoint> gateways = new ArrayList<>();
     for (ClientConfig.Gateway gateway : config.gateways()) {
       gateways.add(new Endpoint(gateway.address(), gateway.tls()));
     }
     Collections.shuffle(gateways);
-    return gateways.subList(0, Math.min(gateways.size(), GATEWAYS_PER_CLIENT));
+    return gateways;
   }
 
   private static List<Endpoint> listEndpoints(ClientConfig.Shard shard) {

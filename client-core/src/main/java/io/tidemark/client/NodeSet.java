@@ -4,8 +4,10 @@ import io.tidemark.client.Connector.Endpoint;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.wire.Message;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -15,25 +17,41 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeSet implements LagDetector.Transport {
   private final List<NodeLink> links = new ArrayList<>();
+  private final List<Endpoint> endpoints;
+  private final Queue<Endpoint> spareEndpoints;
   private final NodeSelector selector;
   private final TickClock clock;
   private final LagDetector lagDetector;
 
-  NodeSet(List<Endpoint> endpoints, Connector connector, TickClock clock, Runnable onStateChange) {
+  /** Each new connection exchanges its link's endpoint for the next of {@code spareEndpoints}. */
+  NodeSet(
+      List<Endpoint> endpoints,
+      List<Endpoint> spareEndpoints,
+      Connector connector,
+      TickClock clock,
+      Runnable onStateChange) {
+    this.endpoints = new ArrayList<>(endpoints);
+    this.spareEndpoints = new ArrayDeque<>(spareEndpoints);
     this.clock = clock;
     selector = new NodeSelector(endpoints.size(), new Random());
     lagDetector = new LagDetector(selector, this, clock);
-    for (Endpoint endpoint : endpoints) {
+    while (links.size() < endpoints.size()) {
       int node = links.size();
       links.add(
           new NodeLink(
-              listener -> connector.openConnection(endpoint, node, listener),
+              listener -> connector.openConnection(rotateEndpoint(node), node, listener),
               clock,
               state -> {
                 selector.setState(node, state, clock.getTimeNs());
                 onStateChange.run();
               }));
     }
+  }
+
+  private Endpoint rotateEndpoint(int node) {
+    spareEndpoints.add(endpoints.get(node));
+    endpoints.set(node, spareEndpoints.remove());
+    return endpoints.get(node);
   }
 
   NodeSelector getSelector() {

@@ -34,11 +34,18 @@ final class Router {
   private boolean started;
   private boolean closed;
 
-  Router(List<Endpoint> endpoints, Connector connector, TickClock clock, ClientOptions options) {
+  Router(
+      List<Endpoint> endpoints,
+      List<Endpoint> spareEndpoints,
+      Connector connector,
+      TickClock clock,
+      ClientOptions options) {
     this.clock = clock;
     eventLoop = connector.getEventLoop();
     // A state change is handled in a task of its own, because it can occur inside onTick.
-    nodes = new NodeSet(endpoints, connector, clock, () -> tryExecute(this::onStateChange));
+    nodes =
+        new NodeSet(
+            endpoints, spareEndpoints, connector, clock, () -> tryExecute(this::onStateChange));
     long hedgeDelayNs = TimeUnit.NANOSECONDS.convert(options.hedgeDelay());
     dispatcher = new RequestDispatcher(nodes, hedgeDelayNs);
   }

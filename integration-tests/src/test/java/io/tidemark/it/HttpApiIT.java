@@ -165,6 +165,8 @@ class HttpApiIT {
     Token futureToken = Token.endOf(token.historyId(), 0, 1_000_000);
 
     assertError(sendGet(node, "/v1/events?shard=9"), 404, "UNKNOWN_SHARD");
+    Token addedShardToken = Token.endOf(token.historyId(), 9, 0);
+    assertError(sendGet(node, "/v1/events?shard=9&from=" + addedShardToken), 404, "UNKNOWN_SHARD");
     assertError(sendGet(node, "/v1/events?shard=x"), 400, "INVALID_REQUEST");
     assertError(sendGet(node, "/v1/events?tables=shop.orders"), 400, "INVALID_REQUEST");
     assertError(sendGet(node, "/v1/events?table=orders"), 400, "INVALID_REQUEST");

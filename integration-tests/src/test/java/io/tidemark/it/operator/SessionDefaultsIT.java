@@ -1,5 +1,7 @@
 package io.tidemark.it.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.it.support.TestCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,7 @@ class SessionDefaultsIT {
             .mysqlOption("autocommit", "0")
             .mysqlOption("max_join_size", "1000")
             .mysqlOption("sql_mode", "ANSI_QUOTES,NO_BACKSLASH_ESCAPES,STRICT_ALL_TABLES")
+            .mysqlOption("terminology_use_previous", "BEFORE_8_0_26")
             .start()) {
       cluster
           .runCommand(
@@ -27,6 +30,14 @@ class SessionDefaultsIT {
           .assertSuccess();
       cluster.runCommand("passwords", "rotate", "--application-only").assertSuccess();
       cluster.runCommand("check").assertSuccess();
+
+      cluster.executeSql(
+          0, "CREATE DATABASE shop", "CREATE EVENT shop.daily ON SCHEDULE EVERY 1 DAY DO DO 1");
+      cluster.runCommand("switchover", "--shard=0").assertSuccess();
+      assertThat(
+              cluster.queryRows(
+                  cluster.waitForPrimary(0), "SELECT STATUS FROM information_schema.EVENTS"))
+          .containsExactly("ENABLED");
     }
   }
 }

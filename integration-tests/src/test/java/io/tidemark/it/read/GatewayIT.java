@@ -85,6 +85,23 @@ class GatewayIT {
   }
 
   @Test
+  void findsTheOnlyRunningGatewayOfMany() throws Exception {
+    List<ClientConfig.Gateway> gateways = new ArrayList<>(ADDRESSES.subList(0, 1));
+    while (gateways.size() < 12) {
+      gateways.add(new ClientConfig.Gateway("127.0.0.1:" + TestPorts.reservePort(), true));
+    }
+    var token = cluster.getCommitToken(client, 0);
+    // Each client starts with three random gateways.
+    for (int index = 0; index < 8; index++) {
+      try (var consumer =
+          TidemarkClient.connect(cluster.getClientConfig().withGateways(gateways))) {
+        assertThat(consumer.waitForTokenAsync(token, TestCluster.TIMEOUT))
+            .succeedsWithin(TestCluster.TIMEOUT);
+      }
+    }
+  }
+
+  @Test
   void refusesASnapshotOfAnUnknownTable() {
     var request =
         SubscriptionRequest.builder().table("shop.missing").from(StartPosition.snapshot()).build();

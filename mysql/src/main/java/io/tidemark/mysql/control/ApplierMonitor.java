@@ -15,11 +15,14 @@ public final class ApplierMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApplierMonitor.class);
   private static final int ER_XAER_NOTA = 1397;
 
-  /** Errors of disks and files, memory and threads, locks, and interruptions. */
+  /**
+   * Errors of disks and files, memory and threads, locks, and interruptions. Error 1038 is not
+   * among them, because a {@code sort_buffer_size} that is too small fails every attempt.
+   */
   private static final Set<Integer> RESOURCE_ERROR_CODES =
       Set.of(
-          3, 28, 1021, 1026, 1114, 1878, 3675, 5, 1037, 1038, 1041, 1135, 1637, 1205, 1206, 1213,
-          1053, 1317);
+          3, 28, 1021, 1026, 1114, 1878, 3675, 5, 1037, 1041, 1135, 1637, 1205, 1206, 1213, 1053,
+          1317);
 
   /** A failed checksum, an event that cannot be queued, and an oversized packet. */
   private static final Set<Integer> EVENT_ERROR_CODES = Set.of(13115, 13122, 13125);

@@ -8,11 +8,16 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one statement without {@code old_alter_table}. MySQL changes a foreign key's column only
- * in place, and the binlog does not say that the writer had unset that variable. Not thread-safe.
+ * Applies one statement again with a variable that its writer had changed, and that the binlog
+ * lacks. MySQL changes a foreign key's column only without {@code old_alter_table}, and orders long
+ * rows only with a large {@code sort_buffer_size}. Not thread-safe.
  */
 public final class InPlaceRetry {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** MySQL allocates only as much of it as the rows need. */
+  private static final long SORT_BUFFER_BYTES = 1L << 30;
+
   private static final Set<Integer> COPY_ERROR_CODES =
       Set.of(
           MysqlErrorNumbers.ER_FK_COLUMN_CANNOT_CHANGE,
@@ -27,26 +32,32 @@ public final class InPlaceRetry {
   }
 
   /**
-   * Restarts a stopped applier for only {@code failedGtid}, if that failed because it was copying.
+   * Restarts a stopped applier for only {@code failedGtid}, if one of these variables made it fail.
    * Returns whether it did.
    */
   public boolean tryRetry(Gtid failedGtid) throws SQLException {
-    String errorCode = session.execute(TIMEOUT, "SHOW REPLICA STATUS").get(0).get("Last_SQL_Errno");
-    if (failedGtid.equals(retriedGtid)
-        || !COPY_ERROR_CODES.contains(Integer.valueOf(errorCode))
-        || session
-            .execute(TIMEOUT, "SELECT 1 FROM DUAL WHERE @@global.old_alter_table")
-            .isEmpty()) {
+    int errorCode =
+        Integer.parseInt(
+            session.execute(TIMEOUT, "SHOW REPLICA STATUS").get(0).get("Last_SQL_Errno"));
+    return errorCode == MysqlErrorNumbers.ER_OUT_OF_SORTMEMORY
+        ? tryRetryWith(failedGtid, "sort_buffer_size", SORT_BUFFER_BYTES)
+        : COPY_ERROR_CODES.contains(errorCode) && tryRetryWith(failedGtid, "old_alter_table", 0);
+  }
+
+  private boolean tryRetryWith(Gtid failedGtid, String variable, long value) throws SQLException {
+    String globalValue =
+        session.execute(TIMEOUT, "SELECT @@global." + variable + " AS value").get(0).get("value");
+    if (failedGtid.equals(retriedGtid) || globalValue.equals(Long.toString(value))) {
       return false;
     }
     retriedGtid = failedGtid;
     // The applier's threads copy the global value when they start.
-    session.execute(TIMEOUT, "SET GLOBAL old_alter_table = OFF");
+    session.execute(TIMEOUT, "SET GLOBAL " + variable + " = " + value);
     try {
       session.execute(
           TIMEOUT, "START REPLICA SQL_THREAD UNTIL SQL_AFTER_GTIDS = ?", failedGtid.toString());
     } finally {
-      session.execute(TIMEOUT, "SET GLOBAL old_alter_table = ON");
+      session.execute(TIMEOUT, "SET GLOBAL " + variable + " = " + globalValue);
     }
     return true;
   }

@@ -19,7 +19,7 @@ public record MysqlEndpoint(
    * would leave a transaction and its read view open.
    */
   private static final String SESSION_VARIABLES =
-      "completion_type=NO_CHAIN,autocommit=1,sql_big_selects=1,"
+      "completion_type=NO_CHAIN,autocommit=1,sql_big_selects=1,terminology_use_previous=NONE,"
           + "sql_mode=REPLACE(@@sql_mode,'NO_BACKSLASH_ESCAPES','')";
 
   /** Creates an endpoint whose connections use no TLS. */

@@ -47,6 +47,8 @@ record EventsQuery(
       }
       builder.requireTables(value.equals("true"));
     }
+    // Before the tokens, so that a named shard that this node has yet to load is no INVALID_TOKEN.
+    builder.build().resolveStartPositions(shards.getShardCount());
     addStartPositions(request, builder, shards);
     var starts = builder.build().resolveStartPositions(shards.getShardCount());
     builder.bufferBytes(Math.max(MIN_SHARD_BUFFER_BYTES, FORWARDING_BUFFER_BYTES / starts.size()));
