@@ -15,7 +15,8 @@ final class ReservedPrivileges {
    */
   private static final String GRANTS_SQL =
       """
-      SELECT user, host, CONCAT(user, '@', host) = CURRENT_USER() AS is_current,
+      SELECT /*+ SET_VAR(group_concat_max_len = 1024) */
+             user, host, CONCAT(user, '@', host) = CURRENT_USER() AS is_current,
              GROUP_CONCAT(privilege ORDER BY privilege SEPARATOR ', ') AS privileges
       FROM (
         SELECT user, host, 'REPLICATION SLAVE' AS privilege
