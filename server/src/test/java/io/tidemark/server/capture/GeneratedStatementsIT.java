@@ -108,6 +108,18 @@ class GeneratedStatementsIT extends ReplicationFixture {
 
   @Test
   @ExpectedToFail(
+      value = "MySQL prints a FLOAT default with six digits",
+      withExceptions = AssertionError.class)
+  void keepsTheSeventhDigitOfAFloatDefault() throws Exception {
+    write("CREATE TABLE shop.limits (amount FLOAT DEFAULT 9999.999) SELECT 1 AS id");
+
+    assertDefinitionsEqual();
+    String sql = "SELECT ROUND(DEFAULT(amount), 3) FROM shop.limits";
+    assertThat(replica.query(sql)).isEqualTo(primary.query(sql));
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "Under ANSI, only the correction has the options of indexes",
       withExceptions = AssertionError.class)
   void keepsTheIndexOptionsWithoutACorrection() throws Exception {
