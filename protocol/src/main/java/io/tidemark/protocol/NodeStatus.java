@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One node's status: the body of {@code GET /v1/status} and the node object of {@code cluster
  * status --json}. Unknown values are null. Immutable and thread-safe.
  *
+ * @param mysqlUuid the {@code server_uuid} of its MySQL server; an earlier release omits it
  * @param term the Raft term
  * @param detail the current step of the role state machine or the cause of a failure; may be empty
  * @param quarantinedTables the tables of this copy that await a comparison or a repair
@@ -19,6 +20,7 @@ public record NodeStatus(
     NodeRole role,
     @Nullable Long pid,
     @Nullable Long mysqlPid,
+    @Nullable String mysqlUuid,
     @Nullable String dataDirectory,
     String mysqlAddress,
     String httpUrl,

@@ -6,6 +6,7 @@ import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.mysql.adoption.Backup;
 import io.tidemark.mysql.adoption.BackupSource;
+import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
@@ -16,6 +17,7 @@ import io.tidemark.server.node.NodeSettings;
 import io.tidemark.server.supervisor.MysqlConfigs;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -34,6 +36,8 @@ import picocli.CommandLine.Option;
     description =
         "Write a consistent copy of the MySQL data of a node that serves on this machine.")
 public final class BackupCommand extends BaseCommand {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
+
   @Option(names = "--config", required = true, paramLabel = "FILE", description = "cluster.yaml.")
   private Path configFile;
 
@@ -81,6 +85,7 @@ public final class BackupCommand extends BaseCommand {
           "node %s may lack acknowledged writes, because %s; pass --allow-stale to back it up anyway"
               .formatted(nodeId, reason));
     }
+    checkLocalServer(node, status);
     mayBeStale = !isCurrent || !status.quarantinedTables().isEmpty();
     long bytesPerSecond = node.bindSettings(NodeSettings.class).storage().cloneBytesPerSecond();
     Backup.create(
@@ -95,6 +100,32 @@ public final class BackupCommand extends BaseCommand {
     printResult(outputDirectory + " holds at least position " + status.visiblePosition() + ".");
     if (mayBeStale) {
       printProgress("Warning: the backup may lack acknowledged writes.");
+    }
+  }
+
+  /** The status comes from the node's configured host, but the copy from this machine. */
+  private void checkLocalServer(NodeConfig node, NodeStatus status)
+      throws IOException, SQLException {
+    if (!isLocalServer(node, status)) {
+      throw new CommandException(
+          "this machine's MySQL does not belong to the node %s that answers at %s; run backup on that node's machine"
+              .formatted(nodeId, node.self().getHttpUrl()));
+    }
+  }
+
+  private static boolean isLocalServer(NodeConfig node, NodeStatus status)
+      throws IOException, SQLException {
+    String uuid = status.mysqlUuid();
+    if (uuid == null) {
+      // A node of an earlier release reports only the process id.
+      Path directory = new MysqlDataDirectory(node.self().dataDirectory()).getPath();
+      Path pidFile = directory.resolve("mysqld.pid");
+      return Files.exists(pidFile)
+          && Files.readString(pidFile).strip().equals(String.valueOf(status.mysqlPid()));
+    }
+    try (AdminSession session = new AdminSession(MysqlConfigs.createNodeEndpoint(node))) {
+      return uuid.equals(
+          session.execute(QUERY_TIMEOUT, "SELECT @@server_uuid AS id").get(0).get("id"));
     }
   }
 

@@ -278,6 +278,7 @@ public final class LocalCluster implements AutoCloseable {
         status.role(),
         process.map(ProcessIdentity::pid).orElse(null),
         findMysqlProcess(status.id()).map(ProcessIdentity::pid).orElse(null),
+        null,
         config.getNode(status.id()).dataDirectory().toString(),
         status.mysqlAddress(),
         status.httpUrl(),

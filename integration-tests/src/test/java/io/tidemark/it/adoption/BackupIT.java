@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -103,6 +104,29 @@ class BackupIT {
       String token = Json.MAPPER.readTree(manifestFile.toFile()).at("/source/token").asText();
       assertThat(client.readRow(Token.parse(token), "shop.orders", Key.of(1))).isNotNull();
     }
+  }
+
+  @Test
+  void refusesALocalServerThatIsNotTheReportingNodes() throws Exception {
+    source.start();
+    // As on a replaced machine, the node's HTTP address and the local MySQL port have two owners.
+    int nodePort = source.getConfig().getNode("s0-b").ports().mysql();
+    int otherPort = source.getConfig().getNode("s0-c").ports().mysql();
+    Path configFile = source.getLocalCluster().getDirectory().getConfigFile();
+    Path swappedConfigFile =
+        Files.writeString(
+            configFile.resolveSibling("swapped-ports.yaml"),
+            Pattern.compile("\\b(?:(%d)|%d)\\b".formatted(nodePort, otherPort))
+                .matcher(Files.readString(configFile))
+                .replaceAll(
+                    match -> Integer.toString(match.group(1) == null ? nodePort : otherPort)));
+    Path directory = backupsDirectory.resolve("replaced");
+
+    assertRefused(
+        Launcher.runCommand(
+            "backup", "--config", swappedConfigFile, "--node-id=s0-b", "--output-dir", directory),
+        "does not belong to the node s0-b");
+    assertThat(directory).doesNotExist();
   }
 
   @Test

@@ -66,6 +66,7 @@ final class MockOverviewServer implements AutoCloseable {
             null,
             null,
             null,
+            null,
             node.getMysqlAddress().toString(),
             node.getHttpUrl(),
             durable,

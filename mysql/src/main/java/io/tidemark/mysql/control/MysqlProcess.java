@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code mysqld} process, which the kernel kills when this JVM ends. For a data directory
@@ -47,6 +48,7 @@ public final class MysqlProcess {
   private final Path dataDirectory;
   private final Path logFile;
   private volatile long logOffset;
+  private volatile @Nullable String serverUuid;
 
   private MysqlProcess(Process process, Path dataDirectory, Path logFile, long logOffset) {
     this.process = process;
@@ -152,6 +154,12 @@ public final class MysqlProcess {
     if (Files.notExists(uuidFile) || !Files.readString(uuidFile).contains(uuid)) {
       throw new IOException("port " + endpoint.port() + " is in use by another MySQL server");
     }
+    serverUuid = uuid;
+  }
+
+  /** Returns null until {@link #awaitReady} has returned. */
+  public @Nullable String getServerUuid() {
+    return serverUuid;
   }
 
   public long getPid() {

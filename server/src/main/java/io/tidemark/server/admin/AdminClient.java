@@ -218,6 +218,7 @@ public final class AdminClient {
         null,
         null,
         null,
+        null,
         node.mysqlAddress(),
         node.httpUrl(),
         null,

@@ -42,6 +42,7 @@ record LocalNodeControl(
         servingState.getReportedRole(),
         ProcessHandle.current().pid(),
         mysqlPid,
+        mysql.getServerUuid(),
         self.dataDirectory().toString(),
         self.getMysqlAddress().toString(),
         self.getHttpUrl(),

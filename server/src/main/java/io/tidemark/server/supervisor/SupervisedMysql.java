@@ -171,6 +171,12 @@ public final class SupervisedMysql implements Database {
     return current != null && current.isAlive() ? current.getPid() : null;
   }
 
+  /** Returns the {@code server_uuid} of the server, or null until it has started. */
+  public @Nullable String getServerUuid() {
+    MysqlProcess current = process;
+    return current == null ? null : current.getServerUuid();
+  }
+
   @Override
   public @Nullable DatabaseState readState() throws DatabaseException {
     return call("reading the data's state", () -> Optional.ofNullable(directory.readState()))
