@@ -25,16 +25,22 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Creates the TLS handlers of one node from its current certificate. Create one handler per
  * connection, so that new connections use a rotated certificate. Thread-safe.
  */
 public final class NodeTls {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
 
   private record Contexts(
       String identityPem,
@@ -45,7 +51,9 @@ public final class NodeTls {
       SslContext peerClient) {}
 
   private final CertificateFiles files;
+  private final Map<String, Integer> minGenerationsByPeer = new ConcurrentHashMap<>();
   private volatile Contexts contexts;
+  private volatile Map<String, Integer> generationsByPeer = Map.of();
   private volatile Predicate<PeerIdentity> peerFilter = identity -> true;
 
   private NodeTls(CertificateFiles files) throws IOException {
@@ -88,6 +96,28 @@ public final class NodeTls {
     List<PeerIdentity> identities =
         peers.stream().map(peer -> new PeerIdentity(peer.id(), peer.generation())).toList();
     peerFilter = identities::contains;
+    generationsByPeer =
+        peers.stream().collect(Collectors.toUnmodifiableMap(NodeSpec::id, NodeSpec::generation));
+  }
+
+  /** Returns the generations of the last {@link #setPeers} call, by node id. */
+  public Map<String, Integer> getPeerGenerations() {
+    return generationsByPeer;
+  }
+
+  /**
+   * Rejects {@code peerId} below {@code generation}, even if {@link #setPeers} lists it. Replaces
+   * the previous minimum, also by a lower one.
+   */
+  public void setMinGeneration(String peerId, int generation) {
+    Integer previous = minGenerationsByPeer.put(peerId, generation);
+    if (!Objects.equals(previous, generation)
+        && generation > generationsByPeer.getOrDefault(peerId, generation)) {
+      LOGGER.warn(
+          "The other peer accepts generation {} of node {}; copy the current cluster.yaml here",
+          generation,
+          peerId);
+    }
   }
 
   /** Returns the DNS name by which a certificate identifies {@code nodeId}. */
@@ -147,7 +177,8 @@ public final class NodeTls {
   }
 
   private boolean isAccepted(PeerIdentity identity) {
-    return peerFilter.test(identity);
+    return peerFilter.test(identity)
+        && identity.generation() >= minGenerationsByPeer.getOrDefault(identity.nodeId(), 0);
   }
 
   private static Contexts loadContexts(CertificateFiles files) throws IOException {

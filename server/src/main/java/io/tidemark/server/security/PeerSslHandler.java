@@ -46,7 +46,7 @@ final class PeerSslHandler extends SslHandler {
                   + identity.generation()
                   + " of node "
                   + identity.nodeId()
-                  + " is not a peer in cluster.yaml");
+                  + " is not a peer in cluster.yaml of this node or of its other peer");
         }
       } catch (SSLException e) {
         ReferenceCountUtil.release(message);

@@ -50,10 +50,10 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private final LeaderWatchdog watchdog;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
-  private RaftConsensus(RaftContext context) {
+  private RaftConsensus(RaftContext context, NodeTls tls) {
     this.context = context;
     this.supervisor = new RaftSupervisor(context, this::getPeers);
-    this.statusExchange = new StatusExchange(context, supervisor);
+    this.statusExchange = new StatusExchange(context, supervisor, tls);
     this.services = new PeerServices(context.transport());
     ConsensusConfig config = context.config();
     this.watchdog =
@@ -87,7 +87,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     RaftConsensus consensus =
         new RaftConsensus(
             new RaftContext(
-                config, log, transport, tracker, capabilities, pauses, watermarks, registry));
+                config, log, transport, tracker, capabilities, pauses, watermarks, registry),
+            tls);
     try {
       // Binding first keeps a second process of this node away from the log.
       transport.start(consensus::handleMessage);

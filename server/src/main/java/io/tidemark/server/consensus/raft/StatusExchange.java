@@ -12,6 +12,7 @@ import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.security.NodeTls;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,9 @@ final class StatusExchange {
   private static final String LOSS_TERM_ATTRIBUTE = "loss_term";
   private static final String GENESIS_ID_ATTRIBUTE = "genesis_id";
 
+  /** Followed by a peer's id. The value is its generation in the sender's configuration. */
+  private static final String GENERATION_ATTRIBUTE_PREFIX = "generation.";
+
   private record LocalStatus(NodeRole role, boolean hasBase, boolean isStarting) {}
 
   private record ReceivedStatus(
@@ -61,14 +65,16 @@ final class StatusExchange {
 
   private final RaftContext context;
   private final RaftSupervisor supervisor;
+  private final NodeTls tls;
   private final Map<String, ReceivedStatus> statusesByPeer = new ConcurrentSkipListMap<>();
   private final Map<String, String> localAttributes = new ConcurrentHashMap<>();
   private volatile LocalStatus localStatus =
       new LocalStatus(NodeRole.RECOVERING, /* hasBase= */ false, /* isStarting= */ true);
 
-  StatusExchange(RaftContext context, RaftSupervisor supervisor) {
+  StatusExchange(RaftContext context, RaftSupervisor supervisor, NodeTls tls) {
     this.context = context;
     this.supervisor = supervisor;
+    this.tls = tls;
   }
 
   void start() {
@@ -125,6 +131,10 @@ final class StatusExchange {
     ByteBuf output = Unpooled.buffer();
     if (request.length > 0) {
       Map<String, String> attributes = new HashMap<>(localAttributes);
+      tls.getPeerGenerations()
+          .forEach(
+              (peerId, generation) ->
+                  attributes.put(GENERATION_ATTRIBUTE_PREFIX + peerId, generation.toString()));
       if (status.isStarting()) {
         attributes.put(PeerStatus.STARTING_ATTRIBUTE, "true");
       }
@@ -177,6 +187,7 @@ final class StatusExchange {
                 }
                 return null;
               }
+              fenceReplacedPeers(description.attributes());
               if (report != null) {
                 supervisor.raiseLossTerm(report.lossTerm());
               }
@@ -185,6 +196,19 @@ final class StatusExchange {
               }
               return report;
             });
+  }
+
+  /**
+   * This node's configuration can be as old as its disk. A recovery needs two rounds of reports, so
+   * it cannot complete with a machine that the other peer knows to be replaced.
+   */
+  private void fenceReplacedPeers(Map<String, String> attributes) {
+    for (String peerId : context.config().peerIds()) {
+      String generation = attributes.get(GENERATION_ATTRIBUTE_PREFIX + peerId);
+      if (generation != null) {
+        tls.setMinGeneration(peerId, Integer.parseInt(generation));
+      }
+    }
   }
 
   /** The terms and entries of such a peer say nothing about this node's log. */

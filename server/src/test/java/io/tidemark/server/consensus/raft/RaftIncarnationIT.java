@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.Ports;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.raft.TestRaftGroup.Member;
 import io.tidemark.server.consensus.recovery.VoteStore;
 import io.tidemark.server.log.store.SegmentStore;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +51,27 @@ class RaftIncarnationIT extends RaftGroupFixture {
   }
 
   @Test
+  void nodeWithOldConfigurationDoesNotRecoverFromAReplacedMachine() throws Exception {
+    NodeSpec replacement = createSpec(otherFollower).withNextGeneration();
+    follower.stop();
+    follower.deleteMarker();
+    leader.tls.setPeers(List.of(createSpec(follower), replacement));
+    follower.tls.setPeers(List.of(createSpec(leader), createSpec(otherFollower)));
+
+    follower.start();
+
+    group.waitUntil(() -> !follower.getConsensus().getPeers().isEmpty());
+    Thread.sleep(5 * ELECTION_TIMEOUT.toMillis());
+    assertThat(follower.getState().isRecovering()).isTrue();
+    assertThat(follower.getState().leaderId()).isNull();
+
+    // Reverting the replacement needs no restart.
+    leader.tls.setPeers(List.of(createSpec(follower), createSpec(otherFollower)));
+    group.waitUntil(() -> !follower.getState().isRecovering());
+    verifyCopies(group.members);
+  }
+
+  @Test
   void machineAtAnotherAddressDoesNotReplaceTheNode() throws Exception {
     addMachine(reserveAddress(), directory.resolve("second")).start();
     Thread.sleep(ELECTION_TIMEOUT.toMillis());
@@ -72,6 +96,11 @@ class RaftIncarnationIT extends RaftGroupFixture {
         var votes = VoteStore.open(follower.config, store, () -> genesisId)) {
       assertThat(votes.getRecovery() != null).isEqualTo(idDifference != 0);
     }
+  }
+
+  private NodeSpec createSpec(Member member) {
+    String host = TestRaftGroup.HOST;
+    return new NodeSpec(member.config.nodeId(), 0, host, host, Ports.DEFAULTS, directory, Map.of());
   }
 
   private static HostPort reserveAddress() throws Exception {
