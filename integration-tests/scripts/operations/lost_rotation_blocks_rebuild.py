@@ -17,6 +17,11 @@ import sys
 from lib.harness import CheckFailure, Cluster, run_check
 
 
+def rotate_passwords(cluster: Cluster) -> None:
+    cluster.run_launcher("passwords", "rotate")
+    cluster.credentials = json.loads((cluster.directory / "client.json").read_text())
+
+
 def check_rebuild(cluster: Cluster) -> str:
     nodes, directory = cluster.wait_for_nodes(), cluster.temporary_directory / "backup"
     config_option = f"--config={cluster.directory / 'cluster.yaml'}"
@@ -27,8 +32,7 @@ def check_rebuild(cluster: Cluster) -> str:
     primary, replica, remaining_node = cluster.wait_for_copies()[0]
     cluster.kill_node(remaining_node)
     if "--control" not in sys.argv:
-        cluster.run_launcher("passwords", "rotate")
-        cluster.credentials = json.loads((cluster.directory / "client.json").read_text())
+        rotate_passwords(cluster)
     cluster.destroy_nodes(primary, replica)
     cluster.spawn_command("start", subprocess.DEVNULL)
     try:
@@ -37,6 +41,11 @@ def check_rebuild(cluster: Cluster) -> str:
         lines = (cluster.directory / f"logs/{replica['id']}.log").read_text().splitlines()
         denials = [line for line in lines if "Access denied" in line]
         raise CheckFailure(f"{failure}; {len(denials)} refused clones: {denials[-1:]}") from None
+    if "--control" not in sys.argv:
+        # Only the two lost disks had the application's new password.
+        cluster.wait_for_nodes()
+        cluster.run_launcher("passwords", "discard-old")
+        rotate_passwords(cluster)
     cluster.run_sql(primary, "INSERT INTO bars.markers VALUES (1)")
     return "the shard accepts writes again"
 

@@ -88,8 +88,11 @@ public record MysqlAccounts(
         + " PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY";
   }
 
+  /** Returns the statement that sets {@code nodePassword} for both accounts that use it. */
   String getNodePasswordStatement() {
-    return "ALTER USER IF EXISTS " + NODE_ACCOUNT + " IDENTIFIED BY " + quote(nodePassword);
+    return Stream.of(NODE_ACCOUNT, CLONE_ACCOUNT)
+        .map(account -> account + " IDENTIFIED BY " + quote(nodePassword))
+        .collect(Collectors.joining(", ", "ALTER USER IF EXISTS ", ""));
   }
 
   private String formatApplicationAccount() {
