@@ -10,4 +10,7 @@
 
 **Test.** `GatewayIT.findsTheOnlyRunningGatewayOfMany`.
 
-**Limit.** A connection that stays open is not replaced. If all three gateways run and are cut off from a shard, its consumer waits for one of them.
+**Gateways that run but are cut off from a shard.** Their connections stay open, so at first the consumer waited for them. Now a request or stream that all three have refused
+closes a connection without streams or requests. Test: `NetworkClientTest.findsTheOnlyGatewayThatReachesTheShard`, on mock gateways.
+
+**Cost.** While a shard is down, each of its clients with more than three gateways makes a handshake every 2 s.

@@ -51,6 +51,7 @@ final class NodeSelector {
   private int laggingMask;
   private int activeNode = NO_NODE;
   private int primaryNode = NO_NODE;
+  private boolean isExhausted;
 
   NodeSelector(int nodeCount, Random random) {
     List<Integer> order = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
@@ -155,6 +156,7 @@ final class NodeSelector {
    *     load the primary
    */
   int selectNode(int failedMask, int busyMask) {
+    isExhausted |= failedMask != 0 && (getUsableMask() & ~failedMask) == 0;
     if (activeNode == NO_NODE || ((failedMask | busyMask) & (1 << activeNode)) == 0) {
       return activeNode;
     }
@@ -163,6 +165,13 @@ final class NodeSelector {
     return replica != NO_NODE
         ? replica
         : selectFallback(failedMask, busyMask, replicaMask == 0 && !hasPendingFirstConnect());
+  }
+
+  /** Returns whether every usable node has refused some request since the last call. */
+  boolean pollExhaustion() {
+    boolean wasExhausted = isExhausted;
+    isExhausted = false;
+    return wasExhausted;
   }
 
   private int selectFallback(int failedMask, int busyMask, boolean isPrimaryEligible) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * stay open, so that a move needs no handshake. Confined to the client's event loop.
  */
 final class NodeSet implements LagDetector.Transport {
+  private static final long SPARE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
   private final List<NodeLink> links = new ArrayList<>();
   private final List<Endpoint> endpoints;
   private final Queue<Endpoint> spareEndpoints;
   private final NodeSelector selector;
   private final TickClock clock;
   private final LagDetector lagDetector;
+  private long nextSpareTimeNs;
 
   /** Each new connection exchanges its link's endpoint for the next of {@code spareEndpoints}. */
   NodeSet(
@@ -122,6 +126,22 @@ final class NodeSet implements LagDetector.Transport {
     }
     selector.updateActiveNode(clock.getTimeNs());
     lagDetector.onTick(hasStreams);
+    if (selector.pollExhaustion()
+        && !spareEndpoints.isEmpty()
+        && clock.getTimeNs() >= nextSpareTimeNs) {
+      replaceIdleConnection(selector.getUsableMask() & ~activeMask);
+    }
+  }
+
+  /** A spare gateway may reach a shard that the connected ones do not. */
+  private void replaceIdleConnection(int idleMask) {
+    for (int node = 0; node < links.size(); node++) {
+      if ((idleMask & (1 << node)) != 0 && node != selector.getActiveNode()) {
+        nextSpareTimeNs = clock.getTimeNs() + SPARE_INTERVAL_NS;
+        getConnection(node).closeAsUnavailable("no connected gateway serves a shard");
+        return;
+      }
+    }
   }
 
   void close(TidemarkException cause) {

@@ -17,6 +17,8 @@ import io.tidemark.protocol.wire.ReadRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NetworkClientTest {
@@ -259,6 +262,44 @@ class NetworkClientTest {
     nodes.forEach(node -> node.readError = null);
     waitUntil("the stream ends", () -> readBackEvents.call() == 0 && results.size() == 2000);
     results.forEach(CompletableFuture::join);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsTheOnlyGatewayThatReachesTheShard(boolean subscribes) throws Exception {
+    try (MockNode fourth = new MockNode("d", NodeRole.REPLICA)) {
+      primary.role = NodeRole.REPLICA;
+      List<MockNode> gateways = List.of(primary, replicas.get(0), replicas.get(1), fourth);
+      for (MockNode gateway : gateways) {
+        gateway.logPosition = 5;
+        gateway.readError = ErrorCode.UNAVAILABLE;
+        gateway.subscribeError = ErrorCode.UNAVAILABLE;
+      }
+      reconnectClient(
+          config.withGateways(
+              gateways.stream()
+                  .map(gateway -> new ClientConfig.Gateway(gateway.getConfig().address(), false))
+                  .toList()),
+          ClientOptions.DEFAULTS.withRequestTimeout(Duration.ofSeconds(30)));
+      var probe =
+          client.readAsync(
+              EVENT.token(), EVENT.table(), List.of(EVENT.key()), Duration.ofSeconds(30));
+      while (gateways.stream().filter(gateway -> gateway.readCount.get() > 0).count() < 3) {
+        Thread.sleep(10);
+      }
+      probe.cancel(false);
+      MockNode spare =
+          Collections.min(gateways, Comparator.comparingInt(gateway -> gateway.readCount.get()));
+      spare.readError = null;
+      spare.subscribeError = null;
+
+      if (subscribes) {
+        assertThat(subscribeFromEarliest(1000).whenStarted())
+            .succeedsWithin(Duration.ofSeconds(30));
+      } else {
+        assertThat(readNodeId()).isEqualTo(spare.id);
+      }
+    }
   }
 
   @Test
