@@ -10,4 +10,7 @@
 
 **Test.** `PrepareCheckpointIT.keepsRowBehindAnXaCommitThatWaitsInAnEarlierBinlog`.
 
-**Cost.** Such a recovery reads the earlier files too. If `storage.max_binlog_bytes` purges the earlier file while that commit still waits, the checkpoint is void as before.
+**Cost.** Such a recovery reads the earlier files too.
+
+**The purge.** `storage.max_binlog_bytes` could delete the earlier file while that commit still waited, with the same result. `BinlogPurger` now first waits for the GTIDs of
+`gtid_owned` and flushes the redo log. After a timeout of 2 s it leaves the files to its next run. The same test purges before its crash.

@@ -35,11 +35,31 @@ public record BinlogPurger(MysqlEndpoint endpoint, Path dataDirectory, long maxB
         if (totalBytes <= limitBytes && file.lastModified() >= minTimeMillis) {
           return;
         }
+        if (index == 0 && !awaitPendingCommits(session)) {
+          return;
+        }
         totalBytes -= file.length();
         // One file at a time, because a rotation, and every commit behind it, waits for a purge.
         session.execute(TIMEOUT, "PURGE BINARY LOGS TO ?", files.get(index + 1).getName());
       }
     }
+  }
+
+  /**
+   * Returns whether the commits in progress have become durable. A rotation does not wait for an XA
+   * COMMIT, and crash recovery needs its file until it and the commits queued behind it have ended.
+   */
+  private static boolean awaitPendingCommits(AdminSession session) throws SQLException {
+    String sql =
+        "SELECT WAIT_FOR_EXECUTED_GTID_SET(REGEXP_REPLACE(@@global.gtid_owned, '#[0-9]+', ''), 2) AS timed_out";
+    // The second wait covers the commits that were queued during the first.
+    for (int waitCount = 0; waitCount < 2; waitCount++) {
+      if (!session.execute(TIMEOUT, sql).get(0).get("timed_out").equals("0")) {
+        return false;
+      }
+    }
+    new MysqlAdmin(session).flushEngineLogs(TIMEOUT);
+    return true;
   }
 
   /** Returns the modification time before which a file has expired. */

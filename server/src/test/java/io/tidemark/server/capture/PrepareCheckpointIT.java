@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.control.BinlogPurger;
 import io.tidemark.mysql.protocol.BinlogOffset;
 import io.tidemark.server.apply.RebuildRequiredException;
 import java.nio.file.Files;
@@ -174,6 +175,7 @@ class PrepareCheckpointIT extends ReplicationFixture {
     proposeWrite("XA COMMIT 'a'");
     primary.query("FLUSH LOCAL BINARY LOGS");
     primary.query("FLUSH LOCAL BINARY LOGS");
+    new BinlogPurger(primary.mysql.getEndpoint(), primary.mysql.getDataDirectory(), 1).purgeFiles();
     proposeWrite(UNLOGGED_INSERT.split(";"));
     commitWithoutAcknowledgment(2);
 
