@@ -12,6 +12,7 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.consensus.recovery.TermEpochs;
 import io.tidemark.server.limit.RateLimiter;
 import io.tidemark.server.node.NodeSettings;
 import io.tidemark.server.supervisor.MysqlConfigs;
@@ -64,7 +65,8 @@ public final class BackupCommand extends BaseCommand {
           "Back up the node even if it may lack acknowledged writes, as without a leader.")
   private boolean allowsStale;
 
-  private @Nullable Long requiredPosition;
+  private @Nullable NodeStatus primaryStatus;
+  private @Nullable String stalenessReason;
   private boolean mayBeStale;
 
   @Override
@@ -77,13 +79,9 @@ public final class BackupCommand extends BaseCommand {
             allowsStale ? Duration.ZERO : timeout, () -> hasAcknowledgedWrites(client));
     NodeStatus status = fetchServingStatus(client);
     if (!isCurrent && !allowsStale) {
-      String reason =
-          requiredPosition == null
-              ? "no primary and replica of its shard answer"
-              : "it has applied position " + status.visiblePosition() + " of " + requiredPosition;
       throw new CommandException(
           "node %s may lack acknowledged writes, because %s; pass --allow-stale to back it up anyway"
-              .formatted(nodeId, reason));
+              .formatted(nodeId, stalenessReason));
     }
     checkLocalServer(node, status);
     mayBeStale = !isCurrent || !status.quarantinedTables().isEmpty();
@@ -157,19 +155,32 @@ public final class BackupCommand extends BaseCommand {
   }
 
   private boolean hasAcknowledgedWrites(AdminClient client) throws InterruptedException {
-    if (requiredPosition == null) {
-      requiredPosition = findCommittedPosition(client.fetchStatuses(client.getShardOf(nodeId)));
+    if (primaryStatus == null) {
+      primaryStatus = findCurrentPrimary(client.fetchStatuses(client.getShardOf(nodeId)));
     }
-    Long visiblePosition = client.fetchStatus(nodeId).visiblePosition();
-    return requiredPosition != null
-        && visiblePosition != null
-        && visiblePosition >= requiredPosition;
+    stalenessReason =
+        primaryStatus == null
+            ? "no primary and replica of its shard answer"
+            : findStalenessReason(client.fetchStatus(nodeId), primaryStatus);
+    return stalenessReason == null;
+  }
+
+  private static @Nullable String findStalenessReason(NodeStatus status, NodeStatus primary) {
+    // A new epoch can reuse positions for other transactions.
+    if (status.term() != null
+        && TermEpochs.isInLaterEpoch(Objects.requireNonNull(primary.term()), status.term())) {
+      return "it has missed a restore or a fork of its shard";
+    }
+    long requiredPosition = Objects.requireNonNull(primary.durablePosition());
+    return status.visiblePosition() != null && status.visiblePosition() >= requiredPosition
+        ? null
+        : "it has applied position " + status.visiblePosition() + " of " + requiredPosition;
   }
 
   /**
    * A primary may have been deposed, unless a majority is in its term and no node in a later one.
    */
-  private static @Nullable Long findCommittedPosition(List<NodeStatus> statuses) {
+  private static @Nullable NodeStatus findCurrentPrimary(List<NodeStatus> statuses) {
     Long term =
         statuses.stream().map(NodeStatus::term).filter(Objects::nonNull).reduce(0L, Math::max);
     List<NodeStatus> members =
@@ -177,9 +188,8 @@ public final class BackupCommand extends BaseCommand {
     return members.size() <= statuses.size() / 2
         ? null
         : members.stream()
-            .filter(status -> status.role() == NodeRole.PRIMARY)
+            .filter(status -> status.role() == NodeRole.PRIMARY && status.durablePosition() != null)
             .findAny()
-            .map(NodeStatus::durablePosition)
             .orElse(null);
   }
 

@@ -3,10 +3,14 @@ package io.tidemark.it.operator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.it.support.CommandResult;
+import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.config.NodeSpec;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +95,52 @@ class ReturningNodeIT {
     cluster.assertAllCopiesReturn(QUERY);
     assertThat(Files.readString(cluster.getLogFile(replica.id())).substring(logOffset))
         .doesNotContain("outside the log");
+  }
+
+  @Test
+  void backupRefusesANodeThatMissedARestore() throws Exception {
+    Path configFile = cluster.getLocalCluster().getDirectory().getConfigFile();
+    String configOption = "--config=" + configFile;
+    Path backup = cluster.getDirectory().resolve("backup");
+    cluster.executeSql(0, "CREATE DATABASE shop", "CREATE TABLE shop.orders (note INT KEY)");
+    Launcher.runCommand("backup", configOption, "--node-id=s0-b", "--output-dir", backup)
+        .assertSuccess();
+    for (int note = 1; note <= 20; note++) {
+      cluster.executeSql(0, "DELETE FROM shop.orders", "INSERT shop.orders VALUES (" + note + ")");
+    }
+    cluster.assertAllCopiesReturn(QUERY, "20");
+    // s0-b keeps running with the old Raft ports, which partitions it from the restored nodes.
+    String content = Files.readString(configFile);
+    for (NodeSpec node : cluster.getConfig().getNodes()) {
+      content = content.replace("raft: " + node.ports().raft(), "raft: " + TestPorts.reservePort());
+      if (!node.id().equals("s0-b")) {
+        cluster.killNode(node.id());
+        DurableFiles.deleteRecursively(node.dataDirectory());
+      }
+    }
+    Files.writeString(configFile, content);
+    Launcher.runCommand("restore", configOption, "--shard=0", "--backup-dir", backup)
+        .assertSuccess();
+    cluster.startNode("s0-a");
+    cluster.startNode("s0-c");
+    waitForRoles(NodeRole.RECOVERING, 2);
+    cluster.signalNode("s0-b", "STOP");
+    cluster.runCommand("force-recover", "--shard=0", "--accept-data-loss").assertSuccess();
+    cluster.signalNode("s0-b", "CONT");
+    waitForRoles(NodeRole.REPLICA, 1);
+    cluster.executeSql(0, "INSERT shop.orders VALUES (100)");
+
+    CommandResult result =
+        Launcher.runCommand(
+            "backup",
+            configOption,
+            "--node-id=s0-b",
+            "--timeout=2s",
+            "--output-dir",
+            backup + "-2");
+
+    assertThat(result.stderr()).as(result.stdout()).contains("missed a restore");
+    assertThat(result.exitStatus()).isOne();
   }
 
   @Test
