@@ -213,6 +213,31 @@ class HttpApiIT {
   }
 
   @Test
+  void resumesAllShardsFromSnapshotCursorsWithLongKeys() throws Exception {
+    for (int shard = 0; shard < 2; shard++) {
+      cluster.executeSql(
+          shard,
+          "CREATE TABLE shop.pages (url TEXT, PRIMARY KEY (url(10)))",
+          "INSERT INTO shop.pages VALUES (REPEAT('a', 20000)), (REPEAT('b', 20000))");
+    }
+    String query = "table=shop.pages&table=shop.prices&from=snapshot";
+    Map<Integer, String> cursorsByShard = new TreeMap<>();
+    try (var stream = HttpEventStream.open(cluster, LOCAL_NODE, query)) {
+      while (cursorsByShard.size() < 2) {
+        JsonNode event = stream.readEvent();
+        cursorsByShard.putIfAbsent(event.at("/source/shard").asInt(), event.get("token").asText());
+      }
+    }
+    HttpRequest.Builder request =
+        cluster
+            .newHttpRequest(LOCAL_NODE, "/v1/events?" + query)
+            .header("Last-Event-ID", String.join(",", cursorsByShard.values()));
+    try (var stream = new HttpEventStream(cluster, request)) {
+      assertThat(stream.readEvent().at("/source/table").asText()).isEqualTo("pages");
+    }
+  }
+
+  @Test
   void resumesAllShardsWithOneTokenEach() throws Exception {
     String from =
         "from=%s&from=%s"

@@ -23,7 +23,7 @@ final class RecordPoller implements AutoCloseable {
   RecordPoller(List<ShardReader> readers, ShardFailures failures) {
     this.readers = List.copyOf(readers);
     this.failures = failures;
-    readers.forEach(reader -> reader.getSubscription().setReadableListener(readable::release));
+    readers.forEach(reader -> reader.setReadableListener(readable::release));
   }
 
   List<SourceRecord> pollRecords() throws InterruptedException {
@@ -59,7 +59,7 @@ final class RecordPoller implements AutoCloseable {
               instanceof ShardFailedException)) {
         throw e;
       }
-      reader.getSubscription().close();
+      reader.closeSubscriptions();
       failures.recordFailure(reader.getShard(), e);
       return null;
     }

@@ -14,11 +14,13 @@ import org.apache.kafka.connect.storage.OffsetStorageReader;
 
 /**
  * The offsets of one shard in Connect's storage. Beside the position, an offset records the tables
- * that it is for, and how many shards the connector first had. Not thread-safe.
+ * that it is for, and how many shards the connector first had. Inside a snapshot for added tables,
+ * it also records the tables from before that snapshot. Not thread-safe.
  */
 final class ShardOffsets {
   private static final String POSITION_FIELD = "position";
   private static final String TABLES_FIELD = "tables";
+  private static final String STREAMED_TABLES_FIELD = "streamed_tables";
   private static final String SHARD_COUNT_FIELD = "initial_shard_count";
 
   private final int shard;
@@ -28,6 +30,7 @@ final class ShardOffsets {
   private final String tablesText;
   private int initialShardCount;
   private boolean requiresWholeLog;
+  private List<String> streamedTables = List.of();
 
   ShardOffsets(int shard, int shardCount, TidemarkSourceConfig config) {
     this.shard = shard;
@@ -46,14 +49,25 @@ final class ShardOffsets {
     return createPartition(shard);
   }
 
+  /** Returns the tables that were streamed before the restored snapshot; empty means none. */
+  List<String> getStreamedTables() {
+    return streamedTables;
+  }
+
   Map<String, String> createOffset(StartPosition position) {
-    return Map.of(
-        POSITION_FIELD,
-        position.toString(),
-        TABLES_FIELD,
-        tablesText,
-        SHARD_COUNT_FIELD,
-        Integer.toString(initialShardCount));
+    Map<String, String> offset =
+        new TreeMap<>(
+            Map.of(
+                POSITION_FIELD,
+                position.toString(),
+                TABLES_FIELD,
+                tablesText,
+                SHARD_COUNT_FIELD,
+                Integer.toString(initialShardCount)));
+    if (position instanceof StartPosition.AfterCursor && !streamedTables.isEmpty()) {
+      offset.put(STREAMED_TABLES_FIELD, String.join(",", streamedTables));
+    }
+    return offset;
   }
 
   /** Returns where the shard's subscription starts. */
@@ -70,7 +84,12 @@ final class ShardOffsets {
     if (stored != null) {
       StartPosition position = parsePosition(stored);
       Token token = position.getLogToken();
-      return token != null && needsSnapshot(stored) ? StartPosition.snapshotAfter(token) : position;
+      if (token != null && needsSnapshot(stored)) {
+        streamedTables = parseTables(stored.getOrDefault(TABLES_FIELD, ""));
+        return StartPosition.snapshotAfter(token);
+      }
+      streamedTables = parseTables(stored.getOrDefault(STREAMED_TABLES_FIELD, ""));
+      return position;
     }
     StartPosition initial = config.getInitialPosition();
     requiresWholeLog = shard >= initialShardCount && !initial.equals(StartPosition.snapshot());
@@ -98,10 +117,14 @@ final class ShardOffsets {
     return StartPosition.parse(String.valueOf(stored.get(POSITION_FIELD)));
   }
 
+  private static List<String> parseTables(Object value) {
+    String text = value.toString();
+    return text.isEmpty() ? List.of() : List.of(text.split(",", -1));
+  }
+
   private boolean needsSnapshot(Map<String, Object> stored) {
-    String text = stored.getOrDefault(TABLES_FIELD, tablesText).toString();
     List<String> added =
-        TableSets.subtract(tables, text.isEmpty() ? List.of() : List.of(text.split(",", -1)));
+        TableSets.subtract(tables, parseTables(stored.getOrDefault(TABLES_FIELD, tablesText)));
     String mode = config.getString(TidemarkSourceConfig.ADDED_TABLES_MODE);
     if (!added.isEmpty() && mode.equals("fail")) {
       throw new ConnectException(

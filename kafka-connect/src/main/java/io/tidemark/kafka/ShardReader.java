@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.client.Subscription;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.StartPosition;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
@@ -26,18 +28,31 @@ final class ShardReader {
   private final ShardConverter converter;
   private final ShardOffsets offsets;
   private final OffsetStorageReader storage;
+  private @Nullable Subscription logSubscription;
+  private @Nullable KeylessChangeMerger merger;
   private boolean isStartStored;
   private boolean isStartSent;
   private long nextStorageCheckNs = System.nanoTime();
   private volatile boolean hasDroppedRecord;
 
-  /** Creates a reader of {@code subscription}, which has only the shard of {@code offsets}. */
+  /** Creates a reader from {@code start}; {@code subscriber} opens the shard of {@code offsets}. */
   ShardReader(
-      Subscription subscription,
+      Function<StartPosition, Subscription> subscriber,
+      StartPosition start,
       ShardConverter converter,
       ShardOffsets offsets,
       OffsetStorageReader storage) {
-    this.subscription = subscription;
+    subscription = subscriber.apply(start);
+    if (start instanceof StartPosition.AfterCursor resume
+        && !offsets.getStreamedTables().isEmpty()) {
+      logSubscription = subscriber.apply(new StartPosition.AfterToken(resume.getLogToken()));
+      merger =
+          new KeylessChangeMerger(
+              resume.cursor(),
+              offsets.getStreamedTables(),
+              subscription::pollBatch,
+              logSubscription::pollBatch);
+    }
     this.converter = converter;
     this.offsets = offsets;
     this.storage = storage;
@@ -52,9 +67,21 @@ final class ShardReader {
     return subscription;
   }
 
+  void setReadableListener(Runnable listener) {
+    subscription.setReadableListener(listener);
+    if (logSubscription != null) {
+      logSubscription.setReadableListener(listener);
+    }
+  }
+
+  void closeSubscriptions() {
+    subscription.close();
+    closeLogSubscription();
+  }
+
   /** Returns the records of the next batch, or null if no batch is available or may be sent. */
   @Nullable List<SourceRecord> pollRecords() {
-    EventBatch batch = isWaitingForStorage() ? null : subscription.pollBatch();
+    EventBatch batch = isWaitingForStorage() ? null : pollBatch();
     if (batch == null) {
       return null;
     }
@@ -69,6 +96,22 @@ final class ShardReader {
   void recordDrop(SourceRecord record) {
     if (offsets.getPartition().equals(record.sourcePartition())) {
       hasDroppedRecord = true;
+    }
+  }
+
+  private @Nullable EventBatch pollBatch() {
+    EventBatch batch = merger == null ? subscription.pollBatch() : merger.pollBatch();
+    if (batch != null && batch.snapshot() == null) {
+      closeLogSubscription();
+    }
+    return batch;
+  }
+
+  private void closeLogSubscription() {
+    if (logSubscription != null) {
+      logSubscription.close();
+      logSubscription = null;
+      merger = null;
     }
   }
 

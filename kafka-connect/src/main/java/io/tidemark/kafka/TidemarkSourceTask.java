@@ -2,7 +2,6 @@ package io.tidemark.kafka;
 
 import io.tidemark.client.ClientConfigFile;
 import io.tidemark.client.ClientOptions;
-import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.StartPosition;
@@ -45,17 +44,23 @@ public final class TidemarkSourceTask extends SourceTask {
                     .split(",", -1))
             .map(Integer::valueOf)
             .toList();
-    client =
+    TidemarkClient connectedClient =
         TidemarkClient.connect(
             clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
+    client = connectedClient;
     OffsetStorageReader storage = context.offsetStorageReader();
     List<ShardReader> readers = new ArrayList<>();
     for (int shard : shards) {
       var offsets = new ShardOffsets(shard, clientConfig.get().shards().size(), config);
       StartPosition start = offsets.restoreStart(storage);
       var converter = new ShardConverter(offsets, start, config, events, InstantSource.system());
-      Subscription subscription = client.subscribe(request.build().restrictToShard(shard, start));
-      readers.add(new ShardReader(subscription, converter, offsets, storage));
+      readers.add(
+          new ShardReader(
+              from -> connectedClient.subscribe(request.build().restrictToShard(shard, from)),
+              start,
+              converter,
+              offsets,
+              storage));
     }
     var failures =
         new ShardFailures(properties.getOrDefault("name", ""), shards, InstantSource.system());

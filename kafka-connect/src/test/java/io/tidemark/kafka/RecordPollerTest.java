@@ -145,7 +145,8 @@ class RecordPollerTest {
       var request = SubscriptionRequest.builder().shard(shard).from(start).build();
       var offsets = new ShardOffsets(shard, client.getShardCount(), config);
       var converter = new ShardConverter(offsets, start, config, events, clock);
-      readers.add(new ShardReader(client.subscribe(request), converter, offsets, storage));
+      readers.add(
+          new ShardReader(from -> client.subscribe(request), start, converter, offsets, storage));
     }
     return new RecordPoller(readers, failures);
   }

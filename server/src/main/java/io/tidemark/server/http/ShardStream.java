@@ -207,11 +207,12 @@ final class ShardStream implements RelaySubscription.Route, AutoCloseable {
     return source.poll(StreamOutput.TARGET_POLL_BYTES);
   }
 
-  /** A cursor must fit into a request line, beside 4 KiB of other parameters. */
-  private static @Nullable SnapshotProgress limitCursor(@Nullable SnapshotProgress progress) {
+  /** The cursors of all shards must fit into a request, beside 4 KiB of other parameters. */
+  private @Nullable SnapshotProgress limitCursor(@Nullable SnapshotProgress progress) {
+    int totalLength = BoundedRequestDecoder.MAX_HEAD_BYTES - (4 << 10);
     return progress == null
         ? null
-        : ScanState.limitCursor(progress, BoundedRequestDecoder.MAX_HEAD_BYTES - (4 << 10));
+        : ScanState.limitCursor(progress, totalLength / context.query().starts().size());
   }
 
   private void writeBatch(EventBatch batch, StreamOutput output) {
