@@ -12,6 +12,8 @@
 | A virtual `WEEK(dt)` column created under `default_week_format=3` made both replicas need a clone | Repeated it. They were cloned in turn, and all copies were equal after 15 s | Not a bug: the primary stores `week(dt,3)` and an applier `week(dt,0)`, and a clone is the repair of a definition. [Views](bug-view-stores-week-format.md) lacked the quarantine |
 | `GroupService` keeps the shard count of its start after `add-shard` | Read the code | Not a wrong answer: each shard still has one owner, but the members' shares can be uneven until the nodes restart |
 | A binlog rotation beside a waiting `XA COMMIT` may void the checkpoint | `failover/rotation_beside_xa_commit_discards_checkpoint.py` | Reproduced and [fixed](bug-rotation-voids-checkpoint.md) |
+| A server-sent event's id for several shards can exceed the header limit with long snapshot keys | Resumed two shards with keys of 20,000 bytes | Reproduced and [fixed](bug-cursors-exceed-request-limit.md) |
+| The Kafka connector does not notice a widened API key if `tables` is unset | Restarted a task with a key for more tables | Reproduced, and [open](bug-kafka-wider-api-key.md) |
 | An empty `.prepared` file counts as intact | `core/corrupt_prepared_file_changes_events.py --empty` | Reproduced and [fixed](bug-truncated-prepared-file.md) |
 | A foreign data directory beside an empty peer, which accepts any history | `operations/foreign_data_directory_beside_empty_peer.py` | Not reproduced. The foreign node ignores the third node's report, and so never joins Raft. The shard has no primary until that directory is removed, and then keeps its data. Not tried: `force-recover` while the third node is down, where nothing names the right history |
 | A replica whose disk filled during a large `UPDATE` had not recovered 60 s after space was freed | Updates of 36 MB of rows beside a replica on a tmpfs with 20 to 170 MiB free. Five of seven stopped its MySQL | Not reproduced: it had the rows 2.0 to 6.2 s after space was freed |
@@ -20,5 +22,3 @@
 ## Seen once or only in the code, and not examined
 
 - A standalone MySQL 8.4.2 crashed in `DROP DATABASE` under `NO_BACKSLASH_ESCAPES`. A table's expressions had literals with quotes and backslashes.
-- A server-sent event's id for several shards can exceed the header limit with long snapshot keys.
-- The Kafka connector does not notice a widened API key if `tables` is unset.
