@@ -12,4 +12,5 @@ answered `INVALID_TOKEN`. `UNKNOWN_SHARD` would have ended the whole member, unl
 **Tests.** `HttpApiIT.reportsEachErrorWithItsStatusAndCode` and `test_added_shard.py`.
 
 **Limit.** An HTTP request that names the shard only by a token still gets `INVALID_TOKEN` from a node with the old file. A retryable error was rejected, because that node
-cannot tell the token from one of a larger cluster, for which the manual promises that error.
+cannot tell the token from one of a larger cluster, for which the manual promises that error. A valid token of its own shard in the same request does not show that the other
+token is of this cluster. Expected failure: `AddedShardIT.nodeWithTheOldFileRefusesATokenOfTheAddedShardRetryably`.

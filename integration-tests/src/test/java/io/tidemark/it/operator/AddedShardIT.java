@@ -22,6 +22,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
@@ -32,12 +33,14 @@ import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -305,6 +308,74 @@ class AddedShardIT {
 
       assertAcceptsBothPasswords(
           rotating, previous, Credentials.load(rotating.getConfig().credentialsDirectory()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s0-a", "s1-a"})
+  void serverSentEventsOfBothShardsRepeatNoKeylessRow(String nodeId) throws Exception {
+    cluster.executeSql(
+        0,
+        "DROP TABLE IF EXISTS shop.visits",
+        "CREATE TABLE shop.visits (page INT)",
+        "INSERT shop.visits VALUES (1), (2), (3), (4)");
+    long position = cluster.waitForPrimary(0).durablePosition();
+    cluster.waitUntil(
+        "both replicas have the rows",
+        () -> cluster.getReplicas(0).stream().allMatch(node -> node.visiblePosition() >= position));
+    List<Integer> pages = new ArrayList<>();
+    String lastEventId = "snapshot";
+    for (int rowCount = 1; rowCount <= 4; rowCount++) {
+      HttpRequest.Builder request =
+          cluster
+              .newHttpRequest(nodeId, "/v1/events?table=shop.visits&from=snapshot")
+              .header("Accept", "text/event-stream")
+              .header("Last-Event-ID", lastEventId);
+      try (var stream = new HttpEventStream(cluster, request)) {
+        while (pages.size() < rowCount) {
+          String line = stream.readLine();
+          if (line.startsWith("id: ")) {
+            lastEventId = line.substring("id: ".length());
+          } else if (line.contains("\"op\":\"r\"")) {
+            pages.add(
+                Json.MAPPER.readTree(line.substring("data: ".length())).at("/after/page").asInt());
+          }
+        }
+      }
+    }
+    assertThat(pages).containsExactlyInAnyOrder(1, 2, 3, 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node with the old cluster.yaml takes a token of the added shard for a foreign one",
+      withExceptions = AssertionError.class)
+  void nodeWithTheOldFileRefusesATokenOfTheAddedShardRetryably() throws Exception {
+    assertThat(runSetup(AddedShardIT::resumeAtNodeWithTheOldFile)).doesNotContain("INVALID_TOKEN");
+  }
+
+  /** Returns the first line of the response. */
+  private static String resumeAtNodeWithTheOldFile() throws Exception {
+    Path configFile = cluster.getLocalCluster().getDirectory().getConfigFile();
+    String content = Files.readString(configFile);
+    ClusterConfig config = cluster.getConfig();
+    String nodeId = cluster.getReplicas(0).get(0).id();
+    try (TidemarkClient client = cluster.connectClient()) {
+      String path =
+          "/v1/events?from=%s&from=%s"
+              .formatted(cluster.getCommitToken(client, 0), cluster.getCommitToken(client, 1));
+      HttpRequest request = cluster.newHttpRequest(nodeId, path).build();
+      cluster.stopNode(nodeId);
+      config.withShards(config.shards().subList(0, 1)).save(configFile);
+      cluster.startNode(nodeId);
+      cluster.waitUntil(nodeId + " serves", () -> cluster.getStatus(nodeId).role().isServing());
+      try (var lines = cluster.getHttpClient().send(request, BodyHandlers.ofLines()).body()) {
+        return lines.findFirst().orElseThrow();
+      }
+    } finally {
+      Files.writeString(configFile, content);
+      cluster.stopNode(nodeId);
+      cluster.start();
     }
   }
 

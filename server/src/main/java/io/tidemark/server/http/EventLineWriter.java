@@ -1,6 +1,8 @@
 package io.tidemark.server.http;
 
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
@@ -12,6 +14,9 @@ import io.tidemark.server.stream.Delivery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Frames events as newline-delimited JSON or as server-sent events. Not thread-safe. */
@@ -23,17 +28,26 @@ final class EventLineWriter {
   private final boolean isServerSent;
   private final boolean isSingleShard;
   private final Int64Format int64Format;
-  private @Nullable String nextEventId;
+  private final Supplier<String> eventIdSupplier;
+  private final Map<Integer, SnapshotCursor> keylessCursorsByShard = new HashMap<>();
+  private boolean isEventIdDue;
 
-  EventLineWriter(EventsQuery query) {
+  /** Creates a writer; {@code eventIdSupplier} lists the positions of several shards. */
+  EventLineWriter(EventsQuery query, Supplier<String> eventIdSupplier) {
+    this.eventIdSupplier = eventIdSupplier;
     this.isServerSent = query.isServerSent();
     this.isSingleShard = query.starts().size() == 1;
     this.int64Format = query.int64Format();
   }
 
-  /** Sets the id of the next server-sent event of a stream of several shards. */
-  void setNextEventId(String eventId) {
-    nextEventId = eventId;
+  /** Gives an id to the next server-sent event of a stream of several shards. */
+  void requestEventId() {
+    isEventIdDue = true;
+  }
+
+  /** Returns the cursor after the last line of {@code shard}, if that is a keyless table's row. */
+  @Nullable SnapshotCursor findKeylessCursor(int shard) {
+    return keylessCursorsByShard.get(shard);
   }
 
   /** Writes events that are already encoded as JSON lines. */
@@ -41,6 +55,7 @@ final class EventLineWriter {
     if (delivery.getEventCount() == 0) {
       writeHeartbeat(output, delivery.getResumeToken(), null);
     } else if (isServerSent) {
+      keylessCursorsByShard.remove(delivery.getResumeToken().shard());
       delivery.forEachEvent(
           (token, data, offset, length) -> {
             writePrefix(output, token);
@@ -55,6 +70,13 @@ final class EventLineWriter {
 
   void writeEvent(StreamOutput output, ChangeEvent event, @Nullable SnapshotProgress snapshot) {
     Object resumePosition = snapshot == null ? event.token() : snapshot.cursor();
+    if (snapshot != null && event.operation() == Operation.READ && event.key() == null) {
+      // A consumer cannot detect that such a row is repeated, so its id must cover it.
+      keylessCursorsByShard.put(event.token().shard(), snapshot.cursor());
+      requestEventId();
+    } else {
+      keylessCursorsByShard.remove(event.token().shard());
+    }
     if (!BatchEncoder.hasLargeRows(event)) {
       writeLine(output, resumePosition, writer -> writer.writeEvent(event, snapshot));
       return;
@@ -68,6 +90,7 @@ final class EventLineWriter {
   }
 
   void writeHeartbeat(StreamOutput output, Token token, @Nullable SnapshotProgress snapshot) {
+    keylessCursorsByShard.remove(token.shard());
     writeLine(
         output,
         snapshot == null ? token : snapshot.cursor(),
@@ -98,9 +121,11 @@ final class EventLineWriter {
   }
 
   private void writePrefix(StreamOutput output, Object resumePosition) {
-    Object eventId = isSingleShard ? resumePosition : nextEventId;
-    nextEventId = null;
-    writeText(output, eventId == null ? "data: " : "id: " + eventId + "\ndata: ");
+    if (isSingleShard || isEventIdDue) {
+      writeText(output, "id: " + (isSingleShard ? resumePosition : eventIdSupplier.get()) + "\n");
+    }
+    isEventIdDue = false;
+    writeText(output, "data: ");
   }
 
   private static void writeText(StreamOutput output, String text) {

@@ -2,6 +2,7 @@ package io.tidemark.server.http;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ShardFailedException;
+import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.stream.EventSource;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,8 +29,8 @@ final class EventResponseStream implements ResponseStream {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
   /**
-   * The id of a server-sent event lists every shard's position, so it is sent only periodically and
-   * when a shard starts.
+   * The id of a server-sent event lists every shard's position, so it is sent only periodically,
+   * when a shard starts, and with each snapshot row of a keyless table.
    */
   private static final Duration EVENT_ID_INTERVAL = Duration.ofSeconds(1);
 
@@ -36,16 +38,15 @@ final class EventResponseStream implements ResponseStream {
   private final List<ShardStream> failedStreams = new ArrayList<>();
   private final Queue<TidemarkException> unwrittenErrors = new ArrayDeque<>();
   private final EventLineWriter lines;
-  private final boolean hasCombinedEventIds;
   private final long startTimeNs = System.nanoTime();
   private long lastEventIdTimeNs = startTimeNs;
   private boolean isEventIdDue;
   private int nextStreamIndex;
 
-  private EventResponseStream(ShardStream.Context context) {
-    this.lines = context.lines();
-    this.hasCombinedEventIds =
-        context.query().isServerSent() && context.query().starts().size() > 1;
+  private EventResponseStream(
+      EventsQuery query, Function<EventLineWriter, ShardStream.Context> contextFactory) {
+    this.lines = new EventLineWriter(query, this::formatEventId);
+    ShardStream.Context context = contextFactory.apply(lines);
     try {
       context
           .query()
@@ -62,13 +63,15 @@ final class EventResponseStream implements ResponseStream {
       ApiRequest request, EventSource events, ShardDirectory shards) {
     EventsQuery query = EventsQuery.parse(request, shards);
     shards.checkServing();
-    var lines = new EventLineWriter(query);
     ApiResponse response =
         new ApiResponse.Streaming(
             query.isServerSent() ? EventsQuery.SERVER_SENT_TYPE : "application/x-ndjson",
             onReadable ->
                 new EventResponseStream(
-                    new ShardStream.Context(request, query, events, shards, lines, onReadable)));
+                    query,
+                    writer ->
+                        new ShardStream.Context(
+                            request, query, events, shards, writer, onReadable)));
     return query.subscription().requiresTables()
         ? shards.getClient(request).checkTables(query.subscription()).thenApply(unused -> response)
         : response.toFuture();
@@ -119,17 +122,24 @@ final class EventResponseStream implements ResponseStream {
 
   private void updateEventId() {
     long nowNs = System.nanoTime();
-    if (hasCombinedEventIds
-        && (isEventIdDue || nowNs - lastEventIdTimeNs >= EVENT_ID_INTERVAL.toNanos())) {
+    if (isEventIdDue || nowNs - lastEventIdTimeNs >= EVENT_ID_INTERVAL.toNanos()) {
       isEventIdDue = false;
       lastEventIdTimeNs = nowNs;
-      // A named position applies to all shards that have not started, and must not be repeated.
-      lines.setNextEventId(
-          Stream.concat(streams.stream(), failedStreams.stream())
-              .map(stream -> stream.getResumePosition().toString())
-              .distinct()
-              .collect(Collectors.joining(",")));
+      lines.requestEventId();
     }
+  }
+
+  private String formatEventId() {
+    // A named position applies to all shards that have not started, and must not be repeated.
+    return Stream.concat(streams.stream(), failedStreams.stream())
+        .map(this::formatPosition)
+        .distinct()
+        .collect(Collectors.joining(","));
+  }
+
+  private String formatPosition(ShardStream stream) {
+    SnapshotCursor cursor = lines.findKeylessCursor(stream.getShard());
+    return cursor == null ? stream.getResumePosition().toString() : cursor.toString();
   }
 
   private void forEachStream(Consumer<ShardStream> action) {
