@@ -17,3 +17,6 @@ need twice the disk space. A position in the log's checkpoints was rejected, bec
 
 **Cost.** A file, a status attribute and a peer request. A replica that missed a forced promotion also preserves its data, although it may have no row of its own.
 A node that applied the record under an earlier release stores no position, so the rule needs a serving peer that applied it under this one.
+No earlier release has `force-promote`, so this takes a promotion during a rolling upgrade, and a promoted node that no longer serves.
+That stays open: once the record has expired, an upgraded peer has no trace of it. Expected failure:
+`LostExactCopyIT.lateFormerPrimaryPreservesItsDataBesideUpgradedPeers`, which deletes the peers' files instead of running that release.

@@ -9,18 +9,25 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.kafka.TidemarkSourceTask;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import java.lang.reflect.Proxy;
 import java.net.http.HttpResponse;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only shard 1 has {@code shop.orders}. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -113,6 +120,15 @@ class UnknownTableIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A Kafka task subscribes to each shard alone, and so checks no table",
+      withExceptions = AssertionError.class)
+  void refusesAMisspelledTableInKafka() {
+    startKafkaTask("shop.orders");
+    assertThatThrownBy(() -> startKafkaTask("shop.ordres")).hasStackTraceContaining("shop.ordres");
+  }
+
+  @Test
   void waitsForAFutureTableAndReplaysADroppedOne() throws Exception {
     String query = "shard=0&table=shop.drafts&from=";
     String token;
@@ -149,6 +165,46 @@ class UnknownTableIT {
     try (TidemarkClient client = cluster.connectClient();
         Subscription subscription = client.subscribe(request.build())) {
       return subscription.poll(TestCluster.TIMEOUT);
+    }
+  }
+
+  /** Starts and stops the task of shard 0. */
+  private static void startKafkaTask(String table) {
+    var storage =
+        new OffsetStorageReader() {
+          @Override
+          public <T> Map<String, Object> offset(Map<String, T> partition) {
+            return null;
+          }
+
+          @Override
+          public <T> Map<Map<String, T>, Map<String, Object>> offsets(
+              Collection<Map<String, T>> partitions) {
+            return Map.of();
+          }
+        };
+    var task = new TidemarkSourceTask();
+    task.initialize(
+        (SourceTaskContext)
+            Proxy.newProxyInstance(
+                SourceTaskContext.class.getClassLoader(),
+                new Class<?>[] {SourceTaskContext.class},
+                (proxy, method, arguments) -> storage));
+    try {
+      task.start(
+          Map.of(
+              "topic.prefix",
+              "prod",
+              "key.include.shard",
+              "true",
+              "tidemark.client.config",
+              cluster.getClientConfigFile().toString(),
+              "tables",
+              table,
+              "tidemark.task.shards",
+              "0"));
+    } finally {
+      task.stop();
     }
   }
 }

@@ -1,13 +1,17 @@
 package io.tidemark.it.kafka;
 
+import static io.tidemark.it.support.TestSetup.runSetup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cli.support.Polling;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
+import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KafkaConnectIT {
   private static final String CREATE_TABLE =
@@ -93,6 +98,49 @@ class KafkaConnectIT {
       }
       assertOutboxRouterContinuesAfterTruncate(kafka, cluster);
       assertBrokerAcceptsLongTableName(kafka, cluster);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The worker fails the whole task when its producer refuses one shard's record",
+      withExceptions = AssertionError.class)
+  void oversizedRecordStopsOnlyItsShard(@TempDir Path directory) throws Exception {
+    assertThat(runSetup(() -> fetchTaskStatusAfterOversizedRecord(directory)))
+        .doesNotContain("RecordTooLargeException");
+  }
+
+  private static String fetchTaskStatusAfterOversizedRecord(Path directory) throws Exception {
+    try (var kafka = new KafkaProcesses(directory);
+        TestCluster cluster = TestCluster.builder().shardCount(2).create()) {
+      kafka.startBroker();
+      cluster.start();
+      for (int shard = 0; shard < 2; shard++) {
+        cluster.executeSql(
+            shard, "CREATE DATABASE shop", "CREATE TABLE shop.notes (id INT KEY, body LONGTEXT)");
+      }
+      cluster.executeSql(0, "INSERT shop.notes VALUES (1, REPEAT('x', 2000000))");
+      kafka.startWorker(
+          """
+          name=notes
+          key.include.shard=true
+          connector.class=io.tidemark.kafka.TidemarkSourceConnector
+          topic.prefix=prod
+          tidemark.client.config=%s
+          """
+              .formatted(cluster.getClientConfigFile()));
+      var request = HttpRequest.newBuilder(kafka.getRestUri("/connectors/notes/tasks/0/status"));
+      var unused =
+          Polling.waitUntil(
+              TestCluster.TIMEOUT,
+              () -> {
+                try {
+                  return cluster.sendHttpRequest(request).body().contains("FAILED");
+                } catch (IOException e) {
+                  return false; // The worker does not listen yet.
+                }
+              });
+      return cluster.sendHttpRequest(request).body();
     }
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -53,6 +54,35 @@ class LostExactCopyIT {
       cluster.start();
       cluster.assertAllCopiesReturn(QUERY, "12");
       assertThat(Path.of(follower.dataDirectory(), "mysql-preserved")).doesNotExist();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy that applied a forced promotion under an earlier release stores no position",
+      withExceptions = AssertionError.class)
+  void lateFormerPrimaryPreservesItsDataBesideUpgradedPeers() throws Exception {
+    assertThat(runSetup(LostExactCopyIT::listFilesAfterReturnBesideUpgradedPeers))
+        .contains("mysql-preserved");
+  }
+
+  private static List<String> listFilesAfterReturnBesideUpgradedPeers() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.builder().setting("consensus.retention_age", "8s").start()) {
+      List<NodeStatus> replicas = cluster.getReplicas(0);
+      NodeStatus former = killPrimaryWithUnloggedChange(cluster);
+      forcePromotion(cluster, replicas.get(0));
+      waitForExpiry(cluster, replicas);
+      for (NodeStatus node : replicas) {
+        cluster.stopNode(node.id());
+        // An earlier release does not write this file.
+        Files.delete(Path.of(node.dataDirectory(), "mysql/tidemark.accepted-loss"));
+        cluster.startNode(node.id());
+        cluster.waitUntil(
+            node.id() + " serves", () -> cluster.getStatus(node.id()).role().isServing());
+      }
+      cluster.start();
+      return List.of(Path.of(former.dataDirectory()).toFile().list());
     }
   }
 
