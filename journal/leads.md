@@ -18,7 +18,21 @@
 | A foreign data directory beside an empty peer, which accepts any history | `operations/foreign_data_directory_beside_empty_peer.py` | Not reproduced. The foreign node ignores the third node's report, and so never joins Raft. The shard has no primary until that directory is removed, and then keeps its data. Not tried: `force-recover` while the third node is down, where nothing names the right history |
 | A replica whose disk filled during a large `UPDATE` had not recovered 60 s after space was freed | Updates of 36 MB of rows beside a replica on a tmpfs with 20 to 170 MiB free. Five of seven stopped its MySQL | Not reproduced: it had the rows 2.0 to 6.2 s after space was freed |
 | The rewind of a binlog needs free space | Filled the disk of a primary that had a checkpoint | Not a bug: MySQL's start needs space too. The node was a current replica 3.6 s after space was freed |
+| `openReplicaConnection` waits before it connects, so a replica that restarts in between may be stale | Held a client between both steps, killed all nodes, and started the replica 15 s before its peers. 1,158 connections were refused, and the next 20 showed all 500 rows | Not reproduced: MySQL stays in `offline_mode` until it has applied a current log. Not tried: a fork that loses the token's position during the pause |
+| `backup` compares positions but not histories | Restored two nodes beside a partitioned one | Reproduced and [fixed](bug-backup-of-old-history.md) |
+| Server-sent events of several shards repeat rows of a keyless snapshot | Resumed after each row | Reproduced and [fixed](bug-server-sent-events-repeat-keyless-rows.md) |
+| A cascade's `DECIMAL` with another scale may fail a Kafka task | Read the code | Not a bug: the event has no values if the scales differ |
+| An oversized record fails a whole Kafka task | A row of 2 MB in one of two shards | Reproduced and [open](bug-kafka-oversized-record-fails-task.md) |
+| A misspelled table in a Kafka snapshot gives no `UNKNOWN_TABLE` | Started a task | Reproduced and [open](bug-kafka-accepts-unknown-table.md) |
 
 ## Seen once or only in the code, and not examined
 
 - A standalone MySQL 8.4.2 crashed in `DROP DATABASE` under `NO_BACKSLASH_ESCAPES`. A table's expressions had literals with quotes and backslashes.
+- With an `ENUM` of 20,000 labels, the repairs of all tables stalled for 40 s or more. It was seen twice.
+- The applier errors 1114 and 1206 may restart MySQL indefinitely.
+- A shard that is restored and force-recovered on only two machines never enables `FORKS` or `LOG_FORMAT_2`.
+- A node with old secrets that clones a peer which was rebuilt during a rotation may lose its login at `discard-old`.
+- `rolling-restart` with a command takes a momentary `down` for the restart.
+- Changing `lower_case_table_names` may cause endless clones.
+- `adopt --check` does not check the catalog against the entry limit of 16 MiB.
+- `ReplicaLagCheck` and `ClusterPasswords` compare positions without histories, as `backup` did.
