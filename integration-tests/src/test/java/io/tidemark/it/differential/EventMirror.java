@@ -101,7 +101,8 @@ final class EventMirror {
     // be outdated if a cascade without values follows it. All other values must match.
     if (previousBefore != null
         && event.operation() == Operation.CASCADE
-        && event.before() == null) {
+        && event.before() == null
+        && !load.getSchema().getCascadeColumns(table).isEmpty()) {
       removeKeylessRow(previousBefore);
     }
   }
