@@ -18,4 +18,4 @@ transaction that the log then had under it.
 
 **Test.** `ReturningNodeIT.copyOfThePrimarysDiskSkipsNoWriteAfterAMaintenanceStatement`.
 
-**Cost.** Each server's UUID changes once at the upgrade, so a shard's GTID set gains up to three entries. Tokens do not contain it.
+**Cost.** A server's UUID changes once at the upgrade, unless it happens to have that ending, so a shard's GTID set gains up to three entries. Tokens do not contain it.

@@ -11,4 +11,5 @@ stays missing, so the applier supplies it, or a clone if later commits exist. A 
 
 **Tests.** In `PrepareCheckpointIT`: `neverRecordsGtidOfXaCommitThatRecoveryRolledBack`, `distinguishesBinaryXids`, `doesNotRepeatDurableXaCommit` and `requiresCloneAfterCrashBetweenXaCommitAndItsGtid`.
 
-**Cost.** If such a clone replaces the only exact copy, its data is preserved and the shard needs `force-promote`.
+**Cost.** If such a clone replaces the only exact copy, its data is preserved and the shard needs `force-promote`. The independent tester of the fix reproduced that with one kill,
+and equal `formatID`s passed. No cure was built, because MySQL rolls back before the node can connect. Expected failure: `recoversXaCommitsWithDifferentFormatIds`.

@@ -5,6 +5,7 @@ import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.log.store.LogFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,8 @@ final class AcceptedLossFile {
 
   /** Loads the position of the current data, which is 0 if the file is missing or corrupt. */
   synchronized void loadPosition() throws IOException {
-    ByteBuffer content = LogFiles.readEnvelope(dataDirectory.resolve(FILE_NAME));
+    Path file = dataDirectory.resolve(FILE_NAME);
+    ByteBuffer content = Files.exists(file) ? LogFiles.readEnvelope(file) : null;
     publishPosition(content == null ? 0 : content.getLong());
   }
 

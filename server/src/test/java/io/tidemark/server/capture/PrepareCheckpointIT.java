@@ -2,6 +2,7 @@ package io.tidemark.server.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.control.BinlogPurger;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A primary is killed while it has the only copy of a row that MySQL did not log. */
 class PrepareCheckpointIT extends ReplicationFixture {
@@ -213,6 +215,23 @@ class PrepareCheckpointIT extends ReplicationFixture {
     primary.promote();
 
     assertThat(sumIds("notes")).isEqualTo("3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "MySQL's recovery rolls back xids that it cannot order",
+      withExceptions = AssertionError.class)
+  void recoversXaCommitsWithDifferentFormatIds() throws Exception {
+    proposeXaCommits(/* isOnePhase= */ false, "'shipping', 'b', 1", "'billing', 'b', 131077");
+    commitWithoutAcknowledgment(2);
+    primary.kill();
+
+    Throwable failure = catchThrowable(primary::rewindAndRestart);
+    String idSum = sumIds("notes");
+    replaceServers();
+
+    assertThat(failure).isNull();
+    assertThat(idSum).isEqualTo("3");
   }
 
   /** MySQL's recovery compares xids only up to their first zero byte. */
