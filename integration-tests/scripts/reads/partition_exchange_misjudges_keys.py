@@ -4,20 +4,18 @@ No case needs a fault. Each reads the unpaid order with its key and a token from
 exchange. Arguments select cases.
 
 rollback: a renumbered copy is exchanged in, the token is issued, and a second exchange reverts
-the migration. The read returns the paid order, because TableMoveTracker.findReplacementsInCopy
-logs a replacement only at the first exchange. --control uses RENAME TABLE.
+the migration. The read returns the paid order. --control uses RENAME TABLE.
 
 partitioned_copy: the renumbered copy is the partitioned table, and the table that is read is not.
 The read returns the paid order after their first exchange, because TableMoveTracker.addStatement
 ignores TABLE_EXCHANGED. --control partitions the other table.
 
 enum: the exchanged rows' key changes from ENUM to INT, and the empty table's from ENUM to VARCHAR
-to INT. The read returns the paid order, because KeyConversions.mayReassignValue treats both tables'
-conversions as one sequence. --control converts both tables directly.
+to INT. The read returns the paid order. --control converts both tables directly.
 
 reused_name: an unrelated table with a binary key is dropped, and a staging table gets its name.
-The read fails with KEY_MISMATCH, which is not retryable, although no key changed: ExchangeTracer
-finds no entry that releases the name. --control gives the dropped table another name.
+The read fails with KEY_MISMATCH, which is not retryable, although no key changed.
+--control gives the dropped table another name.
 """
 
 import sys

@@ -149,6 +149,62 @@ class PartitionExchangeIT {
     assertThat(interfaces.readBack(table, 0)).containsOnly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE $t_a;", "RENAME TABLE $t_a TO $t_c;"})
+  void ignoresAFormerTableWithTheStagingName(String removal) throws Exception {
+    executeScript("DROP TABLE $t_a;CREATE TABLE $t_a (id BINARY(16) KEY);" + INSERT_ROWS);
+    executeScript(removal + CREATE_STAGING + EXCHANGE);
+
+    assertThat(interfaces.readBack(table, 0)).containsOnly("null");
+    assertThat(interfaces.readBack(table, 2)).containsOnly("3");
+  }
+
+  @Test
+  void refusesAKeyOfARenumberedCopyAfterARollback() throws Exception {
+    Token token = executeScript(INSERT_ROWS + "INSERT $t_a TABLE $t;" + REPLACE_KEY + EXCHANGE);
+    executeScript(EXCHANGE);
+
+    assertThat(readKey(token, table, 2)).isEqualTo(MISMATCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE $t_a;", RECREATE_STAGING, EXCHANGE})
+  void ignoresAReplacementThatAnExchangeCanNoLongerRevert(String statements) throws Exception {
+    executeScript(REPLACE_KEY + REPLACE_PARTITIONED_KEY + EXCHANGE + statements + INSERT_ROWS);
+    executeScript(EXCHANGE);
+
+    assertThat(interfaces.readBack(table, 0)).containsOnly("null");
+    assertThat(interfaces.readBack(table, 2)).containsOnly("3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "DDL on the partitioned table before the token does not count for the other table",
+      withExceptions = AssertionError.class)
+  void refusesAKeyThatDdlReplacedInAPartitionedCopyBeforeTheToken() throws Exception {
+    Token token =
+        executeScript("INSERT $t_a VALUES (2, 1), (3, 2);" + INSERT_ROWS + REPLACE_PARTITIONED_KEY);
+    executeScript(EXCHANGE);
+
+    assertThat(readKey(token, table + "_a", 2)).isEqualTo(MISMATCH);
+  }
+
+  @Test
+  void refusesAnEnumKeyThatTheTwoTablesConvertedDifferently() throws Exception {
+    Token token =
+        executeScript(
+            "DROP TABLE $t, $t_a;CREATE TABLE $t (id ENUM('2', '3') KEY, n INT);"
+                + "CREATE TABLE $t_a LIKE $t;ALTER TABLE $t PARTITION BY KEY (id) PARTITIONS 1;"
+                + "INSERT $t VALUES ('2', 1), ('3', 2)");
+    executeScript(
+        EXCHANGE
+            + "ALTER TABLE $t_a MODIFY id INT;"
+            + "ALTER TABLE $t MODIFY id VARCHAR(9);ALTER TABLE $t MODIFY id INT;"
+            + EXCHANGE);
+
+    assertThat(readKey(token, table, 2)).isEqualTo(MISMATCH);
+  }
+
   private Token executeScript(String statements) throws Exception {
     return interfaces.executeSql(statements.replace("$t", table).split(";", 0));
   }

@@ -64,12 +64,36 @@ final class TableLineage {
 
   /** Returns whether the table was renamed, and no TRUNCATE TABLE has followed. */
   boolean hasRowsFromBeforeLastRename() {
-    return findLastPosition(ColumnConversion::isRename)
-        > findLastPosition(conversion -> conversion.effect() == Effect.EMPTIED);
+    return findLastPosition(ColumnConversion::isRename) > findLastTruncation();
+  }
+
+  boolean hasReceivedPartitionOf(TableName name) {
+    return findLastPosition(
+            move -> move.effect() == Effect.TABLE_EXCHANGED && name.equals(move.source()))
+        > 0;
   }
 
   boolean hasReceivedPartition() {
     return findLastPosition(conversion -> conversion.effect() == Effect.TABLE_EXCHANGED) > 0;
+  }
+
+  /**
+   * Returns the replacements that preceded the table's only EXCHANGE PARTITION, unless TRUNCATE
+   * TABLE has deleted the rows that it received.
+   */
+  List<ColumnConversion> listRevertibleReplacements() {
+    List<LoggedConversion> exchanges =
+        entries.stream()
+            .filter(entry -> entry.conversion().effect() == Effect.TABLE_EXCHANGED)
+            .toList();
+    if (exchanges.size() != 1 || exchanges.get(0).position() < findLastTruncation()) {
+      return List.of();
+    }
+    return entries.stream()
+        .filter(entry -> entry.position() < exchanges.get(0).position())
+        .map(LoggedConversion::conversion)
+        .filter(TableLineage::isReplacement)
+        .toList();
   }
 
   /** Returns the conversions of columns in log order. */
@@ -84,6 +108,10 @@ final class TableLineage {
   /** Returns whether a replacement has followed {@code position}, under any table name. */
   boolean hasReplacementAfter(long position) {
     return listConversionsAfter(position).stream().anyMatch(TableLineage::isReplacement);
+  }
+
+  private long findLastTruncation() {
+    return findLastPosition(conversion -> conversion.effect() == Effect.EMPTIED);
   }
 
   private long findLastPosition(Predicate<ColumnConversion> predicate) {

@@ -28,7 +28,7 @@ public final class TableMoveTracker {
     List<ColumnConversion> result = new ArrayList<>();
     for (ColumnConversion move : conversions) {
       if (move.source() != null && move.effect() == Effect.PARTITION_EXCHANGED) {
-        findReplacementsInCopy(move.source())
+        findReplacementsInCopy(move.source(), move.table())
             .forEach(conversion -> result.add(moveConversion(conversion, move.table(), List.of())));
       } else if (move.source() != null && move.isRename()) {
         List<ColumnConversion> differences =
@@ -48,9 +48,13 @@ public final class TableMoveTracker {
   /**
    * Returns the replaced and added columns of {@code source} at its first EXCHANGE PARTITION. Its
    * rows can be copies, so these also concern the tokens between those statements and the exchange.
+   * A second exchange with {@code target} can revert them, so it returns them again.
    */
-  private Stream<ColumnConversion> findReplacementsInCopy(TableName source) {
+  private Stream<ColumnConversion> findReplacementsInCopy(TableName source, TableName target) {
     TableLineage incoming = TableLineage.traceOwner(summary, source);
+    if (incoming.hasReceivedPartitionOf(target)) {
+      return selectReplacements(incoming.listRevertibleReplacements());
+    }
     return incoming.hasReceivedPartition()
         ? Stream.empty()
         : selectReplacements(incoming.listConversionsAfter(0));
@@ -59,7 +63,9 @@ public final class TableMoveTracker {
   /** Returns whether {@code conversion} would only evict entries from the summary. */
   private boolean isRedundant(ColumnConversion conversion) {
     if (conversion.effect() == Effect.EMPTIED) {
-      return !TableLineage.traceOwner(summary, conversion.table()).hasRowsFromBeforeLastRename();
+      TableLineage lineage = TableLineage.traceOwner(summary, conversion.table());
+      return !lineage.hasRowsFromBeforeLastRename()
+          && lineage.listRevertibleReplacements().isEmpty();
     }
     if (!conversion.releasesName()) {
       return false;

@@ -87,7 +87,7 @@ final class ExchangeTracer {
     for (Map.Entry<Long, List<LoggedConversion>> statement :
         statements.descendingMap().entrySet()) {
       if (!visitedOrigins.add(new Origin(origin.table, statement.getKey(), origin.isExchanged))
-          || statement.getValue().stream().anyMatch(entry -> entry.conversion().releasesName())) {
+          || releasesName(statement.getValue())) {
         return;
       }
       for (LoggedConversion entry : statement.getValue()) {
@@ -102,6 +102,15 @@ final class ExchangeTracer {
           new ColumnConversion(origin.table, ALL_COLUMNS, Effect.REPLACED, null, null);
       result.add(new LoggedConversion(origin.position, replacement));
     }
+  }
+
+  /** The log omits the release of a name without earlier entries, but not its table's removal. */
+  private static boolean releasesName(List<LoggedConversion> statement) {
+    List<ColumnConversion> conversions =
+        statement.stream().map(LoggedConversion::conversion).toList();
+    return conversions.stream().noneMatch(ColumnConversion::isRename)
+        && conversions.stream()
+            .anyMatch(next -> next.releasesName() || next.effect() == Effect.TABLE_REMOVED);
   }
 
   private void addEntry(LoggedConversion entry) {

@@ -45,13 +45,25 @@ final class KeyConversions {
 
   /** Returns whether one row can have the value that another had before {@code conversions}. */
   static boolean mayReassignValue(List<ColumnConversion> conversions, Column current) {
-    ColumnType type = current.type();
+    // If several tables' conversions are interleaved, any later type can be a conversion's result.
+    long tableCount =
+        conversions.stream()
+            .filter(conversion -> conversion.before() != null)
+            .map(ColumnConversion::table)
+            .distinct()
+            .count();
+    Set<ColumnType> resultTypes = EnumSet.of(current.type());
     for (int index = conversions.size() - 1; index >= 0; index--) {
       ColumnConversion conversion = conversions.get(index);
-      if (conversion.canReassignValues(type)) {
+      if (resultTypes.stream().anyMatch(conversion::canReassignValues)) {
         return true;
       }
-      type = conversion.before() == null ? type : conversion.before().type();
+      if (conversion.before() != null) {
+        if (tableCount == 1) {
+          resultTypes.clear();
+        }
+        resultTypes.add(conversion.before().type());
+      }
     }
     return false;
   }
