@@ -11,9 +11,11 @@
 No other command connects to a node's local MySQL. `restore` and `adopt` start their own server in an empty directory, and the `cluster` commands and
 `replace-node` touch data directories only in a local cluster.
 
-**Limit.** A node of an earlier release reports no UUID, so `backup` compares `mysql_pid` with the local `mysqld.pid`. Two containers can have equal process ids.
-Two machines have one UUID if the new one started on a copy of the old one's data instead of the documented empty directory.
+The independent tester of the fix showed that two machines have one UUID if the new one started on a copy of the old one's data instead of the documented
+empty directory. So `backup` also compares `mysql_pid` with the local `mysqld.pid`.
 
-**Test.** `BackupIT.refusesALocalServerThatIsNotTheReportingNodes`.
+**Limit.** Two containers can have equal process ids. They pass if they also share a UUID, or if the node runs an earlier release, which reports none.
+
+**Tests.** `BackupIT.refusesALocalServerThatIsNotTheReportingNodes` and `refusesAnotherProcessWithTheReportedUuid`.
 
 **Cost.** One more status field, which earlier releases ignore.

@@ -36,3 +36,4 @@
 - Changing `lower_case_table_names` may cause endless clones.
 - `adopt --check` does not check the catalog against the entry limit of 16 MiB.
 - `ReplicaLagCheck` and `ClusterPasswords` compare positions without histories, as `backup` did.
+- Beside replicas of d0cc66c, an upgraded primary accepted a `CREATE TABLE ... SELECT` with a stored column that depends on the time zone, and the copies differed.

@@ -113,13 +113,16 @@ public final class BackupCommand extends BaseCommand {
 
   private static boolean isLocalServer(NodeConfig node, NodeStatus status)
       throws IOException, SQLException {
+    // A copied data directory has the same UUID, and a container can have the same process id.
+    Path directory = new MysqlDataDirectory(node.self().dataDirectory()).getPath();
+    Path pidFile = directory.resolve("mysqld.pid");
+    if (!Files.exists(pidFile)
+        || !Files.readString(pidFile).strip().equals(String.valueOf(status.mysqlPid()))) {
+      return false;
+    }
     String uuid = status.mysqlUuid();
     if (uuid == null) {
-      // A node of an earlier release reports only the process id.
-      Path directory = new MysqlDataDirectory(node.self().dataDirectory()).getPath();
-      Path pidFile = directory.resolve("mysqld.pid");
-      return Files.exists(pidFile)
-          && Files.readString(pidFile).strip().equals(String.valueOf(status.mysqlPid()));
+      return true; // A node of an earlier release reports none.
     }
     try (AdminSession session = new AdminSession(MysqlConfigs.createNodeEndpoint(node))) {
       return uuid.equals(

@@ -130,6 +130,21 @@ class BackupIT {
   }
 
   @Test
+  void refusesAnotherProcessWithTheReportedUuid() throws Exception {
+    source.start();
+    // As on a machine whose data directory was copied to its replacement.
+    Path pidFile = source.getConfig().getNode("s0-b").dataDirectory().resolve("mysql/mysqld.pid");
+    String pid = Files.readString(pidFile);
+    Files.writeString(pidFile, "1" + pid);
+    try {
+      assertThat(runBackup("s0-b", "copied").stderr()).contains("does not belong to the node s0-b");
+      assertThat(backupsDirectory.resolve("copied")).doesNotExist();
+    } finally {
+      Files.writeString(pidFile, pid);
+    }
+  }
+
+  @Test
   void refusesEachKindOfDamage() throws Exception {
     runRestore("--shard=0", "--check").assertSuccess();
     replaceBytes(TABLE_FILE, "short-note", "short-nose");
