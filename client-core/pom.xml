@@ -12,6 +12,7 @@
 
   <properties>
     <javadoc.skip>false</javadoc.skip>
+    <excludePackageNames>io.tidemark.client.internal.*</excludePackageNames>
   </properties>
 
   <dependencies>

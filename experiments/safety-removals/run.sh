@@ -82,7 +82,7 @@ check_removal gateway-read-gate gateway/TransactionAssembler.java \
   's/getCompletePosition(batch.resumeToken())/& + 1/' clients:gateway-stop
 check_removal gateway-timeout gateway/GatewayShard.java \
   's/SECONDS.toNanos(3)/SECONDS.toNanos(300)/' clients:gateway-partition-from-shard
-check_removal ping-timeout "$root/client-core/src/main/java/io/tidemark/client/NodeLink.java" \
+check_removal ping-timeout "$root/client-core/src/main/java/io/tidemark/client/internal/routing/NodeLink.java" \
   's/silenceNs >= PING_TIMEOUT_NS/false/' clients:client-partition-both-replicas
 check_removal cascade-events "$root/mysql/src/main/java/io/tidemark/mysql/decode/CascadeResolver.java" \
   's/child != null && visitedEffects/child != null \&\& !child.isDelete \&\& visitedEffects/' \
@@ -100,6 +100,6 @@ check_removal quarantine-gate read/QuarantineGate.java \
   's/mark == null || isPrimary()/true/' repair:kill-mysql-replica-in-quarantine
 check_removal quarantine-file supervisor/QuarantineFile.java \
   's/!Files.exists(file)/true/' repair:kill-node-replica-in-quarantine
-check_removal interrupted-handler "$root/client-core/src/main/java/io/tidemark/client/ShardProcessor.java" \
+check_removal interrupted-handler "$root/client-core/src/main/java/io/tidemark/client/internal/group/ShardProcessor.java" \
   's/Thread.interrupted() || context.workers().isStopped()/false/' 'GroupFaultIT#sinksEqualTheTable'
 exit "$exit_status"

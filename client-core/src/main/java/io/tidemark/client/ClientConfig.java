@@ -1,7 +1,8 @@
 package io.tidemark.client;
 
+import io.tidemark.client.internal.routing.NodeSelector;
+import io.tidemark.client.internal.transport.Addresses;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import java.io.IOException;
@@ -116,8 +117,8 @@ public record ClientConfig(
     /** Validates the fields. */
     public Node {
       checkPresent(id, "id");
-      parseAddress(address, "address");
-      parseAddress(mysqlAddress, "mysql_address");
+      checkAddress(address, "address");
+      checkAddress(mysqlAddress, "mysql_address");
       checkPresent(httpUrl, "http_url");
       String scheme = URI.create(httpUrl).getScheme();
       if (!"http".equals(scheme) && !"https".equals(scheme)) {
@@ -135,7 +136,7 @@ public record ClientConfig(
   public record Gateway(String address, boolean tls) {
     /** Validates the fields. */
     public Gateway {
-      parseAddress(address, "address");
+      checkAddress(address, "address");
     }
   }
 
@@ -155,13 +156,9 @@ public record ClientConfig(
     }
   }
 
-  static HostPort parseAddress(String address, String field) {
+  private static void checkAddress(String address, String field) {
     checkPresent(address, field);
-    try {
-      return HostPort.parse(address);
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(field + " '" + address + "' is not host:port", e);
-    }
+    Addresses.parseAddress(address, field);
   }
 
   private static <T> List<T> copyElements(@Nullable List<T> elements, String field) {

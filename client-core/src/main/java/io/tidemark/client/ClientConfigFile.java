@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.internal.transport.TrustStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +65,7 @@ public final class ClientConfigFile implements Supplier<ClientConfig> {
     ClientConfig config = ClientConfig.load(file);
     try {
       if (config.usesTls() || config.hasTlsGateway()) {
-        ClientTls.createTrustStore(config);
+        TrustStores.createTrustStore(config.caCertificate());
       }
       return config;
     } catch (IllegalArgumentException e) {

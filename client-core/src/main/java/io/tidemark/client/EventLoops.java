@@ -2,7 +2,8 @@ package io.tidemark.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.SocketChannel;
+import io.tidemark.client.internal.transport.FrameAllocator;
+import io.tidemark.client.internal.transport.NettyTransport;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -40,16 +41,12 @@ public final class EventLoops implements AutoCloseable {
     };
   }
 
-  FrameAssembler createFrameAssembler() {
-    return new FrameAssembler(frameAllocator);
+  FrameAllocator getFrameAllocator() {
+    return frameAllocator;
   }
 
   EventLoop selectEventLoop() {
     return group.next();
-  }
-
-  static Class<? extends SocketChannel> getChannelClass() {
-    return NettyTransport.getChannelClass();
   }
 
   /** Stops the threads after their queued tasks, without waiting for them. */

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.client.internal.group.GroupOrigin;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;

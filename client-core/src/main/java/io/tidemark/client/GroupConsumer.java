@@ -2,6 +2,13 @@ package io.tidemark.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidemark.client.internal.group.EventBudget;
+import io.tidemark.client.internal.group.GroupContext;
+import io.tidemark.client.internal.group.GroupOrigin;
+import io.tidemark.client.internal.group.HandlerPool;
+import io.tidemark.client.internal.group.HandlerWatchdog;
+import io.tidemark.client.internal.group.SerialExecutor;
+import io.tidemark.client.internal.group.ShardMembership;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.task.GuardedScheduler;
@@ -73,11 +80,10 @@ public final class GroupConsumer implements AutoCloseable {
     var watchdog = new HandlerWatchdog(options.group(), LOGGER::warn);
     var context =
         new GroupContext(
-            client,
-            options,
+            new GroupClientAdapter(client, request),
+            options.toSettings(),
             memberId,
-            request,
-            handler,
+            handler::handleEvents,
             usesBatches,
             coordinator,
             timer,

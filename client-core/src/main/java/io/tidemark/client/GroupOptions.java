@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.internal.group.GroupSettings;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.GroupRequest;
 import java.time.Duration;
@@ -130,5 +131,15 @@ public record GroupOptions(
     @Nullable Function<ChangeEvent, @Nullable Object> orderingKey = orderingKey();
     @Nullable Predicate<ChangeEvent> filter = filter();
     @Nullable DeadLetterHandler deadLetterHandler = deadLetterHandler();
+  }
+
+  GroupSettings toSettings() {
+    return new GroupSettings(
+        group,
+        maxAttempts,
+        drainTimeout,
+        orderingKey,
+        filter,
+        deadLetterHandler == null ? null : deadLetterHandler::handleDeadLetter);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.internal.routing.Router;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
@@ -106,7 +107,7 @@ public final class InMemoryClient extends TidemarkClient {
     Subscription subscription =
         new Subscription(starts, batch -> {}, listenerLock, pendingNotifications::add);
     if (closed) {
-      subscription.fail(createClosedError());
+      subscription.fail(Router.createClosedError());
     }
     starts.forEach((shard, start) -> getShard(shard).addSubscriber(start, request, subscription));
     return subscription;
@@ -188,7 +189,7 @@ public final class InMemoryClient extends TidemarkClient {
   private synchronized <T> CompletableFuture<T> runRequest(Supplier<T> request) {
     try {
       if (closed) {
-        throw createClosedError();
+        throw Router.createClosedError();
       }
       return CompletableFuture.completedFuture(request.get());
     } catch (IllegalArgumentException e) {

@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.client.internal.routing.Router;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
@@ -137,7 +138,7 @@ final class InMemoryShard {
   }
 
   void failSubscriptions() {
-    subscribers.forEach(each -> each.subscription().fail(TidemarkClient.createClosedError()));
+    subscribers.forEach(each -> each.subscription().fail(Router.createClosedError()));
   }
 
   private List<ChangeEvent> listInitialEvents(StartPosition start) {

@@ -1,6 +1,12 @@
 package io.tidemark.client;
 
-import io.tidemark.client.ClientConfig.MysqlAccount;
+import io.tidemark.client.internal.jdbc.AbstractDataSource;
+import io.tidemark.client.internal.jdbc.Credentials;
+import io.tidemark.client.internal.jdbc.JdbcTasks;
+import io.tidemark.client.internal.jdbc.MysqlConnector;
+import io.tidemark.client.internal.jdbc.PrimaryDataSource;
+import io.tidemark.client.internal.jdbc.ReplicaMonitor;
+import io.tidemark.client.internal.routing.NodeSelector;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.task.GuardedScheduler;
@@ -35,7 +41,9 @@ public final class JdbcClient implements AutoCloseable {
   private JdbcClient(Supplier<ClientConfig> configs, JdbcOptions options) {
     this.config = configs.get();
     this.options = options;
-    connector = new MysqlConnector(configs, options.driverProperties());
+    connector =
+        new MysqlConnector(
+            () -> toSettings(configs.get()), config.usesTls(), options.driverProperties());
     client =
         new NetworkClient(() -> configs.get().withGateways(List.of()), options.clientOptions());
   }
@@ -108,6 +116,13 @@ public final class JdbcClient implements AutoCloseable {
     JdbcTasks.closeResource(connector);
   }
 
+  private static MysqlConnector.Settings toSettings(ClientConfig config) {
+    ClientConfig.MysqlAccount account = config.mysql();
+    return new MysqlConnector.Settings(
+        account == null ? null : new Credentials(account.user(), account.password()),
+        config.caCertificate());
+  }
+
   private DataSource createPrimaryDataSource(int shard) {
     List<ClientConfig.Node> nodes = config.getNodes(shard);
     var dataSource =
@@ -129,7 +144,7 @@ public final class JdbcClient implements AutoCloseable {
   private DataSource createServerDataSource(String address) {
     return new AbstractDataSource() {
       @Override
-      Connection openConnection(@Nullable MysqlAccount account) throws SQLException {
+      public Connection openConnection(@Nullable Credentials account) throws SQLException {
         return connector.openConnection(address, account);
       }
     };

@@ -5,7 +5,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-import io.tidemark.client.Connector.Endpoint;
+import io.tidemark.client.internal.routing.PendingRequests;
+import io.tidemark.client.internal.routing.Request;
+import io.tidemark.client.internal.routing.Router;
+import io.tidemark.client.internal.routing.TickClock;
+import io.tidemark.client.internal.transport.Connector;
+import io.tidemark.client.internal.transport.Connector.Endpoint;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
@@ -74,10 +79,20 @@ final class NetworkClient extends TidemarkClient {
     long tickMs = Math.max(MIN_TICK_MS, Math.min(MAX_TICK_MS, options.hedgeDelay().toMillis() / 2));
     tickNs = MILLISECONDS.toNanos(tickMs);
     clock = new TickClock(MILLISECONDS.toNanos(MAX_CLOCK_STEP_MS), System.nanoTime());
-    Connector connector = new Connector(eventLoops, eventLoop, configs, options.clientName());
+    Connector connector =
+        new Connector(
+            eventLoop,
+            eventLoops.getFrameAllocator(),
+            () -> configs.get().caCertificate(),
+            config.apiKey(),
+            options.clientName());
+    if (config.usesTls() || config.hasTlsGateway()) {
+      connector.checkAuthorities();
+    }
     for (ClientConfig.Shard shard : config.shards()) {
       pendingRequests.add(new PendingRequests(options.maxPendingRequests()));
-      shardRouters.add(new Router(listEndpoints(shard), List.of(), connector, clock, options));
+      shardRouters.add(
+          new Router(listEndpoints(shard), List.of(), connector, clock, options.hedgeDelay()));
     }
     routers.addAll(shardRouters);
     if (config.gateways().isEmpty()) {
@@ -87,7 +102,12 @@ final class NetworkClient extends TidemarkClient {
       int linkCount = Math.min(gateways.size(), GATEWAYS_PER_CLIENT);
       List<Endpoint> spareGateways = gateways.subList(linkCount, gateways.size());
       gatewayRouter =
-          new Router(gateways.subList(0, linkCount), spareGateways, connector, clock, options);
+          new Router(
+              gateways.subList(0, linkCount),
+              spareGateways,
+              connector,
+              clock,
+              options.hedgeDelay());
       routers.add(gatewayRouter);
     }
     scheduleTick();
@@ -109,7 +129,11 @@ final class NetworkClient extends TidemarkClient {
                 (shard, start) ->
                     getRouter(shard)
                         .openStream(
-                            shard, start, request, subscription, pendingRequests.get(shard)));
+                            shard,
+                            start,
+                            request.toStreamOptions(),
+                            subscription.asSink(),
+                            pendingRequests.get(shard)));
     if (request.requiresTables()) {
       checkTables(request)
           .whenComplete(
@@ -174,7 +198,7 @@ final class NetworkClient extends TidemarkClient {
   public CompletableFuture<VisiblePosition> waitForTokenAsync(Token token, Duration timeout) {
     Request.Wait wait = (id, timeoutMs) -> new Message.WaitForToken(id, token, timeoutMs);
     try {
-      return submitRequest(token.shard(), wait, timeout);
+      return submitWait(token.shard(), wait, timeout);
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -186,7 +210,7 @@ final class NetworkClient extends TidemarkClient {
     Request.Wait wait = (id, timeoutMs) -> new Message.WaitForGtid(id, shard, gtid, timeoutMs);
     try {
       checkTextLength("gtid", gtid.length());
-      return submitRequest(shard, wait, timeout);
+      return submitWait(shard, wait, timeout);
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -231,6 +255,23 @@ final class NetworkClient extends TidemarkClient {
 
   private <T> CompletableFuture<T> submitRequest(int shard, Request<T> request, Duration timeout) {
     return getRouter(shard).submitRequest(request, timeout, pendingRequests.get(shard));
+  }
+
+  private CompletableFuture<VisiblePosition> submitWait(
+      int shard, Request.Wait wait, Duration timeout) {
+    CompletableFuture<Message.WaitResult> response = submitRequest(shard, wait, timeout);
+    // Unlike with thenApply, a failure stays unwrapped and a cancellation ends the request.
+    CompletableFuture<VisiblePosition> position = new CompletableFuture<>();
+    response.whenComplete(
+        (result, failure) -> {
+          if (failure == null) {
+            position.complete(new VisiblePosition(result.token(), result.mysqlAddress()));
+          } else {
+            position.completeExceptionally(failure);
+          }
+        });
+    position.whenComplete((unused, failure) -> response.cancel(false));
+    return position;
   }
 
   private Router getRouter(int shard) {

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.internal.routing.StreamSink;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
@@ -35,15 +36,12 @@ public final class Subscription implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Subscription.class);
   private static final int TARGET_POLL_EVENT_COUNT = 1000;
 
-  /** The number of one shard's events after which the next shard is served. */
-  static final int QUANTUM_EVENT_COUNT = 128;
-
-  record QueuedBatch(EventBatch batch, Runnable onConsumed) {}
+  private record QueuedBatch(EventBatch batch, Runnable onConsumed) {}
 
   // Bounded by flow control: a shard's credit returns only when its batches are consumed.
   private final RoundRobinQueue<QueuedBatch> queue =
       new RoundRobinQueue<>(
-          QUANTUM_EVENT_COUNT, queued -> Math.max(1, queued.batch().events().size()));
+          StreamSink.QUANTUM_EVENT_COUNT, queued -> Math.max(1, queued.batch().events().size()));
   private final Map<Integer, StartPosition> resumePositions;
   private final Consumer<EventBatch> onPolled;
   private final Object listenerLock;
@@ -198,6 +196,37 @@ public final class Subscription implements AutoCloseable {
     }
     started.cancel(false);
     terminated.complete(null);
+  }
+
+  /** Returns the view through which the shard streams fill this subscription. */
+  StreamSink asSink() {
+    int shardCount = getResumePositions().size();
+    return new StreamSink() {
+      @Override
+      public int getShardCount() {
+        return shardCount;
+      }
+
+      @Override
+      public void addBatch(EventBatch batch, Runnable onConsumed) {
+        Subscription.this.addBatch(batch, onConsumed);
+      }
+
+      @Override
+      public void failShard(int shard, TidemarkException error) {
+        Subscription.this.failShard(shard, error);
+      }
+
+      @Override
+      public void fail(TidemarkException error) {
+        Subscription.this.fail(error);
+      }
+
+      @Override
+      public CompletableFuture<Void> whenTerminated() {
+        return terminated;
+      }
+    };
   }
 
   /** Returns a future that completes when the subscription is closed or fails. */

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.internal.routing.StreamOptions;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
@@ -73,12 +74,8 @@ public final class SubscriptionRequest {
     return bufferBytes;
   }
 
-  @Nullable Consumer<Key> getEffectListener() {
-    return effectListener;
-  }
-
-  @Nullable String getQuotaKeyName() {
-    return quotaKeyName;
+  StreamOptions toStreamOptions() {
+    return new StreamOptions(tables, keysOnly, bufferBytes, effectListener, quotaKeyName);
   }
 
   /** Returns whether a table that no subscribed shard has is an error. */

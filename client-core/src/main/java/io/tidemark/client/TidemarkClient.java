@@ -222,10 +222,6 @@ public abstract sealed class TidemarkClient implements AutoCloseable
 
   abstract boolean isIoThread();
 
-  static TidemarkException createClosedError() {
-    return TidemarkException.of(ErrorCode.INVALID_REQUEST, "the client is closed");
-  }
-
   private @Nullable Row awaitRow(ChangeEvent event, CompletableFuture<ReadResult> result)
       throws InterruptedException {
     try {

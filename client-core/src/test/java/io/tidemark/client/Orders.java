@@ -13,9 +13,9 @@ import io.tidemark.protocol.row.TableSchema;
 import java.util.List;
 
 /** The table and events of the client's tests. */
-final class Orders {
-  static final TableName TABLE = new TableName("shop", "orders");
-  static final TableSchema SCHEMA =
+public final class Orders {
+  public static final TableName TABLE = new TableName("shop", "orders");
+  public static final TableSchema SCHEMA =
       new TableSchema(
           TABLE,
           List.of(Column.of("id", ColumnType.BIGINT), Column.of("status", ColumnType.TEXT)),
@@ -23,7 +23,7 @@ final class Orders {
 
   private Orders() {}
 
-  static ChangeEvent createEvent(int shard, long position, long id) {
+  public static ChangeEvent createEvent(int shard, long position, long id) {
     return new ChangeEvent(
         new Token(1, shard, position, 0),
         Operation.CREATE,

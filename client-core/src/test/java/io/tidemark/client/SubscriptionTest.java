@@ -3,6 +3,8 @@ package io.tidemark.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.internal.routing.BatchSplitter;
+import io.tidemark.client.internal.routing.StreamSink;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.StartPosition;
@@ -30,7 +32,7 @@ class SubscriptionTest {
   void interleavesShardsInOrderWithExactResumePositions(@ForAll Random random) {
     Subscription subscription = createSubscription();
     List<BatchSplitter> splitters =
-        Stream.generate(() -> new BatchSplitter(subscription, tasks::add))
+        Stream.generate(() -> new BatchSplitter(subscription.asSink(), tasks::add))
             .limit(SHARD_COUNT)
             .toList();
     long[] addedCounts = new long[SHARD_COUNT];
@@ -71,7 +73,7 @@ class SubscriptionTest {
         boolean isWaiting = shard != batch.getShard() && polledCounts[shard] < addedCounts[shard];
         overtakenCounts[shard] = isWaiting ? overtakenCounts[shard] + batch.events().size() : 0;
         assertThat(overtakenCounts[shard])
-            .isLessThan((SHARD_COUNT - 1) * 2L * Subscription.QUANTUM_EVENT_COUNT);
+            .isLessThan((SHARD_COUNT - 1) * 2L * StreamSink.QUANTUM_EVENT_COUNT);
       }
     }
   }
@@ -80,7 +82,8 @@ class SubscriptionTest {
   void firstPollContainsAnEventThatArrivedAfterAnotherShardsBacklog() throws Exception {
     Subscription subscription = createSubscription();
     EventBatch expected = createBatch(0, 0, 1);
-    new BatchSplitter(subscription, Runnable::run).addBatch(createBatch(1, 0, 10_000), () -> {});
+    new BatchSplitter(subscription.asSink(), Runnable::run)
+        .addBatch(createBatch(1, 0, 10_000), () -> {});
     subscription.addBatch(expected, () -> {});
     assertThat(subscription.poll(Duration.ZERO))
         .containsAll(expected.events())
@@ -95,12 +98,12 @@ class SubscriptionTest {
         () ->
             Stream.ofNullable(subscription.pollBatch())
                 .forEach(part -> handled.addAll(part.events())));
-    var splitter = new BatchSplitter(subscription, tasks::add);
+    var splitter = new BatchSplitter(subscription.asSink(), tasks::add);
     EventBatch batch = createBatch(1, 0, 1000);
     splitter.addBatch(batch, () -> {});
-    assertThat(handled).hasSize(Subscription.QUANTUM_EVENT_COUNT);
+    assertThat(handled).hasSize(StreamSink.QUANTUM_EVENT_COUNT);
     tasks.remove().run();
-    assertThat(handled).hasSize(2 * Subscription.QUANTUM_EVENT_COUNT);
+    assertThat(handled).hasSize(2 * StreamSink.QUANTUM_EVENT_COUNT);
     splitter.flush();
     assertThat(handled).isEqualTo(batch.events());
   }
@@ -115,7 +118,7 @@ class SubscriptionTest {
             .map(event -> ChangeEvent.forSnapshot(event.token(), row, event.transaction()))
             .toList();
     var expected = new EventBatch(rows, changes.resumeToken(), null);
-    new BatchSplitter(subscription, tasks::add).addBatch(expected, () -> {});
+    new BatchSplitter(subscription.asSink(), tasks::add).addBatch(expected, () -> {});
     assertThat(subscription.pollBatch()).isEqualTo(expected);
   }
 

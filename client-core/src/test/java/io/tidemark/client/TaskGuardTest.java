@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.internal.transport.NettyTransport;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.protocol.task.TaskGuard;
 import java.util.ArrayList;

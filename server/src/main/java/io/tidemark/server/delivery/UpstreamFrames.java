@@ -1,6 +1,6 @@
 package io.tidemark.server.delivery;
 
-import io.tidemark.client.FrameAllocator;
+import io.tidemark.client.internal.transport.FrameAllocator;
 import io.tidemark.server.limit.LargeRowAdmission;
 import io.tidemark.server.limit.MemoryAccount;
 import io.tidemark.server.limit.MemoryBudget;

@@ -1,6 +1,6 @@
 package io.tidemark.server.gateway;
 
-import io.tidemark.client.FrameAllocator;
+import io.tidemark.client.internal.transport.FrameAllocator;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.HeapLimit;
 import io.tidemark.protocol.TidemarkException;

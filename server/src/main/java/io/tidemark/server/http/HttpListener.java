@@ -11,7 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
-import io.tidemark.client.NettyTransport;
+import io.tidemark.client.internal.transport.NettyTransport;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.delivery.DeliveryScheduler;
 import io.tidemark.server.delivery.PacingSettings;

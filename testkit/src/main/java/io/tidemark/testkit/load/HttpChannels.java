@@ -16,7 +16,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
-import io.tidemark.client.NettyTransport;
+import io.tidemark.client.internal.transport.NettyTransport;
 import java.io.IOException;
 import java.net.URI;
 import java.util.function.Consumer;

@@ -13,7 +13,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import io.tidemark.client.NettyTransport;
+import io.tidemark.client.internal.transport.NettyTransport;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;

@@ -1,0 +1,38 @@
+package io.tidemark.client.internal.routing;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Counts and limits a client's unanswered requests to one shard. Thread-safe. */
+public final class PendingRequests {
+  private final int maxCount;
+  private final AtomicLong startedCount = new AtomicLong();
+  private final AtomicLong finishedCount = new AtomicLong();
+
+  public PendingRequests(int maxCount) {
+    this.maxCount = maxCount;
+  }
+
+  /** Counts one more request, or returns false if {@code maxCount} are pending. */
+  boolean tryStartRequest() {
+    long count;
+    do {
+      count = startedCount.get();
+      if (count - finishedCount.get() >= maxCount) {
+        return false;
+      }
+    } while (!startedCount.compareAndSet(count, count + 1));
+    return true;
+  }
+
+  void finishRequest() {
+    finishedCount.incrementAndGet();
+  }
+
+  long getStartedCount() {
+    return startedCount.get();
+  }
+
+  long getFinishedCount() {
+    return finishedCount.get();
+  }
+}

@@ -1,0 +1,162 @@
+package io.tidemark.client.internal.routing;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.internal.transport.Connection;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.MultiReadResult;
+import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.KeyMismatchException;
+import io.tidemark.protocol.wire.Capability;
+import io.tidemark.protocol.wire.Message;
+import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.MultiReadCodec;
+import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.protocol.wire.ReadRequestCodec;
+import io.tidemark.protocol.wire.ReadResultCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An idempotent request with one result. Immutable. */
+public interface Request<T> {
+  void writeTo(Connection connection, int id, int timeoutMs);
+
+  T readResult(Connection connection, ByteBuf frame);
+
+  /** Returns the position that the answering node has shown to be visible, if any. */
+  @Nullable Token getToken(T result);
+
+  default boolean requiresPrimary() {
+    return false;
+  }
+
+  /** Reads or changes a consumer group. */
+  record Group(GroupRequest request) implements Request<List<GroupStatus>> {
+    @Override
+    public void writeTo(Connection connection, int id, int timeoutMs) {
+      connection.sendMessage(new Message.Group(id, request));
+    }
+
+    @Override
+    public List<GroupStatus> readResult(Connection connection, ByteBuf frame) {
+      return ((Message.GroupResult) MessageCodec.readMessage(frame)).groups();
+    }
+
+    @Override
+    public @Nullable Token getToken(List<GroupStatus> result) {
+      return null;
+    }
+
+    @Override
+    public boolean requiresPrimary() {
+      return true;
+    }
+  }
+
+  /** Reads rows by key. */
+  record Read(Token token, ReadRequest request) implements Request<ReadResult> {
+    @Override
+    public void writeTo(Connection connection, int id, int timeoutMs) {
+      int tableId = connection.getTableIds().defineTable(request);
+      ReadRequestCodec.writeRequest(
+          connection.getOutput(), id, token, timeoutMs, tableId, request.keys());
+    }
+
+    @Override
+    public ReadResult readResult(Connection connection, ByteBuf frame) {
+      ReadResult result =
+          ReadResultCodec.readResult(
+              frame, connection, connection.selectHistory(token), connection.getNodeId());
+      if (!result.schema().matchesPrimaryKey(request.keyColumns())
+          && !connection.getServerCapabilities().hasCapability(Capability.KEY_COLUMNS)) {
+        throw TidemarkException.ofInvalidArgument(
+            new KeyMismatchException(
+                result.schema(),
+                request.keyColumns(),
+                "the version of " + result.nodeId() + " ignores column names"));
+      }
+      List<Key> keys = request.keys();
+      if (result.rows().size() != keys.size() || result.token().position() < token.position()) {
+        throw new IllegalStateException(
+            "a read of %d keys at position %d returned %d rows at position %d"
+                .formatted(
+                    keys.size(),
+                    token.position(),
+                    result.rows().size(),
+                    result.token().position()));
+      }
+      return result;
+    }
+
+    @Override
+    public Token getToken(ReadResult result) {
+      return result.token();
+    }
+  }
+
+  /** Reads several sets of rows from one state. */
+  record MultiRead(Token token, List<ReadRequest> requests) implements Request<MultiReadResult> {
+    @Override
+    public void writeTo(Connection connection, int id, int timeoutMs) {
+      // Key columns without keys ask whether DDL has converted them. A gateway caches the answer.
+      boolean isConversionProbe =
+          requests.stream().allMatch(read -> read.keys().isEmpty() && !read.keyColumns().isEmpty());
+      if (isConversionProbe
+          && !connection.checkCapability(id, Capability.KEY_CONVERSIONS, ErrorCode.KEY_MISMATCH)) {
+        return;
+      }
+      // Retryable, because another node may already be upgraded.
+      if (connection.checkCapability(id, Capability.MULTI_READ, ErrorCode.UNAVAILABLE)) {
+        int[] tableIds = connection.getTableIds().defineTables(requests);
+        MultiReadCodec.writeRequest(
+            connection.getOutput(),
+            id,
+            new MultiReadCodec.MultiRead(token, timeoutMs, requests),
+            tableIds);
+      }
+    }
+
+    @Override
+    public MultiReadResult readResult(Connection connection, ByteBuf frame) {
+      MultiReadResult result =
+          MultiReadCodec.readResult(frame, connection, token.shard(), connection.getNodeId());
+      long position = result.token().position();
+      if (result.results().size() != requests.size() || position < token.position()) {
+        throw new IllegalStateException(
+            "%d reads at position %d returned %d results at position %d"
+                .formatted(requests.size(), token.position(), result.results().size(), position));
+      }
+      return result;
+    }
+
+    @Override
+    public Token getToken(MultiReadResult result) {
+      return result.token();
+    }
+  }
+
+  /** Waits until a MySQL server shows a transaction. */
+  @FunctionalInterface
+  interface Wait extends Request<Message.WaitResult> {
+    Message createMessage(int id, int timeoutMs);
+
+    @Override
+    default void writeTo(Connection connection, int id, int timeoutMs) {
+      connection.sendMessage(createMessage(id, timeoutMs));
+    }
+
+    @Override
+    default Message.WaitResult readResult(Connection connection, ByteBuf frame) {
+      return (Message.WaitResult) MessageCodec.readMessage(frame);
+    }
+
+    @Override
+    default Token getToken(Message.WaitResult result) {
+      return result.token();
+    }
+  }
+}

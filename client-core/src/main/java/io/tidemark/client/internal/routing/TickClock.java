@@ -1,0 +1,33 @@
+package io.tidemark.client.internal.routing;
+
+/**
+ * A clock that stands still while the client itself does not run. Failure detection uses it, so
+ * that a garbage collection pause or an overloaded event loop is not taken for a silent node. Not
+ * thread-safe.
+ */
+public final class TickClock {
+  private final long maxStepNs;
+  private long lastTickNs;
+  private long previousTimeNs;
+  private long timeNs;
+
+  public TickClock(long maxStepNs, long systemTimeNs) {
+    this.maxStepNs = maxStepNs;
+    lastTickNs = systemTimeNs;
+  }
+
+  public void advanceTime(long systemTimeNs) {
+    previousTimeNs = timeNs;
+    timeNs += Math.min(systemTimeNs - lastTickNs, maxStepNs);
+    lastTickNs = systemTimeNs;
+  }
+
+  /** Returns whether {@code durationNs}, and one whole tick, have passed since {@code startNs}. */
+  boolean hasElapsed(long startNs, long durationNs) {
+    return startNs < previousTimeNs && timeNs - startNs >= durationNs;
+  }
+
+  long getTimeNs() {
+    return timeNs;
+  }
+}
