@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class RecordPoller implements AutoCloseable {
   private static final long POLL_TIMEOUT_MS = 500;
 
-  private final List<ShardReader> readers;
+  private final List<ShardSource> readers;
   private final ShardFailures failures;
   private final Semaphore readable = new Semaphore(0);
   private int nextReaderIndex;
 
-  RecordPoller(List<ShardReader> readers, ShardFailures failures) {
+  RecordPoller(List<ShardSource> readers, ShardFailures failures) {
     this.readers = List.copyOf(readers);
     this.failures = failures;
     readers.forEach(reader -> reader.setReadableListener(readable::release));
@@ -30,7 +30,7 @@ final class RecordPoller implements AutoCloseable {
     failures.logFailuresIfDue();
     readable.drainPermits();
     for (int count = 0; count < readers.size(); count++) {
-      ShardReader reader = readers.get(nextReaderIndex);
+      ShardSource reader = readers.get(nextReaderIndex);
       nextReaderIndex = (nextReaderIndex + 1) % readers.size();
       List<SourceRecord> records = failures.hasFailed(reader.getShard()) ? null : pollShard(reader);
       if (records != null) {
@@ -50,7 +50,7 @@ final class RecordPoller implements AutoCloseable {
     failures.close();
   }
 
-  private @Nullable List<SourceRecord> pollShard(ShardReader reader) {
+  private @Nullable List<SourceRecord> pollShard(ShardSource reader) {
     try {
       return reader.pollRecords();
     } catch (RuntimeException e) {

@@ -49,13 +49,13 @@ public final class TidemarkSourceTask extends SourceTask {
             clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
     client = connectedClient;
     OffsetStorageReader storage = context.offsetStorageReader();
-    List<ShardReader> readers = new ArrayList<>();
+    List<ShardSource> readers = new ArrayList<>();
     for (int shard : shards) {
       var offsets = new ShardOffsets(shard, clientConfig.get().shards().size(), config);
       StartPosition start = offsets.restoreStart(storage);
       var converter = new ShardConverter(offsets, start, config, events, InstantSource.system());
       readers.add(
-          new ShardReader(
+          new ShardSource(
               from -> connectedClient.subscribe(request.build().restrictToShard(shard, from)),
               start,
               converter,

@@ -32,7 +32,7 @@ class RecordPollerTest {
           new TableName("shop", "days"), List.of(Column.of("day", ColumnType.DATE)), List.of(0));
 
   private final MemoryOffsetStorage storage = new MemoryOffsetStorage();
-  private final List<ShardReader> readers = new ArrayList<>();
+  private final List<ShardSource> readers = new ArrayList<>();
 
   @Test
   void shardSendsNoRowBeforeItsStartIsStored() throws Exception {
@@ -146,7 +146,7 @@ class RecordPollerTest {
       var offsets = new ShardOffsets(shard, client.getShardCount(), config);
       var converter = new ShardConverter(offsets, start, config, events, clock);
       readers.add(
-          new ShardReader(from -> client.subscribe(request), start, converter, offsets, storage));
+          new ShardSource(from -> client.subscribe(request), start, converter, offsets, storage));
     }
     return new RecordPoller(readers, failures);
   }

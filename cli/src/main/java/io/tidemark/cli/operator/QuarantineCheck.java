@@ -2,7 +2,7 @@ package io.tidemark.cli.operator;
 
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
-import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.quarantine.QuarantineState;
 import java.util.List;
 import java.util.Objects;
 

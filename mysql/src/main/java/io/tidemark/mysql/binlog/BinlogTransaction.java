@@ -6,4 +6,4 @@ package io.tidemark.mysql.binlog;
  * @param info the transaction's metadata
  * @param bytes its events as MySQL wrote them, from the GTID event to the commit event
  */
-public record BinlogTransaction(TransactionInfo info, byte[] bytes) {}
+public record BinlogTransaction(TransactionMetadata info, byte[] bytes) {}

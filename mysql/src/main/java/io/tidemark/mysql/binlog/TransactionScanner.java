@@ -49,13 +49,13 @@ public final class TransactionScanner {
    * @throws UnsupportedTransactionException if the transaction has statement-format changes,
    *     partial row images, no column names, non-transactional changes or unknown events
    */
-  public static TransactionInfo scan(EventStream events, RowEventListener listener)
+  public static TransactionMetadata scan(EventStream events, RowEventListener listener)
       throws IOException {
     return new TransactionScanner(GtidEvent.parse(events.readPrefix()), listener)
         .scanEvents(events);
   }
 
-  private TransactionInfo scanEvents(EventStream events) throws IOException {
+  private TransactionMetadata scanEvents(EventStream events) throws IOException {
     finishEvent(events);
     while (!isComplete) {
       if (!events.readHeader()) {
@@ -68,7 +68,7 @@ public final class TransactionScanner {
       }
       finishEvent(events);
     }
-    return new TransactionInfo(
+    return new TransactionMetadata(
         gtidEvent.gtid(), kind, xid, gtidEvent.commitTimeMicros(), sizeBytes);
   }
 

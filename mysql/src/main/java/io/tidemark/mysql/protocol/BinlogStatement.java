@@ -2,7 +2,7 @@ package io.tidemark.mysql.protocol;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.EventType;
-import io.tidemark.mysql.binlog.rewrite.EventSink;
+import io.tidemark.mysql.binlog.rewrite.BinlogEventSink;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * of an idle connection, because the driver would hold several copies of each event. Not
  * thread-safe.
  */
-final class BinlogStatement implements EventSink {
+final class BinlogStatement implements BinlogEventSink {
   /** COM_QUERY, an empty list of query attributes, and the start of the statement. */
   private static final byte[] PREFIX = "\3\0\1BINLOG '".getBytes(StandardCharsets.US_ASCII);
 

@@ -8,7 +8,7 @@ import io.tidemark.mysql.binlog.BulkInputStream;
 import io.tidemark.mysql.binlog.EventStream;
 import io.tidemark.mysql.binlog.EventType;
 import io.tidemark.mysql.binlog.RowEventListener;
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.binlog.TransactionScanner;
 import io.tidemark.mysql.gtid.GtidSet;
 import java.io.IOException;
@@ -102,13 +102,13 @@ public final class DumpClient implements AutoCloseable {
    *
    * @throws io.tidemark.mysql.binlog.UnsupportedTransactionException see {@link TransactionScanner}
    */
-  public @Nullable TransactionInfo readTransaction(OutputStream target) throws IOException {
+  public @Nullable TransactionMetadata readTransaction(OutputStream target) throws IOException {
     return readTransaction(target, RowEventListener.NONE);
   }
 
   /** Like {@link #readTransaction(OutputStream)}, and passes row events to {@code listener}. */
-  public @Nullable TransactionInfo readTransaction(OutputStream target, RowEventListener listener)
-      throws IOException {
+  public @Nullable TransactionMetadata readTransaction(
+      OutputStream target, RowEventListener listener) throws IOException {
     events.readHeader();
     if (!EventType.isGtid(events.getType())) {
       handleControlEvent(events.readEvent());
@@ -117,7 +117,7 @@ public final class DumpClient implements AutoCloseable {
     // The header holds 32 bits of the offset, but a large transaction extends a file past 4 GiB.
     offsetBytes += (events.getStartOffset() - offsetBytes) & 0xFFFF_FFFFL;
     events.startCopy(target);
-    TransactionInfo info = TransactionScanner.scan(events, listener);
+    TransactionMetadata info = TransactionScanner.scan(events, listener);
     events.stopCopy();
     offsetBytes += info.sizeBytes();
     return info;

@@ -7,7 +7,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.EventType;
-import io.tidemark.mysql.binlog.rewrite.EventSink;
+import io.tidemark.mysql.binlog.rewrite.BinlogEventSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,7 +19,7 @@ import java.util.zip.CRC32;
  * server id, its offset in the virtual file and a new checksum. Not thread-safe.
  */
 @SuppressWarnings("ByteBufferBackingArray") // All buffers come from allocatePayload.
-final class FeedEventWriter implements EventSink {
+final class FeedEventWriter implements BinlogEventSink {
   static final String SERVER_VERSION = "8.4.0-tidemark";
 
   private static final long MAX_FILE_BYTES = 1L << 30;

@@ -2,7 +2,7 @@ package io.tidemark.mysql.protocol;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.GtidEvent;
-import io.tidemark.mysql.binlog.rewrite.EventSink;
+import io.tidemark.mysql.binlog.rewrite.BinlogEventSink;
 import io.tidemark.mysql.gtid.GtidSet;
 import java.io.IOException;
 import java.net.Socket;
@@ -67,7 +67,7 @@ public final class SourceSession implements AutoCloseable {
    * @param serverId the server id of the transaction's events, usually {@link #SERVER_ID}
    * @param isBarrier whether no other transaction may be applied in parallel with this one
    */
-  public EventSink beginTransaction(
+  public BinlogEventSink beginTransaction(
       long position, BinlogEvent gtidEvent, int serverId, boolean isBarrier) throws IOException {
     if (isBarrier) {
       dependencies.setBarrier(position - 1);

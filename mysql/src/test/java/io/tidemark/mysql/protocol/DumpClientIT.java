@@ -7,7 +7,7 @@ import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.EventStream;
 import io.tidemark.mysql.binlog.RowEventListener;
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.binlog.TransactionScanner;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.control.AdminSession;
@@ -81,7 +81,7 @@ class DumpClientIT {
   @Test
   void transactionIsSentBeforeItIsVisibleAndCommitsOnlyWhenAcknowledged() throws Exception {
     Future<?> commit = startWrite(INSERT);
-    TransactionInfo info = readTransaction();
+    TransactionMetadata info = readTransaction();
 
     assertIsWaiting(commit);
     assertThat(server.getAdmin().readExecutedGtids().contains(info.gtid())).isFalse();
@@ -218,8 +218,8 @@ class DumpClientIT {
     return DumpClient.open(server.openConnection(), serverId, excluded, true);
   }
 
-  private TransactionInfo readTransaction() throws IOException {
-    TransactionInfo info = null;
+  private TransactionMetadata readTransaction() throws IOException {
+    TransactionMetadata info = null;
     while (info == null) {
       info = dump.readTransaction(transactionBytes);
     }

@@ -2,15 +2,15 @@ package io.tidemark.server.apply;
 
 import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.change.QuarantineCauseFinder;
 import io.tidemark.server.log.LoggedTransaction;
+import io.tidemark.server.quarantine.QuarantineCauseFinder;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * Decides in which form a replica receives each transaction. The feed calls it on its thread, in
- * log order from the replica's position at each new connection, before {@code fed} advances. It may
- * block, and an exception fails the feed.
+ * log order from the replica's position at each new connection, before {@code submitted} advances.
+ * It may block, and an exception fails the feed.
  */
 public interface FeedPolicy {
   /** The policy of a copy that equals the primary. */

@@ -9,10 +9,12 @@ import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LoggedTransaction;
-import io.tidemark.server.watermark.QuarantineMark;
-import io.tidemark.server.watermark.QuarantineReason;
-import io.tidemark.server.watermark.QuarantineSet;
-import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.quarantine.AcceptedLoss;
+import io.tidemark.server.quarantine.DifferenceRecords;
+import io.tidemark.server.quarantine.QuarantineMark;
+import io.tidemark.server.quarantine.QuarantineReason;
+import io.tidemark.server.quarantine.QuarantineSet;
+import io.tidemark.server.quarantine.QuarantineState;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
@@ -79,7 +81,7 @@ public final class QuarantinePolicy implements FeedPolicy {
         .addListener(
             () -> {
               long position = watermarks.visible().get();
-              if (position != Watermark.VOID) {
+              if (position != Watermark.UNKNOWN) {
                 lastVisiblePosition = position;
               }
             });

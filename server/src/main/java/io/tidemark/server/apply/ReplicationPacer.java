@@ -19,7 +19,7 @@ final class ReplicationPacer {
     this.task = task;
     this.watermarks = watermarks;
     task.wakeThreadOn(watermarks.durable(), () -> isAwaitingCommit);
-    task.wakeThreadOn(watermarks.expedited(), () -> isAwaitingBatch);
+    task.wakeThreadOn(watermarks.requested(), () -> isAwaitingBatch);
   }
 
   /** Parks until {@code position} is durable, {@code timeout} passes or the thread is woken. */
@@ -31,13 +31,13 @@ final class ReplicationPacer {
     isAwaitingCommit = false;
   }
 
-  /** Parks for one batch interval at most. Returns false if {@code visible} is expedited. */
+  /** Parks for one batch interval at most. Returns false if a request waits for {@code visible}. */
   boolean awaitBatch() {
     isAwaitingBatch = true;
-    if (!watermarks.isVisibleExpedited()) {
+    if (!watermarks.isApplyRequested()) {
       task.parkThread(BATCH_INTERVAL);
     }
     isAwaitingBatch = false;
-    return !watermarks.isVisibleExpedited();
+    return !watermarks.isApplyRequested();
   }
 }

@@ -3,7 +3,7 @@ package io.tidemark.server.apply;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.TransactionKind;
-import io.tidemark.mysql.binlog.rewrite.EventSink;
+import io.tidemark.mysql.binlog.rewrite.BinlogEventSink;
 import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
 import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
 import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
@@ -12,10 +12,10 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.protocol.SourceSession;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.change.QuarantineCauseFinder;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LoggedTransaction;
-import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.quarantine.QuarantineCauseFinder;
+import io.tidemark.server.quarantine.QuarantineState;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -155,7 +155,7 @@ final class TransactionSender {
             : SourceSession.SERVER_ID;
     // The primary computed no dependencies for prepared rows at the position of their commit.
     boolean isBarrier = transaction.getKind() == TransactionKind.XA_COMMIT;
-    EventSink sink =
+    BinlogEventSink sink =
         session.beginTransaction(
             transaction.getPosition(), readGtidEvent(transaction), serverId, isBarrier);
     Collection<TableName> ddlTables =

@@ -16,9 +16,9 @@ import java.util.Deque;
 import java.util.function.Predicate;
 
 /**
- * Publishes the {@code visible} watermark of one MySQL process, in any role. It voids the watermark
- * when it stops, and fails with {@link RebuildRequiredException} if the server has executed a
- * transaction outside the committed log. Thread-safe.
+ * Publishes the {@code visible} watermark of one MySQL process, in any role. It invalidates the
+ * watermark when it stops, and fails with {@link RebuildRequiredException} if the server has
+ * executed a transaction outside the committed log. Thread-safe.
  */
 public final class VisibilityTracker extends ReplicationTask {
   /** How often an idle or stalled server is checked for a lost connection and errant GTIDs. */
@@ -66,7 +66,7 @@ public final class VisibilityTracker extends ReplicationTask {
     this.primaryInterval = primaryInterval;
     this.watermarks = watermarks;
     gtidReader = new ExecutedGtidReader(openConnection(endpoint));
-    addResource(this::voidVisible);
+    addResource(this::invalidateVisible);
     pacer = new ReplicationPacer(this, watermarks);
   }
 
@@ -95,8 +95,8 @@ public final class VisibilityTracker extends ReplicationTask {
   @Override
   protected void run() throws SQLException, RebuildRequiredException {
     GtidSet executed = gtidReader.readExecuted();
-    // An earlier process may have fed this server anything in the log, also beyond a gap.
-    watermarks.fed().advance(awaitLogContaining(executed, LOG_CATCH_UP_TIMEOUT).position());
+    // An earlier process may have submitted anything in the log to this server, also beyond a gap.
+    watermarks.submitted().advance(awaitLogContaining(executed, LOG_CATCH_UP_TIMEOUT).position());
     LogCursor cursor = openCursorAfter(log, executed);
     while (isRunning()) {
       publishVisible(findVisiblePosition(cursor, executed));
@@ -110,7 +110,7 @@ public final class VisibilityTracker extends ReplicationTask {
       LoggedTransaction transaction = pending.removeFirst();
       // MySQL had this GTID before the log did, so the feed may not have reached it.
       if (reconciledGtids.contains(transaction.getGtid())) {
-        watermarks.fed().advance(transaction.getPosition());
+        watermarks.submitted().advance(transaction.getPosition());
       }
     }
     return cursor.getPosition() - pending.size();
@@ -198,9 +198,9 @@ public final class VisibilityTracker extends ReplicationTask {
     }
   }
 
-  private void voidVisible() {
+  private void invalidateVisible() {
     synchronized (publicationLock) {
-      watermarks.voidVisible();
+      watermarks.invalidateVisible();
     }
   }
 }

@@ -7,12 +7,12 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.change.EffectEncoder;
+import io.tidemark.server.delivery.Delivery;
+import io.tidemark.server.delivery.EventFormat;
+import io.tidemark.server.delivery.EventSource;
+import io.tidemark.server.delivery.ServerSubscription;
+import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.security.Principal;
-import io.tidemark.server.stream.Delivery;
-import io.tidemark.server.stream.EventFormat;
-import io.tidemark.server.stream.EventSource;
-import io.tidemark.server.stream.Subscription;
-import io.tidemark.server.stream.SubscriptionRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +29,7 @@ final class ConnectionSubscriptions {
   private final class OpenSubscription {
     final int id;
     final AtomicBoolean isPollScheduled = new AtomicBoolean();
-    final Subscription cursor;
+    final ServerSubscription cursor;
     final @Nullable EffectEncoder effectEncoder;
     long creditBytes;
     boolean isClosed;
@@ -49,7 +49,7 @@ final class ConnectionSubscriptions {
               ? events.createEffectEncoder()
               : null;
       var parameters =
-          new SubscriptionRequest(
+          new StreamRequest(
               request.start(),
               Set.copyOf(request.tables()),
               principal,

@@ -16,7 +16,7 @@ import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
 import io.tidemark.server.cache.EncodedRows;
 import io.tidemark.server.cache.RowSet;
-import io.tidemark.server.stream.Delivery;
+import io.tidemark.server.delivery.Delivery;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

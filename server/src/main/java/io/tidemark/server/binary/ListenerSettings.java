@@ -3,7 +3,7 @@ package io.tidemark.server.binary;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.SettingsBinder;
 import io.tidemark.server.delivery.PacingSettings;
-import io.tidemark.server.stream.Subscription;
+import io.tidemark.server.delivery.ServerSubscription;
 import java.time.Duration;
 
 /**
@@ -34,7 +34,7 @@ public record ListenerSettings(
     @Setting(
             defaultValue = "5ms",
             min = "0ms",
-            max = Subscription.MAX_POLL_INTERVAL_MS + "ms",
+            max = ServerSubscription.MAX_POLL_INTERVAL_MS + "ms",
             description =
                 "The interval between a consumer's batches of live events on a busy node;"
                     + " shorter lowers latency and [costs CPU](performance.md)")
@@ -42,7 +42,7 @@ public record ListenerSettings(
     @Setting(
             defaultValue = "10ms",
             min = "0ms",
-            max = Subscription.MAX_POLL_INTERVAL_MS + "ms",
+            max = ServerSubscription.MAX_POLL_INTERVAL_MS + "ms",
             description = "The longest time for which pacing delays an event")
         Duration maxFlushInterval) {
   public static final ListenerSettings DEFAULTS =

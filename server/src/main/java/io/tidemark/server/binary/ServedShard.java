@@ -6,11 +6,11 @@ import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.read.LocalReadService;
 import io.tidemark.server.read.ReadService;
 import io.tidemark.server.read.ShardReader;
 import io.tidemark.server.security.Principal;
-import io.tidemark.server.stream.EventSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

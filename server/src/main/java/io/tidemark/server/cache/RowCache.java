@@ -7,7 +7,7 @@ import io.tidemark.server.change.CacheEffect;
 import io.tidemark.server.change.CacheEffect.TableEffect;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
-import io.tidemark.server.watermark.QuarantineSet;
+import io.tidemark.server.quarantine.QuarantineSet;
 import io.tidemark.server.watermark.VisibilityObserver;
 import io.tidemark.server.watermark.Watermark;
 import java.util.List;
@@ -53,14 +53,14 @@ public final class RowCache implements VisibilityObserver {
   private final AtomicInteger pendingUpdateCount = new AtomicInteger();
   private final BlockingQueue<FillResult> results = new ArrayBlockingQueue<>(MAX_RESULT_COUNT);
   private final AtomicLong resultBytes = new AtomicLong();
-  private final AtomicLong emittablePosition = new AtomicLong();
+  private final AtomicLong releasedPosition = new AtomicLong();
   private final AtomicLong serverEpoch = new AtomicLong();
   private final AtomicLong requestedClearEpoch = new AtomicLong();
-  private volatile long visiblePosition = Watermark.VOID;
+  private volatile long visiblePosition = Watermark.UNKNOWN;
 
   // Written by the owner.
   private final AtomicLong clearCount = new AtomicLong();
-  private volatile long position = Watermark.VOID;
+  private volatile long position = Watermark.UNKNOWN;
   private volatile long clearEpoch;
   private volatile long lastDdlPosition;
   private long lastClearPosition;
@@ -142,14 +142,14 @@ public final class RowCache implements VisibilityObserver {
   }
 
   @Override
-  public void prepareEmittable(long newPosition) {
-    emittablePosition.accumulateAndGet(newPosition, Math::max);
+  public void prepareRelease(long newPosition) {
+    releasedPosition.accumulateAndGet(newPosition, Math::max);
     scheduleUpdate();
   }
 
   @Override
-  public void handleVoid() {
-    visiblePosition = Watermark.VOID;
+  public void handleInvalidation() {
+    visiblePosition = Watermark.UNKNOWN;
     serverEpoch.incrementAndGet();
     requestClear();
   }
@@ -171,7 +171,7 @@ public final class RowCache implements VisibilityObserver {
   }
 
   /**
-   * Offers a query's result for admission. Returns false if {@code visible} was void during the
+   * Offers a query's result for admission. Returns false if {@code visible} was unknown during the
    * query, which may then have run on a restarted server with an older state.
    */
   public boolean completeFill(CacheFill fill, RowSet result) {
@@ -190,7 +190,7 @@ public final class RowCache implements VisibilityObserver {
     return abandonFill(fill);
   }
 
-  /** Ends a failed query. Returns false if {@code visible} was void during the query. */
+  /** Ends a failed query. Returns false if {@code visible} was unknown during the query. */
   public boolean abandonFill(CacheFill fill) {
     return fill.serverEpoch == serverEpoch.get();
   }
@@ -277,8 +277,8 @@ public final class RowCache implements VisibilityObserver {
     long requestedEpoch = requestedClearEpoch.get();
     long visible = visiblePosition;
     long targetPosition =
-        visible == Watermark.VOID ? visible : Math.max(visible, emittablePosition.get());
-    if (position == Watermark.VOID && targetPosition != Watermark.VOID) {
+        visible == Watermark.UNKNOWN ? visible : Math.max(visible, releasedPosition.get());
+    if (position == Watermark.UNKNOWN && targetPosition != Watermark.UNKNOWN) {
       clearAt(targetPosition);
     } else if (requestedEpoch != clearEpoch) {
       clearAt(Math.min(position, targetPosition));

@@ -8,8 +8,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.binlog.BinlogFormatException;
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlEndpoint;
@@ -21,10 +21,21 @@ import io.tidemark.mysql.protocol.DumpClient;
 import io.tidemark.mysql.protocol.SourceSession;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.apply.ReplicationTask;
+import io.tidemark.server.capture.defects.ForeignKeyReloader;
+import io.tidemark.server.capture.defects.RebuildMarker;
+import io.tidemark.server.capture.defects.RepeatedPrepares;
+import io.tidemark.server.capture.defects.RolledBackRows;
+import io.tidemark.server.capture.defects.SelfJoinFilter;
+import io.tidemark.server.capture.defects.StatementCorrector;
+import io.tidemark.server.capture.defects.UnsafeProgramTracker;
+import io.tidemark.server.capture.inspection.BackgroundSession;
+import io.tidemark.server.capture.inspection.CapturedTransaction;
+import io.tidemark.server.capture.inspection.RecentTableMaps;
+import io.tidemark.server.capture.inspection.WriterInspector;
+import io.tidemark.server.conversion.TableMoveTracker;
 import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
-import io.tidemark.server.log.TableMoveTracker;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.sql.Connection;
@@ -61,7 +72,7 @@ public final class BinlogCapture extends ReplicationTask {
   private final Acknowledger acknowledger;
   private final CatalogTracker catalogTracker;
   private final TransactionAnnotator annotator;
-  private final CheckpointWriter checkpointWriter;
+  private final RecoveryPointWriter recoveryPointWriter;
   private final ForeignKeyReloader foreignKeyReloader;
   private final RebuildMarker rebuildMarker;
   private final WriterInspector inspector;
@@ -82,7 +93,7 @@ public final class BinlogCapture extends ReplicationTask {
 
   private BinlogCapture(
       MysqlEndpoint endpoint,
-      PrepareCheckpoint checkpoint,
+      RecoveryPoint recoveryPoint,
       LogWriter writer,
       CommittedLog log,
       Watermarks watermarks,
@@ -102,7 +113,7 @@ public final class BinlogCapture extends ReplicationTask {
     rebuildMarker = new RebuildMarker(watermarks.quarantine(), log.getLastPosition());
     try {
       Connection connection = openConnection(endpoint);
-      checkpointWriter = new CheckpointWriter(checkpoint, connection);
+      recoveryPointWriter = new RecoveryPointWriter(recoveryPoint, connection);
       Supplier<BackgroundSession> sessions = () -> new BackgroundSession(endpoint, connection);
       inspector =
           new WriterInspector(
@@ -117,7 +128,7 @@ public final class BinlogCapture extends ReplicationTask {
               inspector,
               corrector,
               unsafePrograms,
-              new TableMoveTracker(log),
+              new TableMoveTracker(log.getConversions(), log.getLastPosition()),
               log.listPreparedTransactions());
       dump =
           DumpClient.open(
@@ -139,7 +150,7 @@ public final class BinlogCapture extends ReplicationTask {
    */
   public static BinlogCapture start(
       MysqlEndpoint endpoint,
-      PrepareCheckpoint checkpoint,
+      RecoveryPoint recoveryPoint,
       LogWriter writer,
       CommittedLog log,
       Watermarks watermarks,
@@ -149,7 +160,7 @@ public final class BinlogCapture extends ReplicationTask {
       throws SQLException, IOException {
     BinlogCapture capture =
         new BinlogCapture(
-            endpoint, checkpoint, writer, log, watermarks, throttle, registry, failureListener);
+            endpoint, recoveryPoint, writer, log, watermarks, throttle, registry, failureListener);
     try {
       // The previous leader may have failed between a DDL statement and its catalog.
       capture.proposeCatalog();
@@ -170,7 +181,8 @@ public final class BinlogCapture extends ReplicationTask {
       }
       CapturedTransaction captured = new CapturedTransaction(recentMaps);
       buffer.setTruncationCondition(captured::isRepeatedPrepare);
-      TransactionInfo info = new SelfJoinFilter(buffer, captured, inspector).readTransaction(dump);
+      TransactionMetadata info =
+          new SelfJoinFilter(buffer, captured, inspector).readTransaction(dump);
       if (info == null) {
         continue;
       }
@@ -186,7 +198,7 @@ public final class BinlogCapture extends ReplicationTask {
 
   private void addTransaction(CapturedTransaction captured, BinlogTransaction scanned)
       throws IOException, SQLException {
-    TransactionInfo info = scanned.info();
+    TransactionMetadata info = scanned.info();
     byte[] bytes = scanned.bytes();
     boolean isChunked = bytes.length < info.sizeBytes();
     ByteBuf leadingBytes = isChunked ? buffer.takeLeadingBytes() : Unpooled.wrappedBuffer(bytes);
@@ -205,10 +217,10 @@ public final class BinlogCapture extends ReplicationTask {
         restoresMaps ? recentMaps.restoreTableMaps(scanned, captured.getUnmappedIds()) : scanned,
         statement);
     if (isChunked) {
-      TransactionInfo annotated =
+      TransactionMetadata annotated =
           annotator.annotateBatch(List.of(captured), loggedCatalog).get(0).info();
       rebuildMarker.addTransaction(captured, annotated);
-      checkpointWriter.recordTransaction(info, dump.getOffset()); // Its chunks are not analyzed.
+      recoveryPointWriter.recordTransaction(info, dump.getOffset()); // Its chunks are not analyzed.
       awaitThrottle(1);
       proposeAndAcknowledge(
           bytes.length, dump.getOffset(), () -> writer.appendLastChunk(annotated, bytes));
@@ -225,7 +237,7 @@ public final class BinlogCapture extends ReplicationTask {
     }
   }
 
-  private DdlStatement parseStatement(TransactionInfo info, ByteBuf leadingBytes) {
+  private DdlStatement parseStatement(TransactionMetadata info, ByteBuf leadingBytes) {
     try {
       return DdlStatement.parse(ByteBufUtil.getBytes(leadingBytes), loggedCatalog);
     } catch (BinlogFormatException e) {
@@ -247,7 +259,7 @@ public final class BinlogCapture extends ReplicationTask {
     for (int index = 0; index < batch.size(); index++) {
       rebuildMarker.addTransaction(batch.get(index), transactions.get(index).info());
     }
-    checkpointWriter.recordBatch(transactions, batchEnd, loggedCatalog);
+    recoveryPointWriter.recordBatch(transactions, batchEnd, loggedCatalog);
     awaitThrottle(transactions.size());
     proposeAndAcknowledge(batchBytes, batchEnd, () -> writer.appendTransactions(transactions));
     batch.clear();

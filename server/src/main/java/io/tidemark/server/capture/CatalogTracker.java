@@ -8,6 +8,8 @@ import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.protocol.ExecutedGtidReader;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.capture.defects.ForeignKeyReloader;
+import io.tidemark.server.capture.inspection.BackgroundSession;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;

@@ -86,7 +86,7 @@ public final class ChangeIndex {
 
   // The index describes (startPosition, position].
   private long startPosition = Long.MAX_VALUE;
-  private volatile long position = Watermark.VOID;
+  private volatile long position = Watermark.UNKNOWN;
   private volatile long lastLargePosition;
 
   /** Creates an index that drops its older half whenever it exceeds {@code maxBytes}. */
@@ -97,7 +97,7 @@ public final class ChangeIndex {
 
   /** Adds the transactions up to {@code newPosition}, which must be decoded already. */
   public synchronized void advanceTo(long newPosition) {
-    if (position == Watermark.VOID && newPosition != Watermark.VOID) {
+    if (position == Watermark.UNKNOWN && newPosition != Watermark.UNKNOWN) {
       restartAt(newPosition);
       position = newPosition;
     }
@@ -119,7 +119,7 @@ public final class ChangeIndex {
   public synchronized void clear() {
     epoch.incrementAndGet();
     restartAt(Long.MAX_VALUE);
-    position = Watermark.VOID;
+    position = Watermark.UNKNOWN;
   }
 
   /** Counts the calls of {@link #clear}. Results of different epochs must not be combined. */
@@ -127,7 +127,7 @@ public final class ChangeIndex {
     return epoch.get();
   }
 
-  /** Returns the last indexed position, or {@link Watermark#VOID}. */
+  /** Returns the last indexed position, or {@link Watermark#UNKNOWN}. */
   public long getPosition() {
     return position;
   }

@@ -46,7 +46,7 @@ public final class EffectEncoder {
   private final DecodedTransactionSource transactions;
   private final Watermarks watermarks;
   private final Map<TablePolicy, Integer> policyNumbers = new HashMap<>();
-  private long lastPosition = Watermark.VOID;
+  private long lastPosition = Watermark.UNKNOWN;
   private long invalidationCount;
 
   public EffectEncoder(DecodedTransactionSource transactions, Watermarks watermarks) {
@@ -66,11 +66,11 @@ public final class EffectEncoder {
     Watermarks.Invalidations invalidations = watermarks.getInvalidations();
     // A subscription that resumes before a quarantine may have missed it on another node.
     if (invalidations.count() != invalidationCount
-        && (lastPosition != Watermark.VOID || invalidations.lastPosition() >= position)) {
+        && (lastPosition != Watermark.UNKNOWN || invalidations.lastPosition() >= position)) {
       output.writeLong(CLEAR);
     }
     invalidationCount = invalidations.count();
-    if (lastPosition != Watermark.VOID) {
+    if (lastPosition != Watermark.UNKNOWN) {
       for (long next = Math.max(lastPosition, position - MAX_TRANSACTION_COUNT) + 1;
           next <= position;
           next++) {

@@ -3,7 +3,6 @@ package io.tidemark.server.delivery;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.tidemark.protocol.task.TaskGuard;
-import io.tidemark.server.stream.EventSource;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;

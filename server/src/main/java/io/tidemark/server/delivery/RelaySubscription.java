@@ -5,9 +5,6 @@ import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.server.stream.Delivery;
-import io.tidemark.server.stream.EventReader;
-import io.tidemark.server.stream.Subscription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * One subscriber's events of one shard: from this process while it can serve them, and otherwise
  * relayed from a node. It is silent until its start is known. Not thread-safe.
  */
-public final class RelaySubscription implements Subscription {
+public final class RelaySubscription implements ServerSubscription {
   /** Where a gateway or a node's HTTP listener finds one subscriber's events. */
   public interface Route {
     /** Returns whether this process may be able to serve {@code from}. */
     boolean isLocal(StartPosition from);
 
-    Subscription subscribeLocally(StartPosition from);
+    ServerSubscription subscribeLocally(StartPosition from);
 
     /**
      * Returns whether a node takes over after the local {@code error}, which is thrown otherwise.
@@ -37,12 +34,12 @@ public final class RelaySubscription implements Subscription {
     void addRelayedEvents(EventBatch batch, Delivery delivery);
 
     /** Adds heartbeats and access checks to the relayed events after {@code startToken}. */
-    Subscription wrapRelayedEvents(EventReader reader, Token startToken);
+    ServerSubscription wrapRelayedEvents(EventReader reader, Token startToken);
   }
 
   private final Route route;
   private final StartPosition start;
-  private @Nullable Subscription current;
+  private @Nullable ServerSubscription current;
   private @Nullable UpstreamReader upstream;
   private @Nullable Token resumeToken;
   private @Nullable SnapshotProgress snapshot;
@@ -91,7 +88,7 @@ public final class RelaySubscription implements Subscription {
     if (upstream != null && hasRelayedPosition && route.isLocal(getResumePosition())) {
       reopen();
     }
-    Subscription source = isStarted() ? current : null;
+    ServerSubscription source = isStarted() ? current : null;
     try {
       Delivery delivery = source == null ? null : source.poll(maxBytes);
       if (delivery != null) {

@@ -90,7 +90,7 @@ public final class FlowController {
 
   private void sampleLocalProgress(long nowNs, long durablePosition) {
     long visiblePosition = watermarks.visible().get();
-    if (visiblePosition == Watermark.VOID) {
+    if (visiblePosition == Watermark.UNKNOWN) {
       localProgress = null;
     } else if (localProgress == null || visiblePosition < localProgress.getVisiblePosition()) {
       localProgress =

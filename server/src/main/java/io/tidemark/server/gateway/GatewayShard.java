@@ -17,16 +17,17 @@ import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.binary.ServedShard;
 import io.tidemark.server.cache.RowSet;
+import io.tidemark.server.conversion.StableKeyRanges;
+import io.tidemark.server.delivery.EventFilter;
+import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.delivery.RelaySubscription;
+import io.tidemark.server.delivery.ServerSubscription;
+import io.tidemark.server.delivery.StreamMetrics;
+import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.read.ReadSettings;
 import io.tidemark.server.read.RowLoader;
 import io.tidemark.server.read.ShardCopy;
 import io.tidemark.server.read.ShardReader;
-import io.tidemark.server.stream.EventFilter;
-import io.tidemark.server.stream.EventSource;
-import io.tidemark.server.stream.StreamMetrics;
-import io.tidemark.server.stream.Subscription;
-import io.tidemark.server.stream.SubscriptionRequest;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.time.Duration;
@@ -256,8 +257,8 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   }
 
   @Override
-  public Subscription subscribe(SubscriptionRequest request, Runnable onReadable) {
-    if (SubscriptionRequest.isSnapshot(request.from())
+  public ServerSubscription subscribe(StreamRequest request, Runnable onReadable) {
+    if (StreamRequest.isSnapshot(request.from())
         && request.tables().isEmpty()
         && !request.principal().canReadAllTables()) {
       // The node would scan every table, and the cursors would reveal their names and keys.
@@ -302,7 +303,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
 
   @Override
   public NodeRole getRole() {
-    return watermarks.visible().get() == Watermark.VOID ? NodeRole.RECOVERING : NodeRole.REPLICA;
+    return watermarks.visible().get() == Watermark.UNKNOWN ? NodeRole.RECOVERING : NodeRole.REPLICA;
   }
 
   @Override

@@ -6,15 +6,15 @@ import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.delivery.BatchEncoder;
+import io.tidemark.server.delivery.EncodedBatch;
+import io.tidemark.server.delivery.EventFormat;
+import io.tidemark.server.delivery.LargeTransaction;
+import io.tidemark.server.delivery.LargeTransactionCache;
+import io.tidemark.server.delivery.LogEventReader;
+import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.delivery.UpstreamReader;
 import io.tidemark.server.security.Principal;
-import io.tidemark.server.stream.BatchEncoder;
-import io.tidemark.server.stream.EncodedBatch;
-import io.tidemark.server.stream.EventFormat;
-import io.tidemark.server.stream.LargeTransaction;
-import io.tidemark.server.stream.LargeTransactionCache;
-import io.tidemark.server.stream.LogEventReader;
-import io.tidemark.server.stream.SubscriptionRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +82,7 @@ final class LargeTransactionFetcher implements LargeTransactionCache.Source {
       long position = LogEventReader.getNextPosition(afterToken);
       endToken = Token.endOf(afterToken.historyId(), afterToken.shard(), position);
       var request =
-          new SubscriptionRequest(
+          new StreamRequest(
               StartPosition.after(afterToken), Set.of(), principal, EventFormat.BINARY);
       reader = relays.openReader(request, () -> executor.execute(this::completeResult));
     }

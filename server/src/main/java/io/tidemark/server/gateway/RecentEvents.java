@@ -4,15 +4,15 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.server.stream.BatchCache;
-import io.tidemark.server.stream.BatchEncoder;
-import io.tidemark.server.stream.BatchReader;
-import io.tidemark.server.stream.EncodedBatch;
-import io.tidemark.server.stream.EventFormat;
-import io.tidemark.server.stream.EventReader;
-import io.tidemark.server.stream.LargeTransaction;
-import io.tidemark.server.stream.LargeTransactionCache;
-import io.tidemark.server.stream.SubscriptionRequest;
+import io.tidemark.server.delivery.BatchCache;
+import io.tidemark.server.delivery.BatchEncoder;
+import io.tidemark.server.delivery.BatchReader;
+import io.tidemark.server.delivery.EncodedBatch;
+import io.tidemark.server.delivery.EventFormat;
+import io.tidemark.server.delivery.EventReader;
+import io.tidemark.server.delivery.LargeTransaction;
+import io.tidemark.server.delivery.LargeTransactionCache;
+import io.tidemark.server.delivery.StreamRequest;
 import org.jspecify.annotations.Nullable;
 
 /** The newest batches of one shard's live subscription. Thread-safe; one thread changes it. */
@@ -65,7 +65,7 @@ final class RecentEvents {
   }
 
   /** Returns a reader that throws {@code POSITION_EXPIRED} once its next event is not in memory. */
-  EventReader openReader(SubscriptionRequest request, Token afterToken, Runnable onReadable) {
+  EventReader openReader(StreamRequest request, Token afterToken, Runnable onReadable) {
     var reader = new BatchReader(batches, largeTransactions, request, afterToken, onReadable);
     return (delivery, maxBytes) -> {
       Token end = findEndInHistory(reader.getResumeToken());

@@ -3,11 +3,11 @@ package io.tidemark.server.gateway;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.delivery.UpstreamReader;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.Principal;
-import io.tidemark.server.stream.SubscriptionRequest;
 
 /**
  * Opens one shard's upstream subscriptions for events that the gateway does not hold. Thread-safe.
@@ -19,7 +19,7 @@ record Relays(int shard, TidemarkClient client, FairLimit limit, MemoryBudget me
   static final int BUFFER_BYTES = 512 << 10;
 
   /** Returns a reader, after whose end the caller calls {@link #releasePermit}. */
-  UpstreamReader openReader(SubscriptionRequest request, Runnable onReadable) {
+  UpstreamReader openReader(StreamRequest request, Runnable onReadable) {
     var builder =
         io.tidemark.client.SubscriptionRequest.builder()
             .keysOnly(request.format().isKeysOnly())

@@ -6,17 +6,17 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.delivery.BatchEncoder;
+import io.tidemark.server.delivery.Delivery;
+import io.tidemark.server.delivery.EventFilter;
+import io.tidemark.server.delivery.EventReader;
+import io.tidemark.server.delivery.HeartbeatSubscription;
 import io.tidemark.server.delivery.RelaySubscription;
+import io.tidemark.server.delivery.ServerSubscription;
+import io.tidemark.server.delivery.StreamMetrics;
+import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.delivery.UpstreamReader;
 import io.tidemark.server.security.Principal;
-import io.tidemark.server.stream.BatchEncoder;
-import io.tidemark.server.stream.Delivery;
-import io.tidemark.server.stream.EventFilter;
-import io.tidemark.server.stream.EventReader;
-import io.tidemark.server.stream.HeartbeatSubscription;
-import io.tidemark.server.stream.StreamMetrics;
-import io.tidemark.server.stream.Subscription;
-import io.tidemark.server.stream.SubscriptionRequest;
 import java.util.Objects;
 import java.util.Set;
 
@@ -27,7 +27,7 @@ import java.util.Set;
  * @param accessCheck throws once the subscriber may no longer be served
  */
 record SubscriberRoute(
-    SubscriptionRequest request,
+    StreamRequest request,
     EventFilter filter,
     RecentEvents recentEvents,
     Relays relays,
@@ -42,7 +42,7 @@ record SubscriberRoute(
   }
 
   @Override
-  public Subscription subscribeLocally(StartPosition from) {
+  public ServerSubscription subscribeLocally(StartPosition from) {
     Token token = Objects.requireNonNull(from.getLogToken());
     return wrapRelayedEvents(recentEvents.openReader(request, token, onReadable), token);
   }
@@ -61,7 +61,7 @@ record SubscriberRoute(
             ? principal.getTablePatterns()
             : request.tables();
     return relays.openReader(
-        new SubscriptionRequest(from, tables, principal, request.format()), onReadable);
+        new StreamRequest(from, tables, principal, request.format()), onReadable);
   }
 
   @Override
@@ -76,7 +76,7 @@ record SubscriberRoute(
   }
 
   @Override
-  public Subscription wrapRelayedEvents(EventReader reader, Token startToken) {
+  public ServerSubscription wrapRelayedEvents(EventReader reader, Token startToken) {
     return new HeartbeatSubscription(reader, startToken, accessCheck, System::nanoTime, metrics);
   }
 }

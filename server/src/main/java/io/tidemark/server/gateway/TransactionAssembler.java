@@ -64,7 +64,7 @@ final class TransactionAssembler implements DecodedTransactionSource {
 
   /** Closes the read gate and clears the cache, because the stream will continue after a gap. */
   void reset() {
-    watermarks.voidVisible();
+    watermarks.invalidateVisible();
     recentEffects.clear();
     clearTransaction();
   }
@@ -81,8 +81,8 @@ final class TransactionAssembler implements DecodedTransactionSource {
 
   private void publishThrough(long completePosition) {
     lastPosition = completePosition;
-    watermarks.fed().advance(completePosition);
-    if (watermarks.visible().get() == Watermark.VOID) {
+    watermarks.submitted().advance(completePosition);
+    if (watermarks.visible().get() == Watermark.UNKNOWN) {
       watermarks.publishVisible(completePosition);
     }
     for (long position = watermarks.visible().get() + 1; position <= completePosition; position++) {

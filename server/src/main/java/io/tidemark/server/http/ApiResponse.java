@@ -8,7 +8,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
-import io.tidemark.server.stream.CountingOutputStream;
+import io.tidemark.server.delivery.CountingOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

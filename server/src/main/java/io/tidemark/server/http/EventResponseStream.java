@@ -4,7 +4,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.stream.EventSource;
+import io.tidemark.server.delivery.EventSource;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,8 +34,8 @@ final class EventResponseStream implements ResponseStream {
    */
   private static final Duration EVENT_ID_INTERVAL = Duration.ofSeconds(1);
 
-  private final List<ShardStream> streams = new ArrayList<>();
-  private final List<ShardStream> failedStreams = new ArrayList<>();
+  private final List<HttpShardStream> streams = new ArrayList<>();
+  private final List<HttpShardStream> failedStreams = new ArrayList<>();
   private final Queue<TidemarkException> unwrittenErrors = new ArrayDeque<>();
   private final EventLineWriter lines;
   private final long startTimeNs = System.nanoTime();
@@ -44,15 +44,15 @@ final class EventResponseStream implements ResponseStream {
   private int nextStreamIndex;
 
   private EventResponseStream(
-      EventsQuery query, Function<EventLineWriter, ShardStream.Context> contextFactory) {
+      EventsQuery query, Function<EventLineWriter, HttpShardStream.Context> contextFactory) {
     this.lines = new EventLineWriter(query, this::formatEventId);
-    ShardStream.Context context = contextFactory.apply(lines);
+    HttpShardStream.Context context = contextFactory.apply(lines);
     try {
       context
           .query()
           .starts()
-          .forEach((shard, start) -> streams.add(new ShardStream(context, shard, start)));
-      forEachStream(ShardStream::openSubscription);
+          .forEach((shard, start) -> streams.add(new HttpShardStream(context, shard, start)));
+      forEachStream(HttpShardStream::openSubscription);
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -70,7 +70,7 @@ final class EventResponseStream implements ResponseStream {
                 new EventResponseStream(
                     query,
                     writer ->
-                        new ShardStream.Context(
+                        new HttpShardStream.Context(
                             request, query, events, shards, writer, onReadable)));
     return query.subscription().requiresTables()
         ? shards.getClient(request).checkTables(query.subscription()).thenApply(unused -> response)
@@ -94,7 +94,7 @@ final class EventResponseStream implements ResponseStream {
     boolean hasMore = false;
     for (int count = 0; count < streams.size() && !output.isFull(); count++) {
       nextStreamIndex %= streams.size();
-      ShardStream stream = streams.get(nextStreamIndex++);
+      HttpShardStream stream = streams.get(nextStreamIndex++);
       try {
         hasMore |= stream.writeAvailable(output);
       } catch (TidemarkException e) {
@@ -117,7 +117,7 @@ final class EventResponseStream implements ResponseStream {
 
   @Override
   public void close() {
-    streams.forEach(ShardStream::close);
+    streams.forEach(HttpShardStream::close);
   }
 
   private void updateEventId() {
@@ -137,13 +137,13 @@ final class EventResponseStream implements ResponseStream {
         .collect(Collectors.joining(","));
   }
 
-  private String formatPosition(ShardStream stream) {
+  private String formatPosition(HttpShardStream stream) {
     SnapshotCursor cursor = lines.findKeylessCursor(stream.getShard());
     return cursor == null ? stream.getResumePosition().toString() : cursor.toString();
   }
 
-  private void forEachStream(Consumer<ShardStream> action) {
-    for (ShardStream stream : List.copyOf(streams)) {
+  private void forEachStream(Consumer<HttpShardStream> action) {
+    for (HttpShardStream stream : List.copyOf(streams)) {
       try {
         action.accept(stream);
       } catch (TidemarkException e) {
@@ -153,7 +153,7 @@ final class EventResponseStream implements ResponseStream {
   }
 
   /** Throws {@code error} unless it concerns only {@code stream} and another stream remains. */
-  private void removeStream(ShardStream stream, TidemarkException error) {
+  private void removeStream(HttpShardStream stream, TidemarkException error) {
     TidemarkException classified =
         ShardFailedException.classifyStreamError(stream.getShard(), error);
     if (streams.size() == 1 || !(classified instanceof ShardFailedException)) {
@@ -166,7 +166,7 @@ final class EventResponseStream implements ResponseStream {
   }
 
   private void checkReachable() {
-    for (ShardStream stream : streams) {
+    for (HttpShardStream stream : streams) {
       try {
         if (!stream.isSilentFor(SILENCE_TIMEOUT.toNanos())) {
           return;

@@ -2,12 +2,12 @@ package io.tidemark.server.http;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.delivery.PacingSettings;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.read.ReadService;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.ApiKeys;
-import io.tidemark.server.stream.EventSource;
 import io.tidemark.server.watermark.ServingState;
 import java.util.function.Supplier;
 

@@ -4,6 +4,7 @@ import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.task.TaskGuard;
+import io.tidemark.server.conversion.ConversionSummary;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.StoredEntry;
 import java.util.ArrayList;
@@ -57,7 +58,7 @@ final class AppliedLog implements CommittedLog {
     state = newState;
   }
 
-  /** Applies the next committed entry, and returns false if it is void. */
+  /** Applies the next committed entry, and returns false if it is invalid. */
   boolean applyEntry(StoredEntry entry, Predicate<EntryId> isStored) {
     List<CommittedTransaction> transactions = new ArrayList<>();
     boolean isAccepted;

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ColumnConversion;
+import io.tidemark.server.conversion.ConversionSummary;
 import io.tidemark.server.log.store.EntryId;
 import java.nio.ByteBuffer;
 import java.util.HashMap;

@@ -6,6 +6,7 @@ import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.mysql.ddl.ColumnRedefinition;
+import io.tidemark.server.conversion.ConversionSummary;
 import io.tidemark.server.log.store.SegmentStore;
 import io.tidemark.server.log.store.StoredEntry;
 import java.io.IOException;

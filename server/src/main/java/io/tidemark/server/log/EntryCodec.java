@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import java.nio.ByteBuffer;
@@ -74,7 +74,7 @@ public final class EntryCodec {
   }
 
   /** Encodes the last chunk of a large transaction. */
-  public static byte[] encodeLastChunk(TransactionInfo info, byte[] events) {
+  public static byte[] encodeLastChunk(TransactionMetadata info, byte[] events) {
     ByteBuf output =
         startEntry(LAST_CHUNK, TYPICAL_INFO_BYTES + events.length, FieldCodec.hasAttributes(info));
     FieldCodec.writeInfo(output, info);

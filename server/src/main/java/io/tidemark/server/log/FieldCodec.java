@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.mysql.binlog.TransactionAttributes;
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -68,11 +68,11 @@ final class FieldCodec {
         new UUID(input.readLong(), input.readLong()), readName(input), input.readLong());
   }
 
-  static boolean hasAttributes(TransactionInfo info) {
+  static boolean hasAttributes(TransactionMetadata info) {
     return !info.attributes().equals(TransactionAttributes.NONE);
   }
 
-  static void writeInfo(ByteBuf output, TransactionInfo info) {
+  static void writeInfo(ByteBuf output, TransactionMetadata info) {
     writeGtid(output, info.gtid());
     output.writeByte(KINDS.indexOf(info.kind()) | (hasAttributes(info) ? HAS_ATTRIBUTES_FLAG : 0));
     writeName(output, Objects.requireNonNullElse(info.xid(), ""));
@@ -82,11 +82,11 @@ final class FieldCodec {
     }
   }
 
-  static TransactionInfo readInfo(ByteBuf input) {
+  static TransactionMetadata readInfo(ByteBuf input) {
     Gtid gtid = readGtid(input);
     int kindCode = input.readUnsignedByte();
     String xid = readName(input);
-    return new TransactionInfo(
+    return new TransactionMetadata(
         gtid,
         KINDS.get(kindCode & ~HAS_ATTRIBUTES_FLAG),
         xid.isEmpty() ? null : xid,

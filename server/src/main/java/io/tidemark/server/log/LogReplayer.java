@@ -1,9 +1,10 @@
 package io.tidemark.server.log;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.server.conversion.ConversionSummary;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.StoredEntry;
 import java.util.HashMap;
@@ -54,7 +55,7 @@ final class LogReplayer {
   /**
    * Applies the next entry and passes the transactions that it completes to {@code output}.
    *
-   * @return false if the entry is void, which also voids all later appends of its term
+   * @return false if the entry is invalid, which also invalidates all later appends of its term
    */
   boolean applyEntry(StoredEntry entry, Consumer<CommittedTransaction> output) {
     if (entry.index() != getNextIndex() || entry.term() < lastId.term()) {
@@ -97,7 +98,7 @@ final class LogReplayer {
       case EntryCodec.CATALOG -> catalog = Catalog.fromByteArray(FieldCodec.readBytes(body));
       case EntryCodec.TRANSACTIONS -> {
         while (body.isReadable()) {
-          TransactionInfo info = FieldCodec.readInfo(body);
+          TransactionMetadata info = FieldCodec.readInfo(body);
           output.accept(
               commitTransaction(info, entry.index(), body.readerIndex(), entry.payload()));
           body.skipBytes(Math.toIntExact(info.sizeBytes()));
@@ -114,7 +115,7 @@ final class LogReplayer {
   }
 
   private CommittedTransaction commitTransaction(
-      TransactionInfo info, long firstIndex, int payloadOffset, byte @Nullable [] payload) {
+      TransactionMetadata info, long firstIndex, int payloadOffset, byte @Nullable [] payload) {
     firstChunkIndex = 0;
     prefix = prefix.extendBy(info);
     if (info.kind() == TransactionKind.DDL) {
@@ -130,7 +131,7 @@ final class LogReplayer {
 
   /** Updates the unresolved prepares, and returns the one that {@code location} commits. */
   private @Nullable TransactionLocation trackXaTransaction(TransactionLocation location) {
-    TransactionInfo info = location.info();
+    TransactionMetadata info = location.info();
     if (info.xid() == null) {
       return null;
     }

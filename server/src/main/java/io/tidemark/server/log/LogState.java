@@ -2,6 +2,7 @@ package io.tidemark.server.log;
 
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.server.conversion.ConversionSummary;
 import io.tidemark.server.log.store.EntryId;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.tidemark.server.log;
 
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.server.log.store.SegmentStore;
@@ -40,12 +40,12 @@ public interface LogWriter {
 
   /**
    * Appends a chunk, other than the last, of a large transaction. Chunks may be cut at any byte,
-   * also inside an event. A first chunk voids any unfinished transaction.
+   * also inside an event. A first chunk invalidates any unfinished transaction.
    */
   CompletableFuture<Void> appendChunk(boolean isFirst, byte[] events);
 
   /** Appends the last chunk (possibly empty) of a large transaction, and yields its position. */
-  CompletableFuture<Long> appendLastChunk(TransactionInfo info, byte[] events);
+  CompletableFuture<Long> appendLastChunk(TransactionMetadata info, byte[] events);
 
   /** Appends the catalog that holds for all later transactions. */
   CompletableFuture<Void> appendCatalog(Catalog catalog);

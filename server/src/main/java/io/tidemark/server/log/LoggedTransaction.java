@@ -2,8 +2,8 @@ package io.tidemark.server.log;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.CorrectedEventReader;
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.row.TableName;
@@ -20,7 +20,7 @@ public interface LoggedTransaction {
   long getPosition();
 
   /** Returns the metadata that the leader recorded. */
-  TransactionInfo getInfo();
+  TransactionMetadata getInfo();
 
   /** Returns the total size of the binlog events. */
   long getSizeBytes();

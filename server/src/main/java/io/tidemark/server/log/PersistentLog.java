@@ -194,21 +194,23 @@ public final class PersistentLog implements Closeable {
   }
 
   /** Returns the snapshot at the base, so that its receiver can also get all retained entries. */
-  public LogSnapshot getBaseSnapshot() {
+  public CheckpointManifest getBaseSnapshot() {
     LogState base = seekIndex.getBase();
-    return new LogSnapshot(
+    return new CheckpointManifest(
         base.lastId(),
         files.listSnapshotFiles(base).stream()
             .map(file -> String.valueOf(file.getFileName()))
             .toList());
   }
 
-  /** Returns the path of a file of a {@link LogSnapshot}, and throws for any other name. */
+  /** Returns the path of a file of a {@link CheckpointManifest}, and throws for any other name. */
   public Path resolveSnapshotFile(String fileName) throws IOException {
     return files.resolveSnapshotFile(fileName);
   }
 
-  /** Throws if a file of a {@link LogSnapshot} is corrupt. The next maintenance then fails. */
+  /**
+   * Throws if a file of a {@link CheckpointManifest} is corrupt. The next maintenance then fails.
+   */
   public void verifySnapshotFile(Path file) throws IOException {
     entryReader.verifyFile(file);
   }

@@ -3,7 +3,7 @@ package io.tidemark.server.log;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -56,7 +56,7 @@ final class StoredTransaction implements LoggedTransaction {
   }
 
   @Override
-  public TransactionInfo getInfo() {
+  public TransactionMetadata getInfo() {
     return location.info();
   }
 

@@ -1,6 +1,6 @@
 package io.tidemark.server.log;
 
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 
 /**
@@ -10,6 +10,6 @@ import io.tidemark.mysql.catalog.Catalog;
  * @param payloadOffset the offset of the events in that entry, or {@link #CHUNKED}
  */
 record TransactionLocation(
-    long position, TransactionInfo info, Catalog catalog, long firstIndex, int payloadOffset) {
+    long position, TransactionMetadata info, Catalog catalog, long firstIndex, int payloadOffset) {
   static final int CHUNKED = -1;
 }

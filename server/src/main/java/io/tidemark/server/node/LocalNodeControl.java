@@ -5,11 +5,11 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.flow.FlowController;
+import io.tidemark.server.quarantine.QuarantineState;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.role.RoleThread;
 import io.tidemark.server.supervisor.SupervisedMysql;
-import io.tidemark.server.watermark.QuarantineState;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
@@ -32,7 +32,7 @@ record LocalNodeControl(
   public NodeStatus getStatus() {
     // Read in this order, so that no watermark is reported above durable.
     long visiblePosition = watermarks.visible().get();
-    long primaryVisiblePosition = watermarks.emittable().get();
+    long primaryVisiblePosition = watermarks.released().get();
     QuarantineState quarantine = watermarks.quarantine().getState();
     // Read before the role, so that no serving role is reported without a process.
     Long mysqlPid = mysql.getPid();
@@ -48,7 +48,7 @@ record LocalNodeControl(
         self.getHttpUrl(),
         watermarks.durable().get(),
         primaryVisiblePosition,
-        visiblePosition == Watermark.VOID ? null : visiblePosition,
+        visiblePosition == Watermark.UNKNOWN ? null : visiblePosition,
         consensus.getState().term(),
         roles.describe() + flow.describe() + quarantine.describe(),
         quarantine.listTableNames(),

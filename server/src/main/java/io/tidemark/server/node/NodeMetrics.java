@@ -7,7 +7,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.admin.ProcessMetrics;
-import io.tidemark.server.watermark.QuarantineSet;
+import io.tidemark.server.quarantine.QuarantineSet;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.nio.file.Path;
@@ -33,7 +33,7 @@ final class NodeMetrics {
         .forEach(
             (name, watermark) ->
                 Gauge.builder("tidemark.watermark.position", watermark, Watermark::get)
-                    .description("The position of a watermark; -1 while it is void")
+                    .description("The position of a watermark; -1 while it is unknown")
                     .tag("watermark", name)
                     .register(registry));
     for (NodeRole role : List.of(NodeRole.PRIMARY, NodeRole.REPLICA, NodeRole.RECOVERING)) {

@@ -18,7 +18,6 @@ import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogPrefix;
-import io.tidemark.server.query.ChangeOverlay;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
@@ -79,7 +78,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
       MemoryBudget memory,
       MeterRegistry registry) {
     this.copy = copy;
-    QueryBound queryBound = new QueryBound(copy.log(), copy.watermarks().fed());
+    QueryBound queryBound = new QueryBound(copy.log(), copy.watermarks().submitted());
     ChangeOverlay overlay =
         ChangeOverlay.create(
             transactions,

@@ -8,7 +8,6 @@ import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.CacheFill;
 import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
-import io.tidemark.server.query.QueryResult;
 import io.tidemark.server.read.QueryQueue.Query;
 import io.tidemark.server.watermark.Watermark;
 import java.util.ArrayList;
@@ -57,7 +56,7 @@ final class QueryBatch {
 
   /** Returns false if the load may have run on a restarted server with an older state. */
   boolean isSameServer() {
-    return start.startPosition != Watermark.VOID && cache.abandonFill(start);
+    return start.startPosition != Watermark.UNKNOWN && cache.abandonFill(start);
   }
 
   /** Loads the requests, except for cached ones that an overlay can combine with the others. */

@@ -10,47 +10,47 @@ import java.sql.SQLException;
 import java.sql.SQLTransientException;
 
 /**
- * Finds the position beyond which a finished query has seen nothing. That is the {@code fed}
+ * Finds the position beyond which a finished query has seen nothing. That is the {@code submitted}
  * watermark, unless an administrator has let MySQL commit without a quorum, which the health check
  * notices only some time later. Thread-safe.
  */
 public final class QueryBound {
   private final CommittedLog log;
-  private final Watermark fed;
+  private final Watermark submitted;
 
   // A search for the position of a lagging server reads the log from disk, which these two avoid.
-  private volatile GtidSet fedGtids = GtidSet.EMPTY;
+  private volatile GtidSet submittedGtids = GtidSet.EMPTY;
   private volatile LogPrefix earlierEnd = new LogPrefix(0, GtidSet.EMPTY);
 
-  public QueryBound(CommittedLog log, Watermark fed) {
+  public QueryBound(CommittedLog log, Watermark submitted) {
     this.log = log;
-    this.fed = fed;
+    this.submitted = submitted;
   }
 
   /**
    * Returns the upper bound of the queries that have finished on {@code connection}.
    *
-   * @throws SQLTransientException if they may have seen a transaction beyond {@code fed}
+   * @throws SQLTransientException if they may have seen a transaction beyond {@code submitted}
    */
   public long readUpperBound(Connection connection) throws SQLException {
     // The GTID set reveals such a commit whatever its cause, also after a setting was restored. The
     // settings cover the moment in which its rows are visible and its GTID is not.
     GtidSet executed = SafetySettingsCheck.checkCommitGate(connection);
-    GtidSet knownGtids = fedGtids; // Read first, so that fedPosition covers it.
-    long fedPosition = fed.get();
+    GtidSet knownGtids = submittedGtids; // Read first, so that submittedPosition covers it.
+    long submittedPosition = submitted.get();
     LogPrefix prefix = earlierEnd;
-    if (prefix.position() <= fedPosition) {
+    if (prefix.position() <= submittedPosition) {
       knownGtids = prefix.gtidSet();
-      fedGtids = knownGtids;
+      submittedGtids = knownGtids;
       earlierEnd = log.getEnd();
     }
     if (!knownGtids.containsAll(executed)) {
       if (!log.getEnd().gtidSet().containsAll(executed)
-          || log.findLongestPrefix(executed) > fedPosition) {
+          || log.findLongestPrefix(executed) > submittedPosition) {
         throw new SQLTransientException("MySQL may show commits that no quorum has saved");
       }
-      fedGtids = executed;
+      submittedGtids = executed;
     }
-    return fedPosition;
+    return submittedPosition;
   }
 }

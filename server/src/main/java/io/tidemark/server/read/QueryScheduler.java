@@ -6,7 +6,6 @@ import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
-import io.tidemark.server.query.QueryResult;
 import io.tidemark.server.read.QueryQueue.Query;
 import io.tidemark.server.security.Principal;
 import java.util.List;

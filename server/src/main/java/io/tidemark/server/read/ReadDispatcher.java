@@ -192,7 +192,7 @@ public final class ReadDispatcher implements AutoCloseable {
   }
 
   private void awaitVisible(GatedRequest request) {
-    reader.watermarks.expediteVisible();
+    reader.watermarks.requestApply();
     addWaiter(visibleGate, request);
   }
 

@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowCache;
-import io.tidemark.server.query.ChangeOverlay;
-import io.tidemark.server.query.QueryResult;
-import io.tidemark.server.query.RowPrefetcher;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

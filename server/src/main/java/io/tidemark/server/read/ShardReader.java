@@ -17,7 +17,6 @@ import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.RateLimiter;
-import io.tidemark.server.query.ChangeOverlay;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.ArrayList;

@@ -18,8 +18,6 @@ import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.ChangeIndex;
 import io.tidemark.server.limit.LargeRowAdmission;
-import io.tidemark.server.query.QueryPools;
-import io.tidemark.server.query.RowSizeGuard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;

@@ -61,7 +61,7 @@ final class BackgroundComparison {
     long activeUntilNs = System.nanoTime() + ACTIVE_TIME.toNanos();
     long passRowCount;
     boolean needsLongScan;
-    long startPosition = Watermark.VOID;
+    long startPosition = Watermark.UNKNOWN;
     Instant startTime = Instant.MIN;
     Instant comparedTime = Instant.MIN;
     @Nullable TableComparator comparator;

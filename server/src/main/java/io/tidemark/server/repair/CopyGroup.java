@@ -34,7 +34,7 @@ final class CopyGroup implements AutoCloseable {
   private final String sessionId;
   private final ComparisonConnection primaryConnection;
   private final List<String> nodeIds = new ArrayList<>();
-  private long position = Watermark.VOID;
+  private long position = Watermark.UNKNOWN;
   private long openTimeNs;
 
   /** Connects to the primary, and to those of {@code replicaIds} that respond and keep up. */
@@ -115,7 +115,7 @@ final class CopyGroup implements AutoCloseable {
    * comparable only in the rows that the caller has locked on the primary.
    */
   void openCurrentSnapshots() throws IOException, InterruptedException {
-    position = context.watermarks().fed().get();
+    position = context.watermarks().submitted().get();
     callNodes(getReplicaIds(), CopyRequest.Type.OPEN_CURRENT, position, REQUEST_TIMEOUT);
   }
 
@@ -157,7 +157,7 @@ final class CopyGroup implements AutoCloseable {
   }
 
   private void openSnapshots() throws CopyException, InterruptedException {
-    position = Watermark.VOID;
+    position = Watermark.UNKNOWN;
     long minPosition = getLatestPosition();
     callNodes(nodeIds, CopyRequest.Type.CATCH_UP, minPosition, REQUEST_TIMEOUT);
     long heldPosition =

@@ -30,7 +30,7 @@ final class CopySession implements AutoCloseable {
   private volatile FeedGate.@Nullable Hold hold;
   private volatile boolean isBusy;
   private volatile long lastActivityNs = System.nanoTime();
-  private long snapshotPosition = Watermark.VOID;
+  private long snapshotPosition = Watermark.UNKNOWN;
 
   CopySession(ComparisonConnection connection, Watermarks watermarks) {
     this.connection = connection;
@@ -43,7 +43,7 @@ final class CopySession implements AutoCloseable {
     isBusy = true;
     try {
       if (request.type() != CopyRequest.Type.QUERY) {
-        snapshotPosition = Watermark.VOID;
+        snapshotPosition = Watermark.UNKNOWN;
         snapshotPosition = moveSnapshot(request.type(), request.position());
         return Json.toBytes(snapshotPosition);
       }
@@ -112,7 +112,7 @@ final class CopySession implements AutoCloseable {
     for (Duration timeout = MIN_WITHHOLD_TIME;
         timeout.compareTo(MAX_WITHHOLD_TIME) < 0;
         timeout = timeout.plus(timeout.dividedBy(2))) {
-      awaitVisible(Math.max(minPosition, watermarks.fed().get()), HOLD_TIMEOUT.dividedBy(2));
+      awaitVisible(Math.max(minPosition, watermarks.submitted().get()), HOLD_TIMEOUT.dividedBy(2));
       try (FeedGate.Hold attempt = watermarks.getFeedGate().openHold(MAX_WITHHOLD_TIME)) {
         if (watermarks.visible().await(attempt.getLimit(), timeout)
             && openExactSnapshot(attempt.getLimit())) {
@@ -138,12 +138,12 @@ final class CopySession implements AutoCloseable {
   /** Opens a snapshot at the visible {@code position}. Returns false if it may contain more. */
   private boolean openExactSnapshot(long position) throws SQLException {
     connection.openSnapshot();
-    return watermarks.fed().get() == position;
+    return watermarks.submitted().get() == position;
   }
 
   private void awaitVisible(long position, Duration timeout)
       throws IOException, InterruptedException {
-    watermarks.expediteVisible();
+    watermarks.requestApply();
     if (!watermarks.visible().await(position, timeout)) {
       throw new IOException(
           "position " + position + " was not visible within " + timeout.toMillis() + " ms");

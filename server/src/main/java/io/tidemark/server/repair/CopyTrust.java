@@ -1,6 +1,6 @@
 package io.tidemark.server.repair;
 
-import io.tidemark.server.watermark.QuarantineReason;
+import io.tidemark.server.quarantine.QuarantineReason;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;

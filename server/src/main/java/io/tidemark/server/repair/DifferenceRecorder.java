@@ -2,7 +2,7 @@ package io.tidemark.server.repair;
 
 import io.tidemark.mysql.compare.ComparisonConnection;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.apply.DifferenceRecords;
+import io.tidemark.server.quarantine.DifferenceRecords;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;

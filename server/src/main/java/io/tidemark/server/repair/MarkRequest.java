@@ -2,11 +2,11 @@ package io.tidemark.server.repair;
 
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.apply.DifferenceRecords;
-import io.tidemark.server.watermark.QuarantineMark;
-import io.tidemark.server.watermark.QuarantineReason;
-import io.tidemark.server.watermark.QuarantineSet;
-import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.quarantine.DifferenceRecords;
+import io.tidemark.server.quarantine.QuarantineMark;
+import io.tidemark.server.quarantine.QuarantineReason;
+import io.tidemark.server.quarantine.QuarantineSet;
+import io.tidemark.server.quarantine.QuarantineState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;

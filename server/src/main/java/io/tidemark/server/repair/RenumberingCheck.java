@@ -3,7 +3,7 @@ package io.tidemark.server.repair;
 import io.tidemark.mysql.compare.TableLayout;
 import io.tidemark.mysql.compare.TableQueries;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.watermark.QuarantineReason;
+import io.tidemark.server.quarantine.QuarantineReason;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;

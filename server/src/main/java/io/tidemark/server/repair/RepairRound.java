@@ -4,7 +4,7 @@ import io.tidemark.mysql.compare.RowKey;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.consensus.Capability;
-import io.tidemark.server.watermark.QuarantineReason;
+import io.tidemark.server.quarantine.QuarantineReason;
 import java.io.IOException;
 import java.sql.DataTruncation;
 import java.sql.SQLDataException;

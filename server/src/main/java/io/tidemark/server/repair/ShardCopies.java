@@ -2,7 +2,7 @@ package io.tidemark.server.repair;
 
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.watermark.QuarantineReason;
+import io.tidemark.server.quarantine.QuarantineReason;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;

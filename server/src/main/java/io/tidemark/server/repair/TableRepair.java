@@ -4,7 +4,7 @@ import io.tidemark.mysql.compare.RowKey;
 import io.tidemark.mysql.compare.TableLayout;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.watermark.QuarantineReason;
+import io.tidemark.server.quarantine.QuarantineReason;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;

@@ -19,7 +19,7 @@ final class DataRedundancy {
   private final RoleContext context;
 
   /** The last {@code visible} position. A restart of MySQL does not make its data unusable. */
-  private long dataPosition = Watermark.VOID;
+  private long dataPosition = Watermark.UNKNOWN;
 
   DataRedundancy(RoleContext context) {
     this.context = context;
@@ -50,16 +50,17 @@ final class DataRedundancy {
 
   /** Reports the data of the stopped server as unusable, until it has been verified again. */
   void markDataUnusable() {
-    dataPosition = Watermark.VOID;
+    dataPosition = Watermark.UNKNOWN;
   }
 
   void publishState() {
     long visiblePosition = context.watermarks().visible().get();
-    if (visiblePosition != Watermark.VOID) {
+    if (visiblePosition != Watermark.UNKNOWN) {
       dataPosition = visiblePosition;
     }
     boolean isUsable =
-        dataPosition != Watermark.VOID && dataPosition >= context.getLog().getFirstPosition() - 1;
+        dataPosition != Watermark.UNKNOWN
+            && dataPosition >= context.getLog().getFirstPosition() - 1;
     context.consensus().setLocalAttribute(USABLE_DATA_ATTRIBUTE, Boolean.toString(isUsable));
   }
 }

@@ -3,7 +3,7 @@ package io.tidemark.server.role;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.consensus.PeerStatus;
-import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.quarantine.QuarantineState;
 import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -40,7 +40,7 @@ final class Primary implements RoleState {
   /** Detects a server that answers health checks but does not complete acknowledged commits. */
   private void checkCommitProgress() throws DatabaseException {
     if (context.watermarks().visible().get() >= awaitedPosition) {
-      awaitedPosition = context.watermarks().fed().get();
+      awaitedPosition = context.watermarks().submitted().get();
       visibilityDeadline = context.startDeadline(context.settings().mysqlRestartTimeout());
     } else if (visibilityDeadline.hasPassed()) {
       throw new DatabaseException(

@@ -30,7 +30,7 @@ final class Promoting implements RoleState {
   }
 
   static Promoting start(RoleContext context, long term) throws DatabaseException {
-    context.watermarks().expediteVisible();
+    context.watermarks().requestApply();
     // Ends every user transaction that could block the applier.
     context.database().setOffline(true);
     return new Promoting(context, term);

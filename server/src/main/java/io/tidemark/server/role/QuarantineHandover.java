@@ -2,7 +2,7 @@ package io.tidemark.server.role;
 
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.PeerStatus;
-import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.quarantine.QuarantineState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,7 +2,7 @@ package io.tidemark.server.role;
 
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.PeerStatus;
-import io.tidemark.server.watermark.QuarantineState;
+import io.tidemark.server.quarantine.QuarantineState;
 
 /**
  * Orders the copies of a shard by how much of them is quarantined. A lower rank is better, and 0

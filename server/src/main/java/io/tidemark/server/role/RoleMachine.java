@@ -47,7 +47,7 @@ public final class RoleMachine {
   private String loggedDescription = "";
   private int failureCount;
   private int dataFailureCount;
-  private long highestVisiblePosition = Watermark.VOID;
+  private long highestVisiblePosition = Watermark.UNKNOWN;
 
   public RoleMachine(RoleContext context, ServingState servingState) {
     this.context = context;

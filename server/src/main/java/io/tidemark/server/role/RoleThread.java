@@ -40,7 +40,8 @@ public final class RoleThread implements AutoCloseable {
         .visible()
         .addListener(
             () -> {
-              if (machine.isPromoting() || context.watermarks().visible().get() == Watermark.VOID) {
+              if (machine.isPromoting()
+                  || context.watermarks().visible().get() == Watermark.UNKNOWN) {
                 wakeUp();
               }
             });

@@ -80,16 +80,16 @@ final class LogWindows {
   /** Returns a position, at least {@code minPosition}, that every later query sees. */
   long awaitLowerBound(long minPosition) throws InterruptedException {
     if (watermarks.visible().get() < minPosition) {
-      watermarks.expediteVisible();
+      watermarks.requestApply();
     }
     return awaitPosition(watermarks.visible(), minPosition);
   }
 
   /** Returns a readable position beyond which no earlier query has seen anything. */
   long awaitUpperBound() throws InterruptedException {
-    long fedPosition = watermarks.fed().get();
-    awaitPosition(watermarks.durable(), fedPosition);
-    return fedPosition;
+    long submittedPosition = watermarks.submitted().get();
+    awaitPosition(watermarks.durable(), submittedPosition);
+    return submittedPosition;
   }
 
   /**
@@ -104,7 +104,7 @@ final class LogWindows {
 
   /** Throws if the finished queries of {@code connection} may have seen more than their bounds. */
   void verifyUpperBounds(Connection connection) throws SQLException {
-    new QueryBound(log, watermarks.fed()).readUpperBound(connection);
+    new QueryBound(log, watermarks.submitted()).readUpperBound(connection);
   }
 
   Lineage getLineage() {

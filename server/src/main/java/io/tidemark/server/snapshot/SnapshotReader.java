@@ -2,14 +2,14 @@ package io.tidemark.server.snapshot;
 
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.server.delivery.Delivery;
+import io.tidemark.server.delivery.EncodedBatch;
+import io.tidemark.server.delivery.EventFilter;
+import io.tidemark.server.delivery.EventReader;
+import io.tidemark.server.delivery.EventScope;
+import io.tidemark.server.delivery.Failures;
+import io.tidemark.server.delivery.LogEventReader;
 import io.tidemark.server.limit.MemoryLease;
-import io.tidemark.server.stream.Delivery;
-import io.tidemark.server.stream.EncodedBatch;
-import io.tidemark.server.stream.EventFilter;
-import io.tidemark.server.stream.EventReader;
-import io.tidemark.server.stream.EventScope;
-import io.tidemark.server.stream.Failures;
-import io.tidemark.server.stream.LogEventReader;
 import io.tidemark.server.watermark.Watermark;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -32,7 +32,7 @@ final class SnapshotReader implements EventReader {
 
   private final LogEventReader logReader;
   private final EventFilter subscriptionFilter;
-  private final Watermark emittable;
+  private final Watermark released;
   private final Supplier<CompletableFuture<EncodedChunk>> chunkLoader;
   private final Runnable onFinished;
   private ScanState state;
@@ -45,13 +45,13 @@ final class SnapshotReader implements EventReader {
   SnapshotReader(
       LogEventReader logReader,
       ScanState initialState,
-      Watermark emittable,
+      Watermark released,
       Supplier<CompletableFuture<EncodedChunk>> chunkLoader,
       Runnable onFinished) {
     this.logReader = logReader;
     this.subscriptionFilter = logReader.getFilter();
     this.state = initialState;
-    this.emittable = emittable;
+    this.released = released;
     this.chunkLoader = chunkLoader;
     this.onFinished = onFinished;
     this.nextChunk = chunkLoader.get();
@@ -122,7 +122,7 @@ final class SnapshotReader implements EventReader {
     logReader.readEvents(delivery, maxBytes);
     Token readToken = chunk.rows().getEndToken();
     if (LogEventReader.getNextPosition(logReader.getResumeToken()) <= chunk.position()
-        || emittable.get() < readToken.position()) {
+        || released.get() < readToken.position()) {
       return;
     }
     if (delivery.getEventCount() > 0) {

@@ -15,27 +15,27 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.protocol.task.GuardedScheduler;
+import io.tidemark.server.delivery.BatchEncoder;
+import io.tidemark.server.delivery.EncodedBatch;
+import io.tidemark.server.delivery.EventFilter;
+import io.tidemark.server.delivery.EventFormat;
+import io.tidemark.server.delivery.EventReader;
+import io.tidemark.server.delivery.EventScope;
+import io.tidemark.server.delivery.LogEventReader;
+import io.tidemark.server.delivery.SnapshotSource;
+import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.limit.LargeRowAdmission;
 import io.tidemark.server.limit.MemoryAccount;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.limit.RateLimiter;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.PositionExpiredException;
-import io.tidemark.server.query.QueryPools;
-import io.tidemark.server.query.RowSizeGuard;
+import io.tidemark.server.quarantine.QuarantineSet;
+import io.tidemark.server.quarantine.QuarantineState;
+import io.tidemark.server.quarantine.QuarantinedException;
+import io.tidemark.server.read.QueryPools;
+import io.tidemark.server.read.RowSizeGuard;
 import io.tidemark.server.snapshot.SnapshotReader.EncodedChunk;
-import io.tidemark.server.stream.BatchEncoder;
-import io.tidemark.server.stream.EncodedBatch;
-import io.tidemark.server.stream.EventFilter;
-import io.tidemark.server.stream.EventFormat;
-import io.tidemark.server.stream.EventReader;
-import io.tidemark.server.stream.EventScope;
-import io.tidemark.server.stream.LogEventReader;
-import io.tidemark.server.stream.SnapshotSource;
-import io.tidemark.server.stream.SubscriptionRequest;
-import io.tidemark.server.watermark.QuarantineSet;
-import io.tidemark.server.watermark.QuarantineState;
-import io.tidemark.server.watermark.QuarantinedException;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
@@ -122,7 +122,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
 
   @Override
   public EventReader openSnapshot(
-      SubscriptionRequest request,
+      StreamRequest request,
       LogEventReader logReader,
       Runnable onReadable,
       LongSupplier subscriptionCount) {
@@ -154,7 +154,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     return new SnapshotReader(
         logReader,
         state,
-        watermarks.emittable(),
+        watermarks.released(),
         () -> {
           var result = new CompletableFuture<EncodedChunk>();
           result.whenComplete((chunk, failure) -> onReadable.run());

@@ -107,7 +107,7 @@ final class HealthCheck {
   private void checkApplierProgress() throws SQLException, DatabaseException {
     long visiblePosition = watermarks.visible().get();
     isApplierStalled =
-        visiblePosition == lastVisiblePosition && visiblePosition < watermarks.fed().get();
+        visiblePosition == lastVisiblePosition && visiblePosition < watermarks.submitted().get();
     if (!isApplierStalled) {
       lastVisiblePosition = visiblePosition;
       lastProgressNs = System.nanoTime();

@@ -21,7 +21,6 @@ import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.control.WriterActivity;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.task.TaskGuard;
-import io.tidemark.server.apply.AcceptedLoss;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.apply.SourceVersions;
 import io.tidemark.server.apply.VisibilityTracker;
@@ -29,17 +28,18 @@ import io.tidemark.server.apply.XaRestorer;
 import io.tidemark.server.capture.BinlogCapture;
 import io.tidemark.server.capture.BinlogRewinder;
 import io.tidemark.server.capture.ErrantGtidReconciler;
-import io.tidemark.server.capture.PrepareCheckpoint;
+import io.tidemark.server.capture.RecoveryPoint;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
+import io.tidemark.server.quarantine.AcceptedLoss;
+import io.tidemark.server.quarantine.QuarantineSet;
 import io.tidemark.server.role.Database;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.role.RoleSettings;
-import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
@@ -81,7 +81,7 @@ public final class SupervisedMysql implements Database {
   private final AdminSession session;
   private final MysqlAdmin admin;
   private final ApplierMonitor applier;
-  private final PrepareCheckpoint checkpoint;
+  private final RecoveryPoint recoveryPoint;
   private final ReplicaChannel channel;
   private final XaRestorer xaRestorer;
   private final Counter quarantinedPromotions;
@@ -118,7 +118,7 @@ public final class SupervisedMysql implements Database {
     visibilityInterval = settings.visibilityInterval();
     directory = new MysqlDataDirectory(node.self().dataDirectory());
     quarantineFile = new QuarantineFile(directory.getPath(), watermarks.quarantine(), consensus);
-    checkpoint = new PrepareCheckpoint(directory.getPath());
+    recoveryPoint = new RecoveryPoint(directory.getPath());
     historyFile = new HistoryFile(directory, consensus);
     installation = new InstallationSelector(node, directory.getPath());
     session = new AdminSession(endpoint);
@@ -157,7 +157,7 @@ public final class SupervisedMysql implements Database {
   /** Deletes the binlog files beyond the limits. It can block for seconds. */
   public void purgeBinlog() {
     try {
-      if (watermarks.visible().get() != Watermark.VOID) {
+      if (watermarks.visible().get() != Watermark.UNKNOWN) {
         binlogPurger.purgeFiles();
       }
     } catch (IOException | SQLException e) {
@@ -216,12 +216,12 @@ public final class SupervisedMysql implements Database {
 
   @Override
   public boolean needsLogForRewind() {
-    return checkpoint.isPresent();
+    return recoveryPoint.isPresent();
   }
 
   @Override
   public CompletableFuture<Void> rewind() {
-    return runAsync("rewind", () -> checkpoint.rewindBinlog(log));
+    return runAsync("rewind", () -> recoveryPoint.rewindBinlog(log));
   }
 
   @Override
@@ -232,11 +232,11 @@ public final class SupervisedMysql implements Database {
           directory.deleteStagingDirectory();
           directory.reclaimRelayLogs();
           healthCheck.checkFreeSpace();
-          if (!checkpoint.isPresent()) {
+          if (!recoveryPoint.isPresent()) {
             BinlogRewinder.discardRefusedStatements(directory.getPath());
           }
           launcher.startOnData(installation.getConfig());
-          checkpoint.deleteCheckpoint(session);
+          recoveryPoint.deleteRecoveryPoint(session);
           directory.removeOrphanSchemaDirectories(admin.readSchemaNames());
           quarantineFile.markInexactTablesOfPrimary();
         });
@@ -422,7 +422,7 @@ public final class SupervisedMysql implements Database {
           capture =
               BinlogCapture.start(
                   getEndpoint(),
-                  checkpoint,
+                  recoveryPoint,
                   writer,
                   log,
                   watermarks,
@@ -467,7 +467,7 @@ public final class SupervisedMysql implements Database {
     run("stopping the event scheduler", () -> scheduledEvents.setSchedulerRunning(false));
     run("ending the primary's sessions", admin::killPrimarySessions);
     run("flushing the logs", admin::flushLogs);
-    run("deleting the checkpoint", () -> checkpoint.deleteCheckpoint(session));
+    run("deleting the recovery point", () -> recoveryPoint.deleteRecoveryPoint(session));
   }
 
   @Override

@@ -8,34 +8,36 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Advances the {@code fed} watermark, unless a comparison or a table scan holds it in order to open
- * a read view at an exact position. A replica's feed and a primary's acknowledger pass it.
+ * Advances the {@code submitted} watermark, unless a comparison or a table scan holds it in order
+ * to open a read view at an exact position. A replica's feed and a primary's acknowledger pass it.
  * Thread-safe.
  */
 public final class FeedGate {
-  private final Watermark fed;
+  private final Watermark submitted;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private @Nullable Hold currentHold;
 
-  public FeedGate(Watermark fed) {
-    this.fed = fed;
+  public FeedGate(Watermark submitted) {
+    this.submitted = submitted;
   }
 
-  /** Advances {@code fed} to {@code position}, or returns false if a hold's limit is below it. */
+  /**
+   * Advances {@code submitted} to {@code position}, or returns false if a hold's limit is below it.
+   */
   public synchronized boolean tryAdvance(long position) {
     if (currentHold != null && position > currentHold.limit) {
       return false;
     }
-    fed.advance(position);
+    submitted.advance(position);
     return true;
   }
 
   /**
-   * Limits {@code fed} to its current value, until the hold is closed, {@code timeout} passes or
-   * another hold replaces it.
+   * Limits {@code submitted} to its current value, until the hold is closed, {@code timeout} passes
+   * or another hold replaces it.
    */
   public synchronized Hold openHold(Duration timeout) {
-    Hold hold = new Hold(fed.get());
+    Hold hold = new Hold(submitted.get());
     currentHold = hold;
     CompletableFuture.delayedExecutor(timeout.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
         .execute(hold::close);
@@ -58,7 +60,7 @@ public final class FeedGate {
     listeners.remove(listener);
   }
 
-  /** A temporary upper limit of {@code fed}. Thread-safe. */
+  /** A temporary upper limit of {@code submitted}. Thread-safe. */
   public final class Hold implements AutoCloseable {
     private volatile long limit;
 

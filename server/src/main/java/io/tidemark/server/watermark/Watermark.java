@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
-/** A log position that only advances, unless {@link Watermarks} voids it. Thread-safe. */
+/** A log position that only advances, unless {@link Watermarks} invalidates it. Thread-safe. */
 public final class Watermark {
   /** The value of a watermark that is unknown. It is less than every position. */
-  public static final long VOID = -1;
+  public static final long UNKNOWN = -1;
 
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile long position;
@@ -55,9 +55,9 @@ public final class Watermark {
     listeners.remove(listener);
   }
 
-  void setVoid() {
+  void invalidate() {
     synchronized (this) {
-      position = VOID;
+      position = UNKNOWN;
     }
     listeners.forEach(Runnable::run);
   }

@@ -2,6 +2,7 @@ package io.tidemark.server.watermark;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.server.quarantine.QuarantineSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
@@ -9,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /** The watermarks of one node and the event gate derived from them. Thread-safe. */
 public final class Watermarks {
   /** A steady stream of waits then finds MySQL current instead of a batch behind. */
-  private static final int EXPEDITED_TRANSACTION_COUNT = 128;
+  private static final int REQUESTED_TRANSACTION_COUNT = 128;
 
   /** How often a quarantine has discarded cached rows, and the event gate at the last time. */
   public record Invalidations(long count, long lastPosition) {}
@@ -19,11 +20,11 @@ public final class Watermarks {
   private final Watermark durable = new Watermark(0);
   private final Watermark decoded = new Watermark(0);
   private final Watermark primaryVisible = new Watermark(0);
-  private final Watermark emittable = new Watermark(0);
-  private final Watermark fed = new Watermark(0);
-  private final FeedGate feedGate = new FeedGate(fed);
-  private final Watermark visible = new Watermark(Watermark.VOID);
-  private final Watermark expedited = new Watermark(0);
+  private final Watermark released = new Watermark(0);
+  private final Watermark submitted = new Watermark(0);
+  private final FeedGate feedGate = new FeedGate(submitted);
+  private final Watermark visible = new Watermark(Watermark.UNKNOWN);
+  private final Watermark requested = new Watermark(0);
   private final QuarantineSet quarantine = new QuarantineSet();
   private final List<VisibilityObserver> observers = new CopyOnWriteArrayList<>();
   private volatile Runnable decoder = () -> publishDecoded(durable.get());
@@ -33,7 +34,7 @@ public final class Watermarks {
     quarantine.addInvalidationListener(
         () ->
             invalidations.updateAndGet(
-                last -> new Invalidations(last.count() + 1, emittable.get())));
+                last -> new Invalidations(last.count() + 1, released.get())));
     durable.addListener(() -> decoder.run());
     primaryVisible.addListener(() -> decoder.run());
   }
@@ -54,26 +55,26 @@ public final class Watermarks {
   }
 
   /** The event gate: min({@link #durable}, {@link #decoded}, {@link #primaryVisible}). */
-  public Watermark emittable() {
-    return emittable;
+  public Watermark released() {
+    return released;
   }
 
   /**
-   * The upper bound of what a local query can return: the last position fed to the applier or, on a
-   * primary, acknowledged. It advances before MySQL is told.
+   * The upper bound of what a local query can return: the last position submitted to the applier
+   * or, on a primary, acknowledged. It advances before MySQL is told.
    */
-  public Watermark fed() {
-    return fed;
+  public Watermark submitted() {
+    return submitted;
   }
 
-  /** Returns the gate through which the feed and the acknowledger advance {@link #fed}. */
+  /** Returns the gate through which the feed and the acknowledger advance {@link #submitted}. */
   public FeedGate getFeedGate() {
     return feedGate;
   }
 
   /**
-   * The last position visible on this node's MySQL, or {@link Watermark#VOID}. It changes only
-   * through {@link #publishVisible} and {@link #voidVisible}.
+   * The last position visible on this node's MySQL, or {@link Watermark#UNKNOWN}. It changes only
+   * through {@link #publishVisible} and {@link #invalidateVisible}.
    */
   public Watermark visible() {
     return visible;
@@ -89,24 +90,24 @@ public final class Watermarks {
   }
 
   /** The position up to which a replica applies and tracks transactions without batching. */
-  public Watermark expedited() {
-    return expedited;
+  public Watermark requested() {
+    return requested;
   }
 
   /**
    * Suspends batching for the committed transactions and the next few. Call it before waiting for
    * {@code visible}; it affects only latency.
    */
-  public void expediteVisible() {
-    long position = durable.get() + EXPEDITED_TRANSACTION_COUNT;
-    if (position > expedited.get()) {
-      expedited.advance(position);
+  public void requestApply() {
+    long position = durable.get() + REQUESTED_TRANSACTION_COUNT;
+    if (position > requested.get()) {
+      requested.advance(position);
     }
   }
 
   /** Returns whether events or requests are likely to wait for {@code visible}. */
-  public boolean isVisibleExpedited() {
-    return isPrimary || visible.get() < expedited.get();
+  public boolean isApplyRequested() {
+    return isPrimary || visible.get() < requested.get();
   }
 
   public void addObserver(VisibilityObserver observer) {
@@ -118,9 +119,9 @@ public final class Watermarks {
     if (position <= visible.get()) {
       return;
     }
-    if (position > fed.get()) {
+    if (position > submitted.get()) {
       throw new IllegalStateException(
-          "visible position " + position + " exceeds fed position " + fed.get());
+          "visible position " + position + " exceeds submitted position " + submitted.get());
     }
     for (VisibilityObserver observer : observers) {
       observer.prepareVisible(position);
@@ -132,9 +133,9 @@ public final class Watermarks {
   }
 
   /** Closes the read gate until {@link #publishVisible} reports a new server process's position. */
-  public synchronized void voidVisible() {
-    visible.setVoid();
-    observers.forEach(VisibilityObserver::handleVoid);
+  public synchronized void invalidateVisible() {
+    visible.invalidate();
+    observers.forEach(VisibilityObserver::handleInvalidation);
   }
 
   public boolean isPrimary() {
@@ -162,11 +163,11 @@ public final class Watermarks {
   public void publishDecoded(long decodedPosition) {
     decoded.advance(decodedPosition);
     long position = Math.min(decodedPosition, Math.min(durable.get(), primaryVisible.get()));
-    if (position > emittable.get()) {
+    if (position > released.get()) {
       for (VisibilityObserver observer : observers) {
-        observer.prepareEmittable(position);
+        observer.prepareRelease(position);
       }
-      emittable.advance(position);
+      released.advance(position);
     }
   }
 }

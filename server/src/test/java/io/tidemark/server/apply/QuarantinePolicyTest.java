@@ -97,9 +97,9 @@ class QuarantinePolicyTest {
   @Test
   void crashOfIdleApplierQuarantinesNothing() {
     applyLog((position, tables) -> false);
-    watermarks.fed().advance(100);
+    watermarks.submitted().advance(100);
     watermarks.publishVisible(100);
-    watermarks.voidVisible();
+    watermarks.invalidateVisible();
     assertThat(policy.recordCrash()).isFalse();
     appliedTables.clear();
     applyLog((position, tables) -> false);

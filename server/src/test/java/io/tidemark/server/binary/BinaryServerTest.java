@@ -27,14 +27,14 @@ import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.server.binary.RawClient.Response;
+import io.tidemark.server.delivery.BatchEncoder;
+import io.tidemark.server.delivery.Delivery;
+import io.tidemark.server.delivery.EventSource;
+import io.tidemark.server.delivery.ServerSubscription;
+import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.read.TestShard;
 import io.tidemark.server.security.Principal;
-import io.tidemark.server.stream.BatchEncoder;
-import io.tidemark.server.stream.Delivery;
-import io.tidemark.server.stream.EventSource;
-import io.tidemark.server.stream.Subscription;
-import io.tidemark.server.stream.SubscriptionRequest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -70,8 +70,8 @@ class BinaryServerTest {
     private final Row row = Row.of(SCHEMA, 1, "x".repeat(20_000));
 
     @Override
-    public Subscription subscribe(SubscriptionRequest request, Runnable onReadable) {
-      return new Subscription() {
+    public ServerSubscription subscribe(StreamRequest request, Runnable onReadable) {
+      return new ServerSubscription() {
         private long position;
 
         @Override

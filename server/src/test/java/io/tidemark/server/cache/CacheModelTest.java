@@ -88,7 +88,7 @@ class CacheModelTest {
         case 0 -> commitTransaction();
         case 1 -> appliedPosition = random.nextInt(appliedPosition, states.size());
         case 2 -> cache.prepareVisible(appliedPosition);
-        case 3 -> cache.prepareEmittable(states.size() - 1);
+        case 3 -> cache.prepareRelease(states.size() - 1);
         case 4, 5 -> Optional.ofNullable(ownerTasks.poll()).ifPresent(Runnable::run);
         case 6, 7 -> completeQueries();
         case 8, 9 -> readKey();

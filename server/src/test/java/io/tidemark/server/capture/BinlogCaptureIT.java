@@ -36,7 +36,7 @@ class BinlogCaptureIT extends ReplicationFixture {
     for (ReplicatedServer server : List.of(primary, replica)) {
       server.awaitCaughtUp();
       assertThat(server.query("SELECT * FROM shop.gated")).isEmpty();
-      assertThat(server.watermarks.fed().get()).isEqualTo(position);
+      assertThat(server.watermarks.submitted().get()).isEqualTo(position);
       assertThat(server.watermarks.visible().get()).isEqualTo(position);
     }
 

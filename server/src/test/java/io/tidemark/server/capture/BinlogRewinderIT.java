@@ -77,7 +77,7 @@ class BinlogRewinderIT extends ReplicationFixture {
 
     primary.mysql.kill();
     waitUntil(() -> primary.getTracker().getFailure() != null);
-    assertThat(primary.watermarks.visible().get()).isEqualTo(Watermark.VOID);
+    assertThat(primary.watermarks.visible().get()).isEqualTo(Watermark.UNKNOWN);
     failOver();
 
     assertThat(getLastPosition()).isEqualTo(position);

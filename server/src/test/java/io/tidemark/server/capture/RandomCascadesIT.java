@@ -180,7 +180,7 @@ class RandomCascadesIT extends ReplicationFixture {
 
   /** Returns false if the applier has stopped with an error. */
   private boolean awaitApplied() throws Exception {
-    replica.watermarks.expediteVisible();
+    replica.watermarks.requestApply();
     while (!replica.watermarks.visible().await(getLastPosition(), Duration.ofMillis(100))) {
       if (!replica.query("SHOW REPLICA STATUS").get(0).get("Last_SQL_Error").isEmpty()) {
         return false;

@@ -59,15 +59,15 @@ class ReplicaFeedIT extends ReplicationFixture {
     replica.query("STOP REPLICA SQL_THREAD");
     long start = getLastPosition();
     write("INSERT INTO shop.backlog (data) VALUES (REPEAT('x', 1 << 20));".repeat(60).split(";"));
-    assertThat(replica.watermarks.fed().await(start + 16, ReplicatedServer.TIMEOUT)).isTrue();
-    assertThat(replica.watermarks.fed().await(start + 34, Duration.ofSeconds(1))).isFalse();
+    assertThat(replica.watermarks.submitted().await(start + 16, ReplicatedServer.TIMEOUT)).isTrue();
+    assertThat(replica.watermarks.submitted().await(start + 34, Duration.ofSeconds(1))).isFalse();
     replica.query("START REPLICA SQL_THREAD");
     assertCopiesEqual();
     write("DROP TABLE shop.backlog");
   }
 
   @Test
-  void visibleNeverRunsAheadOfQueriesAndFedNeverBehind() throws Exception {
+  void visibleNeverRunsAheadOfQueriesAndSubmittedNeverBehind() throws Exception {
     write("CREATE TABLE shop.sequence (id SERIAL)");
     replica.awaitCaughtUp();
     long start = getLastPosition();
@@ -76,7 +76,7 @@ class ReplicaFeedIT extends ReplicationFixture {
       for (ReplicatedServer server : List.of(primary, replica)) {
         long visible = server.watermarks.visible().get();
         long rowCount = Long.parseLong(server.queryValue("SELECT COUNT(*) FROM shop.sequence"));
-        assertThat(start + rowCount).isBetween(visible, server.watermarks.fed().get());
+        assertThat(start + rowCount).isBetween(visible, server.watermarks.submitted().get());
       }
     }
     writer.get();

@@ -77,7 +77,7 @@ final class ReplicatedServer implements AutoCloseable {
     capture =
         BinlogCapture.start(
             mysql.getEndpoint(),
-            new PrepareCheckpoint(mysql.getDataDirectory()),
+            new RecoveryPoint(mysql.getDataDirectory()),
             log,
             log.getCommitted(),
             watermarks,
@@ -107,10 +107,10 @@ final class ReplicatedServer implements AutoCloseable {
   /** Kills the server, rewinds its binlog and starts it fenced. */
   void rewindAndRestart() throws Exception {
     kill();
-    PrepareCheckpoint checkpoint = new PrepareCheckpoint(mysql.getDataDirectory());
-    checkpoint.rewindBinlog(log.getCommitted());
+    RecoveryPoint recoveryPoint = new RecoveryPoint(mysql.getDataDirectory());
+    recoveryPoint.rewindBinlog(log.getCommitted());
     mysql.restartFenced();
-    checkpoint.deleteCheckpoint(mysql.getSession());
+    recoveryPoint.deleteRecoveryPoint(mysql.getSession());
     BinlogRewinder.restoreLostGtids(mysql.getAdmin(), log.getCommitted());
     startTracker();
   }

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.binlog.UnsupportedTransactionException;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.protocol.DumpClient;
 import io.tidemark.mysql.protocol.SourceSession;
 import io.tidemark.mysql.testing.TestMysqlServer;
+import io.tidemark.server.capture.defects.RolledBackRows;
+import io.tidemark.server.capture.inspection.BackgroundSession;
+import io.tidemark.server.capture.inspection.CapturedTransaction;
+import io.tidemark.server.capture.inspection.RecentTableMaps;
+import io.tidemark.server.capture.inspection.WriterInspector;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.util.Map;
@@ -31,7 +36,7 @@ class RolledBackRowsIT {
       DumpClient dump = DumpClient.open(dumpConnection, SourceSession.SERVER_ID, start, false);
       CapturedTransaction captured = new CapturedTransaction(new RecentTableMaps());
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-      TransactionInfo info = null;
+      TransactionMetadata info = null;
       while (info == null) {
         info = dump.readTransaction(bytes, captured);
       }

@@ -3,7 +3,7 @@ package io.tidemark.server.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.server.log.ApplyResult;
@@ -119,7 +119,7 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Long> appendLastChunk(TransactionInfo info, byte[] events) {
+  public CompletableFuture<Long> appendLastChunk(TransactionMetadata info, byte[] events) {
     return propose(EntryCodec.encodeLastChunk(info, events), 1);
   }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ErrorCode;
@@ -100,7 +100,7 @@ class OffsetResolverTest {
       BinlogTransaction next = TestTransactions.createTransaction(2, 500);
       long creationTimeMs = System.currentTimeMillis() + 60_000;
       var info =
-          new TransactionInfo(
+          new TransactionMetadata(
               next.info().gtid(), next.info().kind(), null, creationTimeMs * 1000, 500);
       log.appendTransaction(new BinlogTransaction(info, next.bytes()));
 

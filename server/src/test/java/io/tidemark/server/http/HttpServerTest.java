@@ -15,13 +15,13 @@ import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
+import io.tidemark.server.delivery.EventSource;
+import io.tidemark.server.delivery.ServerSubscription;
+import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
-import io.tidemark.server.stream.EventSource;
-import io.tidemark.server.stream.Subscription;
-import io.tidemark.server.stream.SubscriptionRequest;
 import io.tidemark.server.watermark.ServingState;
 import java.io.IOException;
 import java.net.Socket;
@@ -250,7 +250,7 @@ class HttpServerTest {
     var events =
         new EventSource() {
           @Override
-          public Subscription subscribe(SubscriptionRequest request, Runnable onReadable) {
+          public ServerSubscription subscribe(StreamRequest request, Runnable onReadable) {
             throw new AssertionError("a recovering node opened a subscription");
           }
 

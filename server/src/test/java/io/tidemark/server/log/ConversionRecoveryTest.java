@@ -8,6 +8,7 @@ import io.tidemark.mysql.binlog.TransactionAttributes;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.conversion.ConversionSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

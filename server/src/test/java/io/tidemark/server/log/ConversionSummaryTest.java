@@ -9,6 +9,8 @@ import io.tidemark.mysql.catalog.ColumnConversion.Effect;
 import io.tidemark.mysql.catalog.ColumnSignature;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.conversion.ConversionEvictions;
+import io.tidemark.server.conversion.ConversionSummary;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.EventType;
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -51,7 +51,7 @@ public final class TestTransactions {
     }
     Gtid gtid = new Gtid(SERVER_UUID, number);
     return new BinlogTransaction(
-        new TransactionInfo(gtid, kind, xid, number * 1_000_000, sizeBytes), bytes);
+        new TransactionMetadata(gtid, kind, xid, number * 1_000_000, sizeBytes), bytes);
   }
 
   /** Returns transaction 1 as one query event, without attributes. */
@@ -72,7 +72,7 @@ public final class TestTransactions {
   }
 
   public static void verifyContent(LoggedTransaction transaction) throws IOException {
-    TransactionInfo info = transaction.getInfo();
+    TransactionMetadata info = transaction.getInfo();
     BinlogTransaction expected =
         createTransaction(info.gtid().number(), (int) info.sizeBytes(), info.kind(), info.xid());
     assertThat(info).isEqualTo(expected.info());

@@ -15,8 +15,8 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.MemoryAccount;
-import io.tidemark.server.watermark.QuarantineReason;
-import io.tidemark.server.watermark.QuarantinedException;
+import io.tidemark.server.quarantine.QuarantineReason;
+import io.tidemark.server.quarantine.QuarantinedException;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.List;
 import java.util.Set;
@@ -46,7 +46,7 @@ class ReadDispatcherTest {
     channel.runPendingTasks();
 
     assertThat(result).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
-    assertThat(watermarks.isVisibleExpedited()).isFalse();
+    assertThat(watermarks.isApplyRequested()).isFalse();
   }
 
   @Test
@@ -62,7 +62,7 @@ class ReadDispatcherTest {
 
     assertThat(result).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
     assertThat(submitRead(position, 2)).isCompletedWithValue(Row.of(SCHEMA, 2, "old"));
-    assertThat(watermarks.isVisibleExpedited()).isFalse();
+    assertThat(watermarks.isApplyRequested()).isFalse();
   }
 
   @ParameterizedTest
@@ -71,7 +71,7 @@ class ReadDispatcherTest {
     long position = shard.feedChange("new", 1);
     watermarks.primaryVisible().advance(position);
     CompletableFuture<Row> result = submitRead(position, 1, 2);
-    watermarks.fed().advance(shard.logCascade());
+    watermarks.submitted().advance(shard.logCascade());
     watermarks.primaryVisible().advance(position + 1);
     if (isFailed) {
       shard
@@ -100,7 +100,7 @@ class ReadDispatcherTest {
     watermarks.primaryVisible().advance(position);
     CompletableFuture<Row> result = submitRead(position, 1, 2);
     assertThat(shard.loads).isEmpty();
-    assertThat(watermarks.isVisibleExpedited()).isTrue();
+    assertThat(watermarks.isApplyRequested()).isTrue();
 
     watermarks.publishVisible(position);
     channel.runPendingTasks();
@@ -109,7 +109,7 @@ class ReadDispatcherTest {
 
     assertThat(result).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
     IntStream.range(0, 200).forEach(index -> shard.commitChange("later", 3));
-    assertThat(watermarks.isVisibleExpedited()).isFalse();
+    assertThat(watermarks.isApplyRequested()).isFalse();
   }
 
   @Test

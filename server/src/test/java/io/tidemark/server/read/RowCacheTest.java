@@ -55,7 +55,7 @@ class RowCacheTest {
     TestShard shard =
         new TestShard(TestShard.createSettings(isCacheSmall ? 200 : 1 << 20, 1 << 20, 999), policy);
     Watermarks watermarks = shard.watermarks();
-    long appliedPosition = 0; // What MySQL shows: between visible and fed.
+    long appliedPosition = 0; // What MySQL shows: between visible and submitted.
     long snapshotPosition = -1;
     for (int step = 0; step < 400; step++) {
       switch (random.nextInt(10)) {
@@ -66,7 +66,8 @@ class RowCacheTest {
             shard.logChange(random.nextInt(4) == 0 ? null : "v" + step, drawIds(random));
           }
         }
-        case 1 -> appliedPosition = random.nextLong(appliedPosition, watermarks.fed().get() + 1);
+        case 1 ->
+            appliedPosition = random.nextLong(appliedPosition, watermarks.submitted().get() + 1);
         case 2 -> watermarks.publishVisible(appliedPosition);
         case 3 -> {
           if (snapshotPosition < 0 && !shard.loads.isEmpty()) {
@@ -81,11 +82,11 @@ class RowCacheTest {
         }
         case 5 -> {
           if (random.nextInt(15) == 0) { // MySQL restarts and loses unsynced transactions.
-            watermarks.voidVisible();
+            watermarks.invalidateVisible();
             appliedPosition = random.nextLong(appliedPosition + 1);
           }
         }
-        case 6 -> watermarks.fed().advance(drawRecentPosition(watermarks, random));
+        case 6 -> watermarks.submitted().advance(drawRecentPosition(watermarks, random));
         case 7 -> watermarks.primaryVisible().advance(drawRecentPosition(watermarks, random) + 1);
         default -> startRandomRead(shard, random);
       }
@@ -102,12 +103,12 @@ class RowCacheTest {
   private void startRandomRead(TestShard shard, Random random) {
     long visible = shard.watermarks().visible().get();
     List<Key> keys = createKeys(drawIds(random));
-    long readable = Math.max(visible, shard.watermarks().emittable().get());
+    long readable = Math.max(visible, shard.watermarks().released().get());
     assertThat(shard.reader.tryRead(readable + 1, TABLE, keys)).isNull();
     for (long position : new long[] {0, Math.max(0, readable), readable + 1}) {
       assertBatchAgrees(shard.reader, position, keys);
     }
-    if (visible == Watermark.VOID) {
+    if (visible == Watermark.UNKNOWN) {
       assertThat(shard.reader.tryRead(0, TABLE, keys)).isNull();
       return;
     }
@@ -199,7 +200,7 @@ class RowCacheTest {
     List<RowSet> results = new ArrayList<>();
     shard
         .watermarks()
-        .emittable()
+        .released()
         .addListener(() -> results.add(shard.reader.tryRead(position, TABLE, createKeys(1))));
 
     shard.watermarks().primaryVisible().advance(position);
@@ -291,7 +292,7 @@ class RowCacheTest {
     shard.completeLoad(loadBeforeDdl, 0);
     assertThat(shard.reader.tryRead(ddlPosition, TABLE, List.of())).as("the old schema").isNull();
 
-    shard.watermarks().fed().advance(ddlPosition);
+    shard.watermarks().submitted().advance(ddlPosition);
     shard.watermarks().publishVisible(ddlPosition);
     shard.reader.scheduler.submitQuery(
         PRINCIPAL, TestShard.createRequests(createKeys(1)), 1, NO_OVERLAY, (rows, error) -> {});

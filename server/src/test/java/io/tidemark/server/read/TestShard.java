@@ -19,7 +19,6 @@ import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.MemoryBudget;
-import io.tidemark.server.query.ChangeOverlay;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
@@ -110,7 +109,7 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   /** Feeds the transaction of {@link #logChange} to MySQL. */
   public synchronized long feedChange(String value, long... ids) {
     long position = logChange(value, ids);
-    watermarks.fed().advance(position);
+    watermarks.submitted().advance(position);
     return position;
   }
 
@@ -162,7 +161,7 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   /** Returns the rows at {@code snapshotPosition} from {@code load}. */
   public void completeLoad(Load load, long snapshotPosition) {
     Row[] rows = getRows(snapshotPosition, load.keys());
-    load.result().complete(new RowSet(SCHEMA, policy, rows, watermarks.fed().get()));
+    load.result().complete(new RowSet(SCHEMA, policy, rows, watermarks.submitted().get()));
   }
 
   @Override

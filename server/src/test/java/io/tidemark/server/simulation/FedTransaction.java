@@ -2,8 +2,8 @@ package io.tidemark.server.simulation;
 
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.TransactionAttributes;
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.server.log.LoggedTransaction;
 import java.io.InputStream;
@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the product's feed policy sees of a simulated transaction, which has no binlog events. */
-record FedTransaction(long position, Transaction transaction) implements LoggedTransaction {
+record SubmittedTransaction(long position, Transaction transaction) implements LoggedTransaction {
   private static final TransactionAttributes ATTRIBUTES =
       new TransactionAttributes(List.of(TableState.SCHEMA.getTable()), null, null, false);
 
@@ -21,9 +21,9 @@ record FedTransaction(long position, Transaction transaction) implements LoggedT
   }
 
   @Override
-  public TransactionInfo getInfo() {
+  public TransactionMetadata getInfo() {
     TransactionKind kind = transaction.isDdl() ? TransactionKind.DDL : TransactionKind.ROWS;
-    return new TransactionInfo(transaction.gtid(), kind, null, 0, 0, ATTRIBUTES);
+    return new TransactionMetadata(transaction.gtid(), kind, null, 0, 0, ATTRIBUTES);
   }
 
   @Override

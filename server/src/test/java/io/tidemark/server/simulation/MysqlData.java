@@ -1,7 +1,7 @@
 package io.tidemark.server.simulation;
 
+import io.tidemark.server.quarantine.QuarantineState;
 import io.tidemark.server.role.DatabaseState;
-import io.tidemark.server.watermark.QuarantineState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

@@ -7,8 +7,8 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.apply.FeedMode;
 import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.quarantine.QuarantineSet;
 import io.tidemark.server.role.DatabaseException;
-import io.tidemark.server.watermark.QuarantineSet;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.List;
 import java.util.Map;
@@ -118,14 +118,14 @@ final class MysqlModel {
       taskFailure = createDivergedError("the feed's position has expired");
       return;
     }
-    FedTransaction fed = new FedTransaction(position, transaction);
+    SubmittedTransaction submitted = new SubmittedTransaction(position, transaction);
     QuarantinePolicy policy = node.database.policy;
     Hazard hazard = history.hazardsById.getOrDefault(transaction.id(), Hazard.NONE);
     Map<TableName, QuarantineCause> causes =
         hazard == Hazard.INEXACT
             ? Map.of(TableState.SCHEMA.getTable(), QuarantineCause.MALFORMED_STATEMENT)
             : Map.of();
-    FeedMode mode = policy.isSkipped(fed) ? null : policy.chooseMode(fed, causes);
+    FeedMode mode = policy.isSkipped(submitted) ? null : policy.chooseMode(submitted, causes);
     boolean isFailing =
         mode != null
             && switch (hazard) {
@@ -134,7 +134,7 @@ final class MysqlModel {
               case ERROR, CRASH -> true;
             };
     history.hasFailedReplay |= isFailing && transaction.gtid().uuid().equals(data.serverUuid);
-    watermarks.fed().advance(position);
+    watermarks.submitted().advance(position);
     isApplyScheduled = true;
     process.scheduleAction(
         scheduler.drawLatencyUs(3000),
@@ -214,7 +214,7 @@ final class MysqlModel {
               if (captureTerm == term && error != null) {
                 taskFailure = new DatabaseException("the capture's append failed");
               } else if (captureTerm == term && taskFailure == null) {
-                watermarks.fed().advance(log.getLastPosition());
+                watermarks.submitted().advance(log.getLastPosition());
                 process.scheduleAction(
                     scheduler.drawLatencyUs(2000), () -> confirmUpTo(transaction));
               }
@@ -253,7 +253,7 @@ final class MysqlModel {
     }
     if (!process.isAlive()) {
       isTracking = false;
-      watermarks.voidVisible();
+      watermarks.invalidateVisible();
     } else if (log.findLongestPrefix(executedGtids) == CommittedLog.NO_POSITION) {
       taskFailure = createDivergedError("the tracker's position has expired");
     } else {

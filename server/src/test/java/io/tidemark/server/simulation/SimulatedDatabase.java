@@ -9,11 +9,11 @@ import io.tidemark.mysql.control.WriterActivity;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.log.LogWriter;
+import io.tidemark.server.quarantine.QuarantineState;
 import io.tidemark.server.role.Database;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.role.RoleSettings;
-import io.tidemark.server.watermark.QuarantineState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -158,7 +158,7 @@ final class SimulatedDatabase implements Database {
       server.captureTerm = 0;
       server.kill();
       server = null;
-      node.watermarks.voidVisible();
+      node.watermarks.invalidateVisible();
     }
   }
 
@@ -187,7 +187,7 @@ final class SimulatedDatabase implements Database {
   @Override
   public void startTracking() throws DatabaseException {
     MysqlModel mysql = runStatement();
-    node.watermarks.fed().advance(node.consensus.getLog().getLastPosition());
+    node.watermarks.submitted().advance(node.consensus.getLog().getLastPosition());
     machine.history.checkCopy(machine.id, mysql.data);
     loadQuarantine();
     mysql.isTracking = true;

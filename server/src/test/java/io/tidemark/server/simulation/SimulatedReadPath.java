@@ -17,7 +17,7 @@ import io.tidemark.server.change.DecodedTransaction;
 import io.tidemark.server.config.SettingsBinder;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.MemoryBudget;
-import io.tidemark.server.query.ChangeOverlay;
+import io.tidemark.server.read.ChangeOverlay;
 import io.tidemark.server.read.GatedRequest;
 import io.tidemark.server.read.ReadDispatcher;
 import io.tidemark.server.read.ReadSettings;
@@ -221,7 +221,7 @@ final class SimulatedReadPath implements ShardCopy {
                               request ->
                                   createRowSet(
                                       snapshot.selectRows(request.keys()),
-                                      node.watermarks.fed().get()))
+                                      node.watermarks.submitted().get()))
                           .toList()));
         });
     return result;

@@ -2,9 +2,9 @@ package io.tidemark.server.simulation;
 
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.quarantine.QuarantineState;
 import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.simulation.Machine.Link;
-import io.tidemark.server.watermark.QuarantineState;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;

@@ -46,11 +46,11 @@ final class Workload {
 
   private void moveSubscription() {
     if (subscribedNode != null) {
-      subscribedNode.watermarks.emittable().removeListener(eventListener);
+      subscribedNode.watermarks.released().removeListener(eventListener);
     }
     subscribedNode = scheduler.drawElement(machines).node;
     if (subscribedNode != null) {
-      subscribedNode.watermarks.emittable().addListener(eventListener);
+      subscribedNode.watermarks.released().addListener(eventListener);
       consumeEvents();
     }
     scheduler.scheduleEvent(scheduler.drawDurationUs(20_000, 500_000), this::moveSubscription);
@@ -61,7 +61,7 @@ final class Workload {
     if (node == null || !node.process.isRunning() || !node.servingState.getRole().isServing()) {
       return;
     }
-    while (consumedPosition < node.watermarks.emittable().get()) {
+    while (consumedPosition < node.watermarks.released().get()) {
       Transaction transaction = node.consensus.getLog().findTransaction(consumedPosition + 1L);
       if (transaction == null) {
         history.incrementCount("expired subscriptions");

@@ -13,12 +13,12 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.server.delivery.SyntheticTransactions;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.Genesis;
 import io.tidemark.server.log.LogSettings;
 import io.tidemark.server.log.TestLog;
 import io.tidemark.server.log.TestTransactions;
-import io.tidemark.server.stream.SyntheticTransactions;
 import io.tidemark.server.watermark.Watermarks;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -82,7 +82,7 @@ class SnapshotScannerIT {
           SyntheticTransactions.createTransaction(1, TransactionKind.ROWS, null, List.of(insert)));
       var watermarks = new Watermarks();
       watermarks.durable().advance(1);
-      watermarks.fed().advance(1);
+      watermarks.submitted().advance(1);
       watermarks.publishVisible(0);
       var windows = new LogWindows(log.getLog(), watermarks);
 
@@ -146,7 +146,7 @@ class SnapshotScannerIT {
       log.appendTransaction(transaction);
       var watermarks = new Watermarks();
       watermarks.durable().advance(1);
-      watermarks.fed().advance(1);
+      watermarks.submitted().advance(1);
       watermarks.publishVisible(1);
       SnapshotScanner scanner = createScanner(new LogWindows(log.getLog(), watermarks), state);
       RowChunk chunk = scanner.scanChunk(connection);
@@ -161,12 +161,12 @@ class SnapshotScannerIT {
     }
   }
 
-  /** Keeps {@code visible} one insert behind {@code fed}, unless the feed is held. */
+  /** Keeps {@code visible} one insert behind {@code submitted}, unless the feed is held. */
   private static long feedInserts(TestLog log, Watermarks watermarks, AtomicBoolean isStopped)
       throws Exception {
     var insert = new SyntheticTransactions.Insert(new TableName("shop", "orders"), 2, "new");
     while (!isStopped.get()) {
-      long position = watermarks.fed().get();
+      long position = watermarks.submitted().get();
       if (watermarks.durable().get() == position) {
         log.appendTransaction(
             SyntheticTransactions.createTransaction(
@@ -177,7 +177,7 @@ class SnapshotScannerIT {
       watermarks.publishVisible(position);
       Thread.sleep(1);
     }
-    return watermarks.fed().get();
+    return watermarks.submitted().get();
   }
 
   private static SnapshotScanner createScanner(LogWindows windows, ScanState state) {

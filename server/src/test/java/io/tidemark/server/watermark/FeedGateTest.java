@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class FeedGateTest {
-  private final Watermark fed = new Watermark(5);
-  private final FeedGate gate = new FeedGate(fed);
+  private final Watermark submitted = new Watermark(5);
+  private final FeedGate gate = new FeedGate(submitted);
 
   @Test
   void aHoldLimitsTheWatermarkUntilItIsClosed() {
@@ -21,7 +21,7 @@ class FeedGateTest {
       hold.raiseLimit(7);
       assertThat(gate.tryAdvance(7)).isTrue();
       assertThat(gate.tryAdvance(8)).isFalse();
-      assertThat(fed.get()).isEqualTo(7);
+      assertThat(submitted.get()).isEqualTo(7);
     }
     assertThat(gate.tryAdvance(8)).isTrue();
   }

@@ -1,9 +1,9 @@
 package io.tidemark.testkit.check;
 
 import io.tidemark.testkit.history.HistoryRecord.Event;
+import io.tidemark.testkit.history.RecordedRow;
 import io.tidemark.testkit.history.RowDigest;
 import io.tidemark.testkit.history.RowId;
-import io.tidemark.testkit.history.RowImage;
 import io.tidemark.testkit.history.WriteSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,7 +27,7 @@ public final class LogAuditor {
   private final int shard;
   private final IntFunction<@Nullable WriteSet> writeSets;
   private final Violations violations;
-  private final Map<RowId, @Nullable RowImage> currentImages = new HashMap<>();
+  private final Map<RowId, @Nullable RecordedRow> currentImages = new HashMap<>();
   private final BitSet deliveredIds = new BitSet();
   private final List<Event> transaction = new ArrayList<>();
 

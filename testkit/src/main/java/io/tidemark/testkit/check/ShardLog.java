@@ -7,9 +7,9 @@ import io.tidemark.testkit.history.HistoryRecord.KeyEvent;
 import io.tidemark.testkit.history.HistoryRecord.Read;
 import io.tidemark.testkit.history.HistoryRecord.Snapshot;
 import io.tidemark.testkit.history.HistoryRecord.Write;
+import io.tidemark.testkit.history.RecordedRow;
 import io.tidemark.testkit.history.RowDigest;
 import io.tidemark.testkit.history.RowId;
-import io.tidemark.testkit.history.RowImage;
 import io.tidemark.testkit.history.WriteOutcome;
 import io.tidemark.testkit.history.WriteSet;
 import java.util.ArrayList;
@@ -202,7 +202,10 @@ final class ShardLog {
   }
 
   private boolean matchesRow(
-      RowId row, @Nullable RowImage image, long position, Map<String, Integer> initialRowCounts) {
+      RowId row,
+      @Nullable RecordedRow image,
+      long position,
+      Map<String, Integer> initialRowCounts) {
     NavigableMap<Long, Event> changes = getChanges(row);
     if (changes.isEmpty()) {
       boolean exists = row.id() >= 1 && row.id() <= initialRowCounts.getOrDefault(row.table(), 0);

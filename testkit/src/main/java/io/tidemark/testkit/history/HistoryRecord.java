@@ -73,8 +73,8 @@ public sealed interface HistoryRecord {
       int index,
       int eventCount,
       RowId row,
-      @Nullable RowImage before,
-      @Nullable RowImage after,
+      @Nullable RecordedRow before,
+      @Nullable RecordedRow after,
       long timeUs)
       implements HistoryRecord {
     /** Commit order within a shard. */
@@ -139,7 +139,7 @@ public sealed interface HistoryRecord {
       int shard,
       long position,
       List<RowId> rows,
-      List<@Nullable RowImage> images,
+      List<@Nullable RecordedRow> images,
       long resultPosition,
       String node,
       long startUs,

@@ -8,8 +8,8 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.testkit.history.HistoryRecord;
+import io.tidemark.testkit.history.RecordedRow;
 import io.tidemark.testkit.history.RowId;
-import io.tidemark.testkit.history.RowImage;
 import io.tidemark.testkit.workload.BenchSchema;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,19 +29,19 @@ final class ClientObserver {
   private final ObservedShard shard;
   private final String name;
   private final BooleanSupplier isStopped;
-  private final ReadPlanner planner;
+  private final ReadGenerator planner;
 
   ClientObserver(ObservedShard shard, String name, BooleanSupplier isStopped) {
     this.shard = shard;
     this.name = name;
     this.isStopped = isStopped;
-    planner = new ReadPlanner(shard);
+    planner = new ReadGenerator(shard);
   }
 
   void recordReads(TidemarkClient client) throws InterruptedException {
     for (; !isStopped.getAsBoolean(); Thread.sleep(INTERVAL_MS)) {
       ObservedShard.ObservedChange change = planner.selectChange();
-      List<RowId> rows = ReadPlanner.drawRows(change.row());
+      List<RowId> rows = ReadGenerator.drawRows(change.row());
       long startUs = shard.clock().getTimeUs();
       try {
         ReadResult result =
@@ -49,7 +49,7 @@ final class ClientObserver {
                 change.token(),
                 shard.schema().getTable(change.row().table()),
                 rows.stream().map(row -> Key.of(row.id())).toList());
-        List<@Nullable RowImage> images = new ArrayList<>();
+        List<@Nullable RecordedRow> images = new ArrayList<>();
         result.rows().forEach(row -> images.add(BenchSchema.toImage(row)));
         shard.recordRead(
             name,
@@ -73,7 +73,7 @@ final class ClientObserver {
    */
   private void recordRelatedRead(TidemarkClient client, ObservedShard.ObservedChange change)
       throws InterruptedException {
-    List<RowId> rows = ReadPlanner.listRelatedRows(change.row());
+    List<RowId> rows = ReadGenerator.listRelatedRows(change.row());
     List<ReadRequest> requests = new ArrayList<>();
     for (RowId row : rows) {
       String table = shard.schema().getTable(row.table()).toString();
@@ -84,7 +84,7 @@ final class ClientObserver {
     }
     long startUs = shard.clock().getTimeUs();
     MultiReadResult result = client.read(change.token(), requests);
-    List<@Nullable RowImage> images = new ArrayList<>();
+    List<@Nullable RecordedRow> images = new ArrayList<>();
     for (ReadResult part : result.results()) {
       part.rows().forEach(row -> images.add(BenchSchema.toImage(row)));
       if (part.rows().isEmpty()) {

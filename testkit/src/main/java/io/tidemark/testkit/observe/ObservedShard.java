@@ -6,8 +6,8 @@ import io.tidemark.protocol.Token;
 import io.tidemark.testkit.cluster.NodeHttp;
 import io.tidemark.testkit.history.HistoryRecord;
 import io.tidemark.testkit.history.HistoryWriter;
+import io.tidemark.testkit.history.RecordedRow;
 import io.tidemark.testkit.history.RowId;
-import io.tidemark.testkit.history.RowImage;
 import io.tidemark.testkit.load.RunClock;
 import io.tidemark.testkit.workload.BenchSchema;
 import java.sql.Connection;
@@ -68,7 +68,7 @@ record ObservedShard(
       String nodeId,
       Token token,
       List<RowId> rows,
-      List<@Nullable RowImage> images,
+      List<@Nullable RecordedRow> images,
       long resultPosition,
       long startUs) {
     history.append(
@@ -88,7 +88,7 @@ record ObservedShard(
   void recordSqlRead(
       String consumer, String nodeId, ObservedChange change, Connection connection, long startUs)
       throws SQLException {
-    List<@Nullable RowImage> images =
+    List<@Nullable RecordedRow> images =
         Collections.singletonList(schema.queryImage(connection, change.row()));
     recordRead(
         consumer, nodeId, change.token(), List.of(change.row()), images, Long.MAX_VALUE, startUs);
@@ -121,9 +121,9 @@ record ObservedShard(
             consumer, getShard(), error.toString(), isRetryable, clock.getTimeUs()));
   }
 
-  static @Nullable RowImage toImage(JsonNode row) {
+  static @Nullable RecordedRow toImage(JsonNode row) {
     return row.isObject()
-        ? RowImage.of(row.path("write_id").asLong(), row.valueStream().map(JsonNode::asText))
+        ? RecordedRow.of(row.path("write_id").asLong(), row.valueStream().map(JsonNode::asText))
         : null;
   }
 }

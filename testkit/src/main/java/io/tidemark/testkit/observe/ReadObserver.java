@@ -5,8 +5,8 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.JdbcClient;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.testkit.history.RecordedRow;
 import io.tidemark.testkit.history.RowId;
-import io.tidemark.testkit.history.RowImage;
 import java.io.IOException;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.sql.Connection;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps reading from one node, whatever its role or health, with the tokens of a {@link
- * ReadPlanner}. It alternates between {@code /v1/read} of several rows and {@code /v1/wait}
+ * ReadGenerator}. It alternates between {@code /v1/read} of several rows and {@code /v1/wait}
  * followed by SQL on the server that it names. Not thread-safe.
  */
 final class ReadObserver {
@@ -34,7 +34,7 @@ final class ReadObserver {
   private final ObservedShard shard;
   private final ClientConfig.Node node;
   private final JdbcClient jdbc;
-  private final ReadPlanner planner;
+  private final ReadGenerator planner;
   private final Map<ClientConfig.Node, Connection> connections = new HashMap<>();
   private final Map<String, ClientConfig.Node> nodesByMysqlAddress = new HashMap<>();
 
@@ -42,7 +42,7 @@ final class ReadObserver {
     this.shard = shard;
     this.node = node;
     this.jdbc = jdbc;
-    planner = new ReadPlanner(shard);
+    planner = new ReadGenerator(shard);
   }
 
   void recordReads(BooleanSupplier isStopped) throws InterruptedException, SQLException {
@@ -51,7 +51,7 @@ final class ReadObserver {
         try {
           fetchMysqlAddresses();
           ObservedShard.ObservedChange change = planner.selectChange();
-          readWithHttp(change.token(), ReadPlanner.drawRows(change.row()));
+          readWithHttp(change.token(), ReadGenerator.drawRows(change.row()));
           readWithSql(planner.selectChange());
           if (planner.isBatchingPhase()) {
             readAroundCacheFill();
@@ -80,7 +80,8 @@ final class ReadObserver {
     }
     Token queryToken =
         readWithHttp(
-            planner.selectChange().token(), List.of(row, ReadPlanner.drawUncachedRow(row.table())));
+            planner.selectChange().token(),
+            List.of(row, ReadGenerator.drawUncachedRow(row.table())));
     if (queryToken != null && queryToken.position() < newest.token().position()) {
       shard.countCase("queries_behind_cache");
     }
@@ -112,7 +113,7 @@ final class ReadObserver {
       return null;
     }
     Token resultToken = Token.parse(response.path("token").asText());
-    List<@Nullable RowImage> images = new ArrayList<>();
+    List<@Nullable RecordedRow> images = new ArrayList<>();
     response.path("rows").forEach(row -> images.add(ObservedShard.toImage(row)));
     shard.recordRead(name, node.id(), token, rows, images, resultToken.position(), startUs);
     shard.publishChange(resultToken, rows.get(0));

@@ -8,9 +8,9 @@ import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.testkit.history.HistoryRecord;
+import io.tidemark.testkit.history.RecordedRow;
 import io.tidemark.testkit.history.RowDigest;
 import io.tidemark.testkit.history.RowId;
-import io.tidemark.testkit.history.RowImage;
 import io.tidemark.testkit.workload.BenchSchema;
 import java.time.Duration;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ final class SnapshotObserver {
 
   private final ObservedShard shard;
   private final TidemarkClient client;
-  private final Map<RowId, RowImage> images = new HashMap<>();
+  private final Map<RowId, RecordedRow> images = new HashMap<>();
   private final Map<RowId, Long> orderVersions = new HashMap<>();
   private long regressionCount;
 

@@ -4,9 +4,9 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.ValueReader;
+import io.tidemark.testkit.history.RecordedRow;
 import io.tidemark.testkit.history.RowDigest;
 import io.tidemark.testkit.history.RowId;
-import io.tidemark.testkit.history.RowImage;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -121,7 +121,7 @@ public record BenchSchema(String database, Set<Traffic> traffic) {
       }
       for (Map.Entry<String, LongStream> entry : idsByTable.entrySet()) {
         // No row cache follows the rename, so every run starts without cached rows.
-        TableLayout layout = new TableLayout(entry.getKey(), traffic);
+        WorkloadTable layout = new WorkloadTable(entry.getKey(), traffic);
         statement.execute("CREATE TABLE loading (" + layout.formatDefinition() + ")");
         loadRows(connection, layout, entry.getValue().toArray());
         statement.execute("RENAME TABLE loading TO " + entry.getKey());
@@ -167,13 +167,13 @@ public record BenchSchema(String database, Set<Traffic> traffic) {
   }
 
   /** Lets MySQL compute the image of {@code row}. Returns null if the row is absent. */
-  public @Nullable RowImage queryImage(Connection connection, RowId row) throws SQLException {
+  public @Nullable RecordedRow queryImage(Connection connection, RowId row) throws SQLException {
     String sql =
         "SELECT write_id, %s FROM %s WHERE id = %d"
             .formatted(formatChecksum(row.table()), getTable(row.table()).toSql(), row.id());
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
-      return result.next() ? new RowImage(result.getLong(1), result.getLong(2)) : null;
+      return result.next() ? new RecordedRow(result.getLong(1), result.getLong(2)) : null;
     }
   }
 
@@ -216,11 +216,11 @@ public record BenchSchema(String database, Set<Traffic> traffic) {
   }
 
   /** Returns the image of {@code row}, or null if that is null. */
-  public static @Nullable RowImage toImage(@Nullable Row row) {
-    return row == null ? null : RowImage.of(row.getLong("write_id"), row.getValues().stream());
+  public static @Nullable RecordedRow toImage(@Nullable Row row) {
+    return row == null ? null : RecordedRow.of(row.getLong("write_id"), row.getValues().stream());
   }
 
-  private static void loadRows(Connection connection, TableLayout layout, long[] ids)
+  private static void loadRows(Connection connection, WorkloadTable layout, long[] ids)
       throws SQLException {
     List<String> columns = layout.listInsertedColumns();
     String placeholders = "(?" + ", ?".repeat(columns.size() - 1) + ")";
@@ -245,7 +245,7 @@ public record BenchSchema(String database, Set<Traffic> traffic) {
   }
 
   private String formatChecksum(String table) {
-    return new TableLayout(table, traffic)
+    return new WorkloadTable(table, traffic)
         .listColumnNames().stream()
             .collect(Collectors.joining(", ", "CRC32(CONCAT_WS('|', ", "))"));
   }

@@ -14,12 +14,12 @@ final class ContactColumns {
   static final ContactColumns ORDERS = new ContactColumns(BenchSchema.ORDERS);
   static final ContactColumns CUSTOMERS = new ContactColumns(BenchSchema.CUSTOMERS);
 
-  private final TableLayout layout;
+  private final WorkloadTable layout;
   private final AtomicReferenceArray<byte[]> encodedValues =
       new AtomicReferenceArray<>(DISTINCT_COUNT);
 
   private ContactColumns(String table) {
-    layout = new TableLayout(table, Set.of());
+    layout = new WorkloadTable(table, Set.of());
   }
 
   boolean matchesRow(Row row, long id) {

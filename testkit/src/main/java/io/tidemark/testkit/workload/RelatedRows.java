@@ -25,14 +25,14 @@ public final class RelatedRows {
   private record ChildTable(
       TableName name,
       int idsPerOrder,
-      TableLayout layout,
+      WorkloadTable layout,
       List<Object> defaultValues,
       AtomicReferenceArray<Content> contents) {
     ChildTable(BenchSchema schema, String table, Object... defaultValues) {
       this(
           schema.getTable(table),
           BenchSchema.countIdsPerOrder(table),
-          new TableLayout(table, schema.traffic()),
+          new WorkloadTable(table, schema.traffic()),
           List.of(defaultValues),
           new AtomicReferenceArray<>(CACHED_ROW_COUNT));
     }

@@ -22,7 +22,7 @@ public final class Workload {
   private static final String UPDATE_ORDER =
       "UPDATE orders SET version = version + 1, amount_cents = amount_cents + 1, write_id = ?, scheduled_us = ? WHERE id = ?";
 
-  private record Insert(String sql, TableLayout layout) {}
+  private record Insert(String sql, WorkloadTable layout) {}
 
   private final WorkloadKind kind;
   private final boolean cascades;
@@ -66,7 +66,7 @@ public final class Workload {
   }
 
   private static Insert createInsert(String table, Set<Traffic> traffic) {
-    TableLayout layout = new TableLayout(table, traffic);
+    WorkloadTable layout = new WorkloadTable(table, traffic);
     List<String> columns = layout.listInsertedColumns();
     String onDuplicate = NEXT_VERSION.formatted(table);
     if (table.equals(BenchSchema.ORDERS) && traffic.isEmpty()) {

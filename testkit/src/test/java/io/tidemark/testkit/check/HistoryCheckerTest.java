@@ -17,9 +17,9 @@ import io.tidemark.testkit.history.HistoryRecord.StreamEnd;
 import io.tidemark.testkit.history.HistoryRecord.Subscribe;
 import io.tidemark.testkit.history.HistoryRecord.Write;
 import io.tidemark.testkit.history.HistoryWriter;
+import io.tidemark.testkit.history.RecordedRow;
 import io.tidemark.testkit.history.RowDigest;
 import io.tidemark.testkit.history.RowId;
-import io.tidemark.testkit.history.RowImage;
 import io.tidemark.testkit.history.WriteOutcome;
 import io.tidemark.testkit.history.WriteSet;
 import java.io.IOException;
@@ -39,11 +39,11 @@ import org.junit.jupiter.api.io.TempDir;
 class HistoryCheckerTest {
   private static final RowId ORDER = new RowId("orders", 1);
   private static final RowId PAYMENT = new RowId("payments", 1);
-  private static final RowImage INITIAL_ORDER = new RowImage(0, 100);
-  private static final RowImage FIRST_ORDER = new RowImage(1, 101);
-  private static final RowImage SECOND_ORDER = new RowImage(2, 102);
-  private static final RowImage THIRD_ORDER = new RowImage(3, 103);
-  private static final RowImage PAID = new RowImage(2, 202);
+  private static final RecordedRow INITIAL_ORDER = new RecordedRow(0, 100);
+  private static final RecordedRow FIRST_ORDER = new RecordedRow(1, 101);
+  private static final RecordedRow SECOND_ORDER = new RecordedRow(2, 102);
+  private static final RecordedRow THIRD_ORDER = new RecordedRow(3, 103);
+  private static final RecordedRow PAID = new RecordedRow(2, 202);
   private static final RowDigest WRITTEN_ROWS = new RowDigest(1, 103);
   private static final RowDigest ALL_ROWS = new RowDigest(2, 500);
 
@@ -104,7 +104,7 @@ class HistoryCheckerTest {
   @Test
   void rejectsDifferentEventsWithOneToken() throws IOException {
     secondStream.set(
-        0, new Event("second", 0, 11, 0, 1, ORDER, INITIAL_ORDER, new RowImage(9, 109), 15));
+        0, new Event("second", 0, 11, 0, 1, ORDER, INITIAL_ORDER, new RecordedRow(9, 109), 15));
     assertViolations(Promise.SAVED_EVENTS);
   }
 
@@ -116,13 +116,13 @@ class HistoryCheckerTest {
 
   @Test
   void rejectsMissingRow() throws IOException {
-    addRead(12, 12, List.of(PAYMENT), (RowImage) null);
+    addRead(12, 12, List.of(PAYMENT), (RecordedRow) null);
     assertViolations(Promise.FRESH_READS);
   }
 
   @Test
   void rejectsMissingInitialRow() throws IOException {
-    addRead(12, 12, List.of(new RowId("orders", 2)), (RowImage) null);
+    addRead(12, 12, List.of(new RowId("orders", 2)), (RecordedRow) null);
     assertViolations(Promise.FRESH_READS);
   }
 
@@ -292,7 +292,8 @@ class HistoryCheckerTest {
     assertThat(verdict.wrongCount() == 0).isEqualTo(expected.length == 0);
   }
 
-  private void addRead(long position, long resultPosition, List<RowId> rows, RowImage... images) {
+  private void addRead(
+      long position, long resultPosition, List<RowId> rows, RecordedRow... images) {
     otherRecords.add(
         new Read("first", 0, position, rows, Arrays.asList(images), resultPosition, "a", 40, 50));
   }

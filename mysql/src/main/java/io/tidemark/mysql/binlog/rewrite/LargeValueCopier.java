@@ -28,7 +28,8 @@ final class LargeValueCopier implements AutoCloseable {
   }
 
   /** Appends {@code value} of the transaction's event at {@code eventIndex} to {@code sink}. */
-  void copyValue(long eventIndex, RowImage.SkippedValue value, EventSink sink) throws IOException {
+  void copyValue(long eventIndex, RowImage.SkippedValue value, BinlogEventSink sink)
+      throws IOException {
     for (int index = 0; ; index++) {
       if (index == readers.size()) {
         readers.add(new ForwardReader(source.get()));
@@ -41,7 +42,7 @@ final class LargeValueCopier implements AutoCloseable {
     }
   }
 
-  static void copyBytes(StreamedBody body, int byteCount, EventSink sink) throws IOException {
+  static void copyBytes(StreamedBody body, int byteCount, BinlogEventSink sink) throws IOException {
     for (int remainingBytes = byteCount; remainingBytes > 0; remainingBytes -= CHUNK_BYTES) {
       ByteCursor chunk = body.readSlice(Math.min(remainingBytes, CHUNK_BYTES));
       sink.writeBody(chunk.getArray(), chunk.getPosition(), chunk.getRemaining());

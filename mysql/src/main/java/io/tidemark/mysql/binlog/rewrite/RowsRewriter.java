@@ -21,7 +21,7 @@ final class RowsRewriter implements AutoCloseable {
 
   private final Catalog catalog;
   private final RewriteOptions options;
-  private final EventSink sink;
+  private final BinlogEventSink sink;
   private final StatementTracker statements;
   private final LargeValueCopier copier;
 
@@ -34,7 +34,7 @@ final class RowsRewriter implements AutoCloseable {
       Catalog catalog,
       TransactionAnalysis analysis,
       RewriteOptions options,
-      EventSink sink) {
+      BinlogEventSink sink) {
     this.catalog = catalog;
     this.options = options;
     this.sink = sink;

@@ -41,7 +41,7 @@ final class StatementBuilder {
   private final ColumnFormat[] columns;
   private final byte[] tableMapBody;
   private final LargeValueCopier copier;
-  private final EventSink sink;
+  private final BinlogEventSink sink;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final List<LargeValue> largeValues = new ArrayList<>();
   private @Nullable Form currentForm;
@@ -52,7 +52,7 @@ final class StatementBuilder {
       ColumnFormat[] columns,
       byte[] tableMapBody,
       LargeValueCopier copier,
-      EventSink sink) {
+      BinlogEventSink sink) {
     this.event = event;
     this.eventIndex = eventIndex;
     this.columns = columns;

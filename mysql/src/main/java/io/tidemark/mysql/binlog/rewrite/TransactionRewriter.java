@@ -59,7 +59,7 @@ public final class TransactionRewriter {
       Catalog catalog,
       TransactionAnalysis analysis,
       RewriteOptions options,
-      EventSink sink)
+      BinlogEventSink sink)
       throws IOException {
     boolean rewritesRows =
         splitsAllStatements
@@ -105,7 +105,7 @@ public final class TransactionRewriter {
   }
 
   private static void writeQuery(
-      BinlogEvent event, @Nullable String timeZone, RewriteOptions options, EventSink sink)
+      BinlogEvent event, @Nullable String timeZone, RewriteOptions options, BinlogEventSink sink)
       throws IOException {
     QueryEvent.Control control =
         QueryEvent.isBegin(event) ? QueryEvent.Control.BEGIN : QueryEvent.parse(event).getControl();
@@ -121,8 +121,8 @@ public final class TransactionRewriter {
     }
   }
 
-  private static void copyEvent(BinlogEvent event, @Nullable EventStream remainder, EventSink sink)
-      throws IOException {
+  private static void copyEvent(
+      BinlogEvent event, @Nullable EventStream remainder, BinlogEventSink sink) throws IOException {
     if (remainder == null) {
       sink.beginEvent(event.copyHeader(), event.getBodyLength());
       sink.writeBody(event.getArray(), event.getBodyOffset(), event.getBodyLength());

@@ -3,19 +3,19 @@ package io.tidemark.server.consensus.raft;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.Message;
-import io.tidemark.server.log.LogSnapshot;
+import io.tidemark.server.log.CheckpointManifest;
 import io.tidemark.server.log.store.EntryId;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Describes a {@link LogSnapshot} to JRaft. Its URI is {@code node/term/index/file...}. */
+/** Describes a {@link CheckpointManifest} to JRaft. Its URI is {@code node/term/index/file...}. */
 final class JraftSnapshotReader extends SnapshotReader {
   private final RaftContext context;
   private final String sourceNodeId;
-  private final LogSnapshot snapshot;
+  private final CheckpointManifest snapshot;
 
-  JraftSnapshotReader(RaftContext context, String sourceNodeId, LogSnapshot snapshot) {
+  JraftSnapshotReader(RaftContext context, String sourceNodeId, CheckpointManifest snapshot) {
     this.context = context;
     this.sourceNodeId = sourceNodeId;
     this.snapshot = snapshot;
@@ -25,14 +25,14 @@ final class JraftSnapshotReader extends SnapshotReader {
     List<String> parts = List.of(uri.split("/", -1));
     EntryId lastId = new EntryId(Long.parseLong(parts.get(1)), Long.parseLong(parts.get(2)));
     return new JraftSnapshotReader(
-        context, parts.get(0), new LogSnapshot(lastId, parts.subList(3, parts.size())));
+        context, parts.get(0), new CheckpointManifest(lastId, parts.subList(3, parts.size())));
   }
 
   String getSourceNodeId() {
     return sourceNodeId;
   }
 
-  LogSnapshot getSnapshot() {
+  CheckpointManifest getSnapshot() {
     return snapshot;
   }
 

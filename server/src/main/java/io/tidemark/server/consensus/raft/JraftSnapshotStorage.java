@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import io.tidemark.server.log.LogSnapshot;
+import io.tidemark.server.log.CheckpointManifest;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +26,9 @@ final class JraftSnapshotStorage implements SnapshotStorage {
 
   @Override
   public @Nullable SnapshotReader open() {
-    LogSnapshot snapshot =
+    CheckpointManifest snapshot =
         isStarting.getAndSet(false)
-            ? new LogSnapshot(context.log().getNewestCheckpointId(), List.of())
+            ? new CheckpointManifest(context.log().getNewestCheckpointId(), List.of())
             : context.log().getBaseSnapshot();
     return snapshot.lastId().index() == 0
         ? null

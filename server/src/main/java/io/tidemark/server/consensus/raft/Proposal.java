@@ -50,7 +50,7 @@ final class Proposal implements Closure {
     if (applyResult.isAccepted()) {
       result.complete(applyResult);
     } else {
-      fail("entry " + index + " is void, because it does not continue the log");
+      fail("entry " + index + " is invalid, because it does not continue the log");
     }
   }
 

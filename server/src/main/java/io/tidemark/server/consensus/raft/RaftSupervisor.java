@@ -52,7 +52,7 @@ final class RaftSupervisor {
 
   /** The {@code visible} watermark at each of the last deletion times, oldest first. */
   private final Queue<Long> visibleSamples =
-      new ArrayDeque<>(Collections.nCopies(3, Watermark.VOID));
+      new ArrayDeque<>(Collections.nCopies(3, Watermark.UNKNOWN));
 
   private volatile @Nullable Session session;
   private long restartTimeNs = System.nanoTime();

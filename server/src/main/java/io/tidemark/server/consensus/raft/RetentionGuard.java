@@ -28,7 +28,7 @@ final class RetentionGuard {
   private final Supplier<List<PeerStatus>> peers;
 
   /** Stored, so that a node can free a full disk on which its MySQL server cannot start. */
-  private long syncedPosition = Watermark.VOID;
+  private long syncedPosition = Watermark.UNKNOWN;
 
   RetentionGuard(Path logDirectory, Supplier<List<PeerStatus>> peers) {
     this.file = logDirectory.resolve("mysql-position");
@@ -44,13 +44,13 @@ final class RetentionGuard {
         syncedPosition = content.getLong(0);
       }
     } catch (NoSuchFileException e) {
-      syncedPosition = Watermark.VOID;
+      syncedPosition = Watermark.UNKNOWN;
     }
   }
 
   /** Needs no fsync, because an earlier position only retains more of the log. */
   void storeSyncedPosition(long position) {
-    if (position == Watermark.VOID || position == syncedPosition) {
+    if (position == Watermark.UNKNOWN || position == syncedPosition) {
       return;
     }
     syncedPosition = position;

@@ -1,7 +1,7 @@
 package io.tidemark.server.consensus.raft;
 
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import io.tidemark.mysql.binlog.TransactionInfo;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.server.log.ApplyResult;
@@ -19,7 +19,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writer of one term. It numbers its entries, so that the log voids all that follow a lost one.
+ * The writer of one term. It numbers its entries, so that the log invalidates all that follow a
+ * lost one.
  *
  * <p>Two followers can commit entries faster than the leader's disk stores them, and JRaft refuses
  * proposals once too many are in memory. So the writer delays them instead. Thread-safe.
@@ -85,7 +86,7 @@ final class TermWriter implements LogWriter {
   }
 
   @Override
-  public CompletableFuture<Long> appendLastChunk(TransactionInfo info, byte[] events) {
+  public CompletableFuture<Long> appendLastChunk(TransactionMetadata info, byte[] events) {
     return appendPayload(EntryCodec.encodeLastChunk(info, events))
         .thenApply(ApplyResult::lastPosition);
   }

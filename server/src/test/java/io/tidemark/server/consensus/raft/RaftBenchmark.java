@@ -4,8 +4,8 @@ import static io.tidemark.server.log.TestTransactions.GENESIS;
 import static io.tidemark.server.log.TestTransactions.SERVER_UUID;
 import static io.tidemark.server.log.TestTransactions.createTransaction;
 
-import io.tidemark.mysql.binlog.TransactionInfo;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.server.consensus.ConsensusSettings;
@@ -134,7 +134,8 @@ public final class RaftBenchmark {
     appendInClosedLoop(
         sizeBytes / chunk.length, 32, index -> writer.appendChunk(index == 0, chunk));
     Gtid gtid = new Gtid(SERVER_UUID, ++lastNumber);
-    TransactionInfo info = new TransactionInfo(gtid, TransactionKind.ROWS, null, 0, sizeBytes);
+    TransactionMetadata info =
+        new TransactionMetadata(gtid, TransactionKind.ROWS, null, 0, sizeBytes);
     writer.appendLastChunk(info, new byte[0]).get();
     System.out.printf("1 GiB transaction: %.2f s%n", getSecondsSince(startNs));
   }

@@ -50,7 +50,7 @@ class RaftConsensusIT extends RaftGroupFixture {
   void replicatesWatermarksStatusAndCommands() throws Exception {
     leader.watermarks.primaryVisible().advance(7);
     leader.getConsensus().setLocalStatus(NodeRole.PRIMARY, true);
-    group.waitUntil(() -> follower.watermarks.emittable().get() == 7);
+    group.waitUntil(() -> follower.watermarks.released().get() == 7);
     group.waitUntil(
         () ->
             follower.getConsensus().getPeers().stream()
@@ -72,14 +72,14 @@ class RaftConsensusIT extends RaftGroupFixture {
     List<Member> survivors = group.getOthers(leader);
     leader.watermarks.primaryVisible().advance(55);
     group.waitUntil(
-        () -> survivors.stream().allMatch(member -> member.watermarks.emittable().get() == 50));
+        () -> survivors.stream().allMatch(member -> member.watermarks.released().get() == 50));
     long term = leader.getState().term();
     leader.stop();
     waitForTermAfter(term);
     appendTransactions(10, 500);
     verifyCopies(survivors);
 
-    assertThat(survivors).map(member -> member.watermarks.emittable().get()).containsOnly(50L);
+    assertThat(survivors).map(member -> member.watermarks.released().get()).containsOnly(50L);
   }
 
   @Test

@@ -49,8 +49,8 @@ final class TestRaftGroup implements AutoCloseable {
     void start() throws IOException {
       Watermarks started = new Watermarks();
       // Stands in for a MySQL server that applies each transaction at once.
-      started.durable().addListener(() -> started.fed().advance(started.durable().get()));
-      started.fed().addListener(() -> started.publishVisible(started.fed().get()));
+      started.durable().addListener(() -> started.submitted().advance(started.durable().get()));
+      started.submitted().addListener(() -> started.publishVisible(started.submitted().get()));
       watermarks = started;
       counter = new ReplicatedCounter();
       registry = new SimpleMeterRegistry();

@@ -1,0 +1,266 @@
+package io.tidemark.server.delivery;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.EventCodec;
+import io.tidemark.server.log.LogWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive encoded events in one array, with what a subscriber needs to filter them. The last
+ * event is outside the array if it is a {@link LargeEvent}. Built by {@link BatchEncoder}.
+ * Immutable and thread-safe.
+ */
+public final class EncodedBatch {
+  private static final int BATCH_OVERHEAD_BYTES = 128;
+  private static final int EVENT_OVERHEAD_BYTES = 48;
+  private static final int CASCADE_OVERHEAD_BYTES = 128;
+  private static final long LARGE_BATCH_BYTES = 2 << 20;
+
+  /** The metadata of one event; {@code endOffset} is the exclusive end of its bytes. */
+  record EventHeader(
+      long position,
+      int index,
+      int endOffset,
+      TableName table,
+      @Nullable TableSchema schema,
+      EventScope scope,
+      @Nullable Cascade cascade) {
+    /** Returns whether every subscriber treats this event and {@code other} alike. */
+    boolean sharesRunWith(EventHeader other) {
+      return cascade == null
+          && other.cascade == null
+          && scope == other.scope
+          && table.equals(other.table)
+          && Objects.equals(schema, other.schema)
+          && hasCommonKeyCollations() == other.hasCommonKeyCollations();
+    }
+
+    private boolean hasCommonKeyCollations() {
+      return schema != null && schema.hasCommonKeyCollations();
+    }
+  }
+
+  /** A determined cascade's parent, and its form for subscribers that may not read that table. */
+  record Cascade(TableName parentTable, ChangeEvent undeterminedEvent, EventFormat format) {
+    /** Only an API key for all tables may read it. A gateway's upstream can omit the parent. */
+    private static final TableName UNKNOWN_PARENT = new TableName("", "");
+
+    static @Nullable Cascade of(ChangeEvent event, EventFormat format) {
+      return event.isDeterminedCascade()
+          ? new Cascade(
+              Objects.requireNonNullElse(event.parentTable(), UNKNOWN_PARENT),
+              event.toUndeterminedCascade(),
+              format)
+          : null;
+    }
+
+    EncodedBatch encodeUndetermined() {
+      return BatchEncoder.encode(List.of(undeterminedEvent), undeterminedEvent.token(), format);
+    }
+  }
+
+  private final byte[] data;
+  private final @Nullable LargeEvent largeEvent;
+  private final EventHeader[] headers;
+  private final Token endToken;
+  private final int cascadeCount;
+  private final int[] runEndIndexes;
+  private final @Nullable LargeTransaction largeTransaction;
+
+  EncodedBatch(
+      byte[] data, @Nullable LargeEvent largeEvent, EventHeader[] headers, Token endToken) {
+    this(data, largeEvent, headers, endToken, null);
+  }
+
+  private EncodedBatch(
+      byte[] data,
+      @Nullable LargeEvent largeEvent,
+      EventHeader[] headers,
+      Token endToken,
+      @Nullable LargeTransaction largeTransaction) {
+    this.data = data;
+    this.largeEvent = largeEvent;
+    this.headers = headers;
+    this.endToken = endToken;
+    this.largeTransaction = largeTransaction;
+    this.runEndIndexes = new int[headers.length];
+    int count = 0;
+    for (int index = headers.length - 1; index >= 0; index--) {
+      count += headers[index].cascade() == null ? 0 : 1;
+      boolean continuesRun =
+          index + 1 < headers.length && headers[index].sharesRunWith(headers[index + 1]);
+      runEndIndexes[index] = continuesRun ? runEndIndexes[index + 1] : index + 1;
+    }
+    this.cascadeCount = count;
+  }
+
+  /**
+   * Returns a batch without events that stands for {@code transaction}, which ends at {@code
+   * endToken}.
+   */
+  public static EncodedBatch createPlaceholder(LargeTransaction transaction, Token endToken) {
+    return new EncodedBatch(new byte[0], null, new EventHeader[0], endToken, transaction);
+  }
+
+  /**
+   * Returns the transaction for which this batch is a placeholder, or null if it has its events.
+   */
+  public @Nullable LargeTransaction getLargeTransaction() {
+    return largeTransaction;
+  }
+
+  /** Returns whether only a holder that the memory budget counts may keep this batch. */
+  public boolean isLarge() {
+    return getRetainedBytes() >= LARGE_BATCH_BYTES;
+  }
+
+  public int getEventCount() {
+    return headers.length;
+  }
+
+  /** Returns the token after which the next batch starts. */
+  public Token getEndToken() {
+    return endToken;
+  }
+
+  /** Returns an estimate of the heap memory that this batch retains. */
+  public long getRetainedBytes() {
+    // A placeholder's transaction can share the payload of one log entry.
+    return BATCH_OVERHEAD_BYTES
+        + (largeTransaction == null ? 0 : LogWriter.TARGET_ENTRY_BYTES)
+        + (long) EVENT_OVERHEAD_BYTES * headers.length
+        + (long) CASCADE_OVERHEAD_BYTES * cascadeCount
+        + data.length
+        + (largeEvent == null ? 0 : largeEvent.getByteCount());
+  }
+
+  /** Returns the same events in {@code format}. This batch must be {@link EventFormat#BINARY}. */
+  public EncodedBatch transcode(EventFormat format) {
+    return headers.length == 0
+        ? this
+        : BatchEncoder.encode(decodeEvents(0, headers.length), endToken, format);
+  }
+
+  /** Returns the index of the first event after {@code token}, or the event count. */
+  int findIndexAfter(Token token) {
+    int low = 0;
+    int high = headers.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      EventHeader header = headers[middle];
+      if (header.position() > token.position()
+          || (header.position() == token.position() && header.index() > token.index())) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  List<ChangeEvent> decodeEvents(int fromIndex, int toIndex) {
+    ByteBuf input = Unpooled.wrappedBuffer(data).readerIndex(getOffset(fromIndex));
+    List<ChangeEvent> events = new ArrayList<>(toIndex - fromIndex);
+    int arrayEndIndex = getArrayEndIndex(toIndex);
+    for (int index = fromIndex; index < arrayEndIndex; index++) {
+      TableSchema schema = getSchema(index);
+      ChangeEvent event =
+          EventCodec.readEvent(
+              input,
+              endToken.historyId(),
+              endToken.shard(),
+              fingerprint -> Objects.requireNonNull(schema));
+      Cascade cascade = getCascade(index);
+      events.add(cascade == null ? event : event.withParentTable(cascade.parentTable()));
+    }
+    if (arrayEndIndex < toIndex) {
+      events.add(getLargeEvent().getEvent());
+    }
+    return events;
+  }
+
+  /** Returns {@code toIndex}, or one less if the events before it include a large event. */
+  int getArrayEndIndex(int toIndex) {
+    return largeEvent != null && toIndex == headers.length ? toIndex - 1 : toIndex;
+  }
+
+  LargeEvent getLargeEvent() {
+    return Objects.requireNonNull(largeEvent, "the batch has no large event");
+  }
+
+  /** Returns every array that this batch retains. */
+  public List<byte[]> getArrays() {
+    List<byte[]> arrays = new ArrayList<>(3);
+    arrays.add(data);
+    if (largeEvent != null) {
+      largeEvent.getRows().forEach(row -> arrays.add(row.getArray()));
+    }
+    return arrays;
+  }
+
+  /** Returns the exclusive end of the events from {@code index} on that filters treat alike. */
+  int getRunEndIndex(int index) {
+    return runEndIndexes[index];
+  }
+
+  /** Overwrites two fields of all events. This batch must be binary, and not shared yet. */
+  void completeTransactionInfo(long commitTimeMs, int eventCount) {
+    if (largeEvent != null) {
+      throw new IllegalStateException("a large event cannot be changed");
+    }
+    ByteBuf buffer = Unpooled.wrappedBuffer(data);
+    for (int index = 0; index < headers.length; index++) {
+      EventCodec.setTransactionInfo(buffer.readerIndex(getOffset(index)), commitTimeMs, eventCount);
+      EventHeader header = headers[index];
+      if (header.cascade() != null) {
+        headers[index] =
+            new EventHeader(
+                header.position(),
+                header.index(),
+                header.endOffset(),
+                header.table(),
+                header.schema(),
+                header.scope(),
+                Cascade.of(decodeEvents(index, index + 1).get(0), EventFormat.BINARY));
+      }
+    }
+  }
+
+  byte[] getData() {
+    return data;
+  }
+
+  /** Returns the offset of event {@code index}; for the event count, the end of the last event. */
+  int getOffset(int index) {
+    return index == 0 ? 0 : headers[index - 1].endOffset();
+  }
+
+  Token getToken(int index) {
+    EventHeader header = headers[index];
+    return new Token(endToken.historyId(), endToken.shard(), header.position(), header.index());
+  }
+
+  @Nullable Cascade getCascade(int index) {
+    return headers[index].cascade();
+  }
+
+  EventScope getScope(int index) {
+    return headers[index].scope();
+  }
+
+  TableName getTable(int index) {
+    return headers[index].table();
+  }
+
+  @Nullable TableSchema getSchema(int index) {
+    return headers[index].schema();
+  }
+}

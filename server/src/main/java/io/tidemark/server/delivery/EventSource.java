@@ -1,0 +1,37 @@
+package io.tidemark.server.delivery;
+
+import io.tidemark.server.change.EffectEncoder;
+import org.jspecify.annotations.Nullable;
+
+/** Opens subscriptions to one shard's events. Thread-safe and non-blocking. */
+public interface EventSource {
+  /**
+   * Opens a subscription.
+   *
+   * @param onReadable runs on any thread when a disk replay or a snapshot has loaded events for
+   *     this subscription; new events at the end of the log notify {@link #addListener} instead
+   * @throws io.tidemark.protocol.TidemarkException if the request is invalid or cannot be served
+   */
+  ServerSubscription subscribe(StreamRequest request, Runnable onReadable);
+
+  /**
+   * Returns the time since the primary committed the newest released transaction, plus an unknown
+   * clock offset. Only differences are meaningful, and only for pacing. Returns 0 if it is unknown.
+   */
+  default long getLatestEventAgeUs() {
+    return 0;
+  }
+
+  /**
+   * Returns an encoder for one subscription of a gateway, or null if this source has no effects.
+   */
+  default @Nullable EffectEncoder createEffectEncoder() {
+    return null;
+  }
+
+  /** Runs {@code listener} whenever the event gate advances. It must not block. */
+  void addListener(Runnable listener);
+
+  /** Reverses {@link #addListener}. */
+  void removeListener(Runnable listener);
+}

@@ -1,0 +1,63 @@
+package io.tidemark.server.quarantine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class QuarantineSetTest {
+  private static final TableName TABLE = new TableName("a.b", "ü`\n");
+  private static final List<TableName> TABLES = List.of(TABLE);
+
+  private final QuarantineSet quarantine = new QuarantineSet();
+
+  @Test
+  void comparisonBeforeTheLatestCauseReleasesNothing() {
+    quarantine.markTables(TABLES, QuarantineReason.COMPARISON, 5);
+    quarantine.narrowToKeys(TABLE, Set.of(Key.of(1)), 5);
+    quarantine.markTables(TABLES, QuarantineReason.INEXACT_TRANSACTION, 9);
+    quarantine.narrowToKeys(TABLE, Set.of(Key.of(1)), 8);
+    quarantine.resumeStrictApply(TABLES, 8);
+    quarantine.liftMarks(TABLES, 8);
+    assertThat(quarantine.findMark(TABLE))
+        .isEqualTo(
+            new QuarantineMark(
+                Set.of(QuarantineReason.COMPARISON, QuarantineReason.INEXACT_TRANSACTION),
+                9,
+                null,
+                false));
+
+    quarantine.liftMarks(TABLES, 9);
+    assertThat(quarantine.isEmpty()).isTrue();
+  }
+
+  @Test
+  void storesEveryChangeExceptLaterPositions() throws IOException {
+    List<byte[]> writes = new ArrayList<>();
+    quarantine.restoreState(() -> QuarantineState.EMPTY, writes::add);
+    quarantine.markTables(TABLES, QuarantineReason.COMPARISON, 5);
+    quarantine.markTables(TABLES, QuarantineReason.COMPARISON, 6);
+    quarantine.narrowToKeys(TABLE, Set.of(Key.of(1, "a"), Key.of(2, "")), 6);
+    quarantine.requestClone("a definition differs");
+    assertThat(writes).hasSize(3);
+    assertThat(QuarantineState.fromByteArray(writes.get(2), 6)).isEqualTo(quarantine.getState());
+  }
+
+  @Test
+  void failedWriteLeavesTheMark() throws IOException {
+    quarantine.markTables(TABLES, QuarantineReason.COMPARISON, 5);
+    quarantine.restoreState(
+        quarantine::getState,
+        encodedState -> {
+          throw new IOException("disk full");
+        });
+    assertThatThrownBy(() -> quarantine.liftMarks(TABLES, 5)).hasMessageContaining("disk full");
+    assertThat(quarantine.findMark(TABLE)).isNotNull();
+  }
+}
