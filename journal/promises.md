@@ -1,6 +1,6 @@
 # Promises at 80b3936
 
-This list is a frozen record of the brief and the manual at commit 80b3936. The testers' scripts cite its ids, and [exceptions.md](exceptions.md) has the exceptions.
+This list is a frozen record of the brief and the manual at commit 80b3936. The testers' scripts cite its ids, and [exceptions.md](bugs/exceptions.md) has the exceptions.
 
 ## The brief
 

@@ -1,5 +1,5 @@
 // Measures the cost of sockets alone: answers each request of valkey-benchmark with 310 constant
-// bytes, on 127.0.0.1:13421, and prints its rate from second 1 to 3. See journal/batched-reads.md.
+// bytes, on 127.0.0.1:13421, and prints its rate from second 1 to 3. See journal/decisions/batched-reads.md.
 //   cc -O3 socket-floor.c && { ./a.out & sleep 0.1; timeout 4 valkey-benchmark -p 13421 -c 48
 //     --threads 6 -n 2000000000 -P DEPTH GET key:000000000000 >/dev/null 2>&1; }
 #include <arpa/inet.h>

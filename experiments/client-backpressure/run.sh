@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Pauses a process whose single I/O thread reads back 70,000 events a second from 48 streams, and
-# writes the benchmark's report to stdout. See journal/client-backpressure.md.
+# writes the benchmark's report to stdout. See journal/decisions/client-backpressure.md.
 #
 # Usage: run.sh CLIENT_CONFIG PAUSE_SECONDS [BENCH_OPTION...]    (a running cluster of 2 shards)
 #   CONSUMER_LAUNCHER  the bin/tidemark of the consumers; default: this checkout's

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures hedge delays beside 252 ordinary consumers, first undisturbed and then with one
-# replica's MySQL paused for 100 ms each second. See journal/client-routing.md.
+# replica's MySQL paused for 100 ms each second. See journal/decisions/client-routing.md.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 

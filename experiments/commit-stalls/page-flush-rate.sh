@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Prints InnoDB's page writes per second under about 1,458 tx/s, and then the time of a crash
-# recovery; see journal/commit-stalls.md.
+# recovery; see journal/decisions/commit-stalls.md.
 # Usage: page-flush-rate.sh MYSQL_HOME MINUTE_COUNT [MYSQLD_OPTION...]
 set -euo pipefail
 mysql_home=$1

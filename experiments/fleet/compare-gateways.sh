@@ -2,7 +2,7 @@
 # Usage: compare-gateways.sh LINK_RATE MODE...
 # Runs one shard and two gateways with TLS, each in a network namespace that sends at most LINK_RATE
 # (such as 1760mbit), and measures 300 consumers once per MODE: direct or gateway. Needs root,
-# iproute2 and jq. See journal/fleet.md.
+# iproute2 and jq. See journal/decisions/fleet.md.
 set -euo pipefail
 tidemark=$(realpath "$(dirname "$0")/../../bin/tidemark")
 link_rate=$1

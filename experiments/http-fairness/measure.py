@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times one API key's HTTP reads while another key floods the same replica with wrk.
 
-Usage: measure.py LAUNCHER BASE_PORT [SCENARIO...]. Results: journal/http-fairness.md.
+Usage: measure.py LAUNCHER BASE_PORT [SCENARIO...]. Results: journal/decisions/http-fairness.md.
 """
 
 import json

@@ -2,7 +2,7 @@
 """Runs `bench` on one shard with limited links, injects a fault and prints one line per second.
 
 It needs root and iproute2, and creates its own network namespace. Arguments that it does not know
-go to `bench`. See journal/overload-recovery.md.
+go to `bench`. See journal/decisions/overload-recovery.md.
 """
 
 import argparse

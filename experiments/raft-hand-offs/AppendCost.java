@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** Times ways to append 900 bytes durably; see journal/raft-hand-offs.md. Run it with java. */
+/** Times ways to append 900 bytes durably; see journal/decisions/raft-hand-offs.md. Run it with java. */
 public final class AppendCost {
   private static final int RECORD_BYTES = 900;
   private static final int RECORD_COUNT = 4000;

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs RaftBenchmark with one optimization removed at a time; see journal/raft-hand-offs.md.
+# Runs RaftBenchmark with one optimization removed at a time; see journal/decisions/raft-hand-offs.md.
 # Usage: run.sh build, and then run.sh VARIANT... The variant "all" is the full default benchmark.
 # MODE=all runs the full benchmark for the other variants too.
 set -euo pipefail

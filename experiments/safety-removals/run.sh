@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Shows that the tests can fail. In a temporary copy of HEAD it removes one safety mechanism at a
-# time, and expects each named test to pass before and fail after; see journal/safety-removals.md.
+# time, and expects each named test to pass before and fail after; see journal/decisions/safety-removals.md.
 # Usage: run.sh [REMOVAL...]
 set -euo pipefail
 declare -r selected_removals=" $* "

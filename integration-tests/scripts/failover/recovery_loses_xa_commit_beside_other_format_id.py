@@ -7,7 +7,7 @@ Failure: the former primary serves without a quarantine, but lacks a confirmed r
 reads. A switchover to it succeeds. RecoveryBinlog leaves both commits to MySQL's recovery, whose
 xid_t::operator< is no ordering across formatIDs, so it does not find one of them. It records the
 GTID regardless, and XaFence.discardPreparedTransactions rolls the transaction back. Large one-phase
-commits are lost too, because PrepareCheckpoint.commitOnePhaseTransactions ignores error 1397.
+commits are lost too, because RecoveryPoint.commitOnePhaseTransactions ignores error 1397.
 
 With --control, both xids have the same formatID.
 """

@@ -107,7 +107,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) throws InterruptedException {
-    // Initializing Netty concurrently with picocli saves 0.1 s. See journal/catch-up.md.
+    // Initializing Netty concurrently with picocli saves 0.1 s. See journal/decisions/catch-up.md.
     Thread transportLoader = new Thread(NettyTransport::getChannelClass, "tidemark-preload");
     if (arguments.length > 0 && arguments[0].equals("tail")) {
       transportLoader.start();

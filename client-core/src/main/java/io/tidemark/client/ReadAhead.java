@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a consumer that reads each event's row with a blocking call work through a backlog. Such a
  * call also reads the rows of the following events of its batch and table, more of them the more it
- * has used. See journal/read-ahead.md. Thread-safe.
+ * has used. See journal/decisions/read-ahead.md. Thread-safe.
  */
 final class ReadAhead {
   /** Reads {@code keys} from one state at or after {@code token}. */

@@ -97,7 +97,7 @@ final class EventMirror {
       case CASCADE -> applyCascade(event.before(), event.after());
       default -> applyRowChange(event);
     }
-    // Known issue, journal/bug-event-before-own-cascade.md: the foreign key values of an event can
+    // Known issue, journal/bugs/event-before-own-cascade.md: the foreign key values of an event can
     // be outdated if a cascade without values follows it. All other values must match.
     if (previousBefore != null
         && event.operation() == Operation.CASCADE
@@ -130,7 +130,7 @@ final class EventMirror {
         row.isWrittenAgain = false;
       }
     }
-    // Known issue, journal/bug-omitted-change-without-repair-event.md: the second write replaced
+    // Known issue, journal/bugs/omitted-change-without-repair-event.md: the second write replaced
     // the former version on the replicas through the unique index, so the repair has no event.
     hasUnknownValues |=
         rowsByKey.values().removeIf(row -> row.mayHaveOmittedChange && row.isWrittenAgain);

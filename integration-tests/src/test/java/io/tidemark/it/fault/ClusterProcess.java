@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Runs the clients of one cluster of the {@link FaultPlan} in a JVM and a session of their own.
  * Linux's autogroup scheduling gives each session an equal share of busy cores, and every node and
  * MySQL server is a session, so the clients of several clusters would starve in one. See
- * journal/answer-checking.md.
+ * journal/decisions/answer-checking.md.
  */
 final class ClusterProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterProcess.class);

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Writes the dirty pages of the active binlog or relay log file to disk in small ranges. MySQL
  * would fsync a large transaction at once, and every other fsync on that disk would wait for it. No
- * guarantee depends on this class. See journal/shard-isolation.md. Not thread-safe.
+ * guarantee depends on this class. See journal/decisions/shard-isolation.md. Not thread-safe.
  */
 final class BinlogWriteback {
   static final int RANGE_BYTES = 2 << 20;

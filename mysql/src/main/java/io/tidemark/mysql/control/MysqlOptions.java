@@ -25,7 +25,7 @@ public final class MysqlOptions {
           entry("replica_preserve_commit_order", "1"),
           entry("show_gipk_in_create_table_and_information_schema", "1"),
           // ALTER TABLE numbers rows in the order of its scan threads, and skips a number whenever
-          // its buffer is full. See journal/state-outside-row-events.md.
+          // its buffer is full. See journal/decisions/state-outside-row-events.md.
           entry("innodb_parallel_read_threads", "1"),
           entry("innodb_ddl_buffer_size", "1048576"),
           entry("rpl_semi_sync_source_wait_point", "AFTER_SYNC"),
@@ -84,10 +84,10 @@ public final class MysqlOptions {
           entry("binlog_expire_logs_seconds", "3600"),
           // The Raft log is the durable record, and recovery relies on no fsync in MySQL. Set the
           // next two to 1 only if another tool needs a crashed server's files to be complete: they
-          // make commits slower. See journal/primary-without-fsync.md.
+          // make commits slower. See journal/decisions/primary-without-fsync.md.
           entry("innodb_flush_log_at_trx_commit", "0"),
           // A rotation blocks commits while it fsyncs the old file, so little may be left unsynced.
-          // These count group commits and events. See journal/commit-stalls.md.
+          // These count group commits and events. See journal/decisions/commit-stalls.md.
           entry("sync_binlog", "500"),
           entry("sync_relay_log", "2500"),
           // InnoDB writes pages in one burst per second, which delays the Raft log's fsyncs.

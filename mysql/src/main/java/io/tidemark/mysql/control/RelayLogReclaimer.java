@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Frees a large relay log file in steps after MySQL has deleted it, because freeing it at once
  * delays the disk's fsyncs. A hard link keeps the blocks allocated until then. It handles one file
- * at a time. See journal/shard-isolation.md. Not thread-safe.
+ * at a time. See journal/decisions/shard-isolation.md. Not thread-safe.
  */
 final class RelayLogReclaimer {
   /** Above the default size of a file at its rotation. */

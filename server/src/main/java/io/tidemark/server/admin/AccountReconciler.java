@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the logins of this node's MySQL match the service accounts in the shard's log. The primary
  * creates and drops them with statements that replicate, and each node kills the connections of
- * dropped ones. See journal/service-accounts.md. Thread-safe.
+ * dropped ones. See journal/decisions/service-accounts.md. Thread-safe.
  */
 final class AccountReconciler implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AccountReconciler.class);

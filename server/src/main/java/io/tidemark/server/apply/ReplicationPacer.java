@@ -5,7 +5,7 @@ import java.time.Duration;
 
 /**
  * Lets a task's thread wake once per batch of commits instead of once per commit, while nothing
- * waits for {@code visible}. See journal/replica-apply-cost.md. Confined to that thread.
+ * waits for {@code visible}. See journal/decisions/replica-apply-cost.md. Confined to that thread.
  */
 final class ReplicationPacer {
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(25);

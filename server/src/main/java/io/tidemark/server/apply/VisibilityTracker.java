@@ -26,7 +26,7 @@ public final class VisibilityTracker extends ReplicationTask {
 
   /**
    * One query waits for this many small transactions at most. MySQL finishes them within about the
-   * time of another round trip. See journal/replica-apply-cost.md.
+   * time of another round trip. See journal/decisions/replica-apply-cost.md.
    */
   private static final int MAX_BATCH_COUNT = 16;
 

@@ -8,7 +8,7 @@ import java.time.Duration;
 
 /**
  * The settings of the binary protocol listener. One API key gets at most half of the connections
- * and subscriptions. journal/flush-pacing.md explains the intervals. Immutable.
+ * and subscriptions. journal/decisions/flush-pacing.md explains the intervals. Immutable.
  */
 public record ListenerSettings(
     @Setting(

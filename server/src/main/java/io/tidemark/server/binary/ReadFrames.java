@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * A reusable cursor over a batch of consecutive READ frames with the same history, shard and table.
- * See journal/batched-reads.md. Not thread-safe.
+ * See journal/decisions/batched-reads.md. Not thread-safe.
  */
 final class ReadFrames {
   /** About 50 single-key reads. A larger frame is a batch by itself. */

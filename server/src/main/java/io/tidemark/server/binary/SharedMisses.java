@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One event loop's unanswered MULTI_READ cache misses. An equal request of the same API key joins
  * one and receives its result or error, so a miss is validated, queued and encoded once. See
- * journal/shared-misses.md. Not thread-safe.
+ * journal/decisions/shared-misses.md. Not thread-safe.
  *
  * @param <T> the recipient of an answer
  */

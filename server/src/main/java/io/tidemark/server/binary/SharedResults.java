@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The encoded answers to one event loop's most recent MULTI_READ frames. Many consumers send the
  * same request for one event within milliseconds, and an answer that is right for a token stays
- * right. See journal/related-reads.md. Not thread-safe.
+ * right. See journal/decisions/related-reads.md. Not thread-safe.
  */
 final class SharedResults {
   /** A larger request is not retained. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bounded subset of the rows of the committed state at one log position, which follows the event
  * gate or {@code visible}, whichever is higher. It can therefore be ahead of the MySQL server that
- * fills it; journal/cache-ahead-of-mysql.md has the correctness argument.
+ * fills it; journal/decisions/cache-ahead-of-mysql.md has the correctness argument.
  *
  * <p>Thread-safe; it starts no thread. Only its owner changes the contents: other threads publish a
  * target position, a request to clear or a query's result, and do not wait. Only a change of

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The contents of a {@link RowCache}: records in a {@link RecordRing} under a set-associative hash
  * index. The oldest write is evicted first, which suits read-backs of recent changes. A lookup
  * touches one index bucket and one record and writes nothing, and no object per row remains for the
- * garbage collector; journal/row-cache.md compares this with Caffeine.
+ * garbage collector; journal/decisions/row-cache.md compares this with Caffeine.
  *
  * <p>One thread may write while any number read. A record is immutable once the index refers to it,
  * and the cache's lock makes a group of writes atomic.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The changes of one table between two positions. Given rows of any state in that range, it returns
  * those of the last state: a row's last logged image replaces all earlier ones, and only a later
- * cascade can change it again. See journal/change-overlay.md. Not thread-safe.
+ * cascade can change it again. See journal/decisions/change-overlay.md. Not thread-safe.
  */
 public final class ChangeWindow {
   /** Loads the effects of a block, from memory or from the log. */

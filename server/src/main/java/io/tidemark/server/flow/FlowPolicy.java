@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the commit rate at which one replica stays able to take over. See
- * journal/flow-control.md. Not thread-safe.
+ * journal/decisions/flow-control.md. Not thread-safe.
  */
 final class FlowPolicy {
   private static final long MAX_REPORT_AGE_MS = 1500;

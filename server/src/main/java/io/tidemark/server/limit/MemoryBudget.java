@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Counts the memory that the requests, responses and large rows of one process hold, which together
- * may be half of its heap. An object in several accounts counts once. See journal/memory-budget.md.
+ * may be half of its heap. An object in several accounts counts once. See journal/decisions/memory-budget.md.
  * Thread-safe.
  */
 public final class MemoryBudget {

@@ -42,7 +42,7 @@ final class QueryScheduler {
   /**
    * Beyond this many running queries, further ones start at least {@link #MIN_START_INTERVAL_NS}
    * apart. Slow queries still get every connection, and fast ones get larger batches instead. See
-   * journal/row-cache.md.
+   * journal/decisions/row-cache.md.
    */
   private static final int UNPACED_CONCURRENCY = 2;
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a cache miss waits for MySQL's applier or overlays the log on its query, and runs
- * the overlays of batches. See journal/change-overlay.md. Thread-safe; no method blocks.
+ * the overlays of batches. See journal/decisions/change-overlay.md. Thread-safe; no method blocks.
  */
 final class ReadPlanner {
   /** A token further behind than this, about 3 s at full load, is that of a replaying consumer. */

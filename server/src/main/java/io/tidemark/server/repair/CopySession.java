@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection of a comparison to this node's MySQL, with its snapshot. See
- * journal/compare-and-repair.md. Thread-safe; requests run one at a time.
+ * journal/decisions/compare-and-repair.md. Thread-safe; requests run one at a time.
  */
 final class CopySession implements AutoCloseable {
   /** The longest pause of a replica's feed. */

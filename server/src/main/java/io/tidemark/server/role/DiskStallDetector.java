@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Detects a local disk that completes no write while the peers' disks do. A disk that is only busy
  * still completes writes, and a failover would abort the statement that keeps it busy. See
- * journal/flow-control.md. Not thread-safe.
+ * journal/decisions/flow-control.md. Not thread-safe.
  */
 final class DiskStallDetector {
   /** The observations. No method blocks on a disk. */

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * Decides what a node may do while its shard has two MySQL series, so that no older server
- * replicates from or clones a newer one. See journal/mysql-versions.md. Not thread-safe.
+ * replicates from or clones a newer one. See journal/decisions/mysql-versions.md. Not thread-safe.
  */
 record SeriesPolicy(RoleContext context) {
   private static final String VERSION_ATTRIBUTE = "mysql_version";

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses {@code replica_parallel_workers}. The single-threaded applier is the cheapest. Workers
  * are faster if pages come from disk or cores are idle, and slower otherwise. Each decision uses
  * the mean of a period that was either entirely with or entirely without a backlog, because page
- * flushes make single samples vary widely. See journal/flow-control.md. Not thread-safe.
+ * flushes make single samples vary widely. See journal/decisions/flow-control.md. Not thread-safe.
  */
 final class ApplierScaling {
   static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * bytes change only through a delete, so an insert waits for the deletes of the groups that can
  * contain its key. Printable ASCII under a common collation is compared without its case and
  * trailing spaces. Other text is compared only by the characters that no collation of MySQL ignores
- * or equates with another. See journal/bug-failing-text-key.md. Immutable.
+ * or equates with another. See journal/bugs/failing-text-key.md. Immutable.
  *
  * @param signature the key with only those characters in its text columns, or a {@link Wildcard}
  * @param subgroup the folded ASCII key, or a {@link Wildcard} within {@code signature}

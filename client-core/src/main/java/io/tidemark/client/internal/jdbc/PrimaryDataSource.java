@@ -38,7 +38,7 @@ public final class PrimaryDataSource extends AbstractDataSource {
 
   /**
    * After a failover all writers reconnect at once, and a server does the full authentication for
-   * each login that starts before the first one ends. See journal/role-state-machine.md.
+   * each login that starts before the first one ends. See journal/decisions/role-state-machine.md.
    */
   private static final int MAX_CONCURRENT_HANDSHAKES = 8;
 
