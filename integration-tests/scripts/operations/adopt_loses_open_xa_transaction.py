@@ -2,7 +2,7 @@
 
 Trigger: an unprivileged writer has run XA START, INSERT and XA END when `adopt` makes the
 source read-only. It is not prepared, so neither `adopt --check` nor `adopt` reports an
-obstacle. The writer sends XA PREPARE and XA COMMIT before the operator stops the source (step 4
+blocker. The writer sends XA PREPARE and XA COMMIT before the operator stops the source (step 4
 of docs/adoption.md).
 
 Failure: `adopt` prints "Writes are stopped" and exits with 0, the source then confirms the

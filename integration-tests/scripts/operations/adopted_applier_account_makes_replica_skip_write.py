@@ -2,7 +2,7 @@
 write.
 
 Trigger: the source has an account whose only privilege is REPLICATION_APPLIER. `adopt` reports
-no obstacle for it. On a replica, that account commits an empty transaction under the primary's
+no blocker for it. On a replica, that account commits an empty transaction under the primary's
 next GTID, which is MySQL's procedure for skipping a transaction. super_read_only permits that.
 
 Failure: the replica skips the primary's next write without a quarantine, and answers its token

@@ -64,7 +64,7 @@ public final class AdoptCommand extends BaseCommand {
       description = "A file whose first line is that account's password.")
   private Path passwordFile;
 
-  @Option(names = "--check", description = "Only list the obstacles, their fixes, and the changes.")
+  @Option(names = "--check", description = "Only list the blockers, their fixes, and the changes.")
   private boolean isCheckOnly;
 
   @Option(
@@ -103,14 +103,13 @@ public final class AdoptCommand extends BaseCommand {
         UnsafePrograms.listWarnings(connection)
             .forEach(warning -> printResult("Warning: " + warning));
       }
-      List<String> obstacles = findings.getObstacles();
-      obstacles.forEach(this::printResult);
-      if (!obstacles.isEmpty()) {
-        throw new CommandException(
-            "obstacles found: " + obstacles.size() + "; nothing was changed");
+      List<String> blockers = findings.getBlockers();
+      blockers.forEach(this::printResult);
+      if (!blockers.isEmpty()) {
+        throw new CommandException("blockers found: " + blockers.size() + "; nothing was changed");
       }
       if (mysqlDirectory == null) {
-        printResult("No obstacles.");
+        printResult("No blockers.");
         return;
       }
       GtidSet executed = adoption.takeOver(mysqlDirectory, this::printProgress);
@@ -126,11 +125,11 @@ public final class AdoptCommand extends BaseCommand {
   private static void checkDataDirectory(NodeConfig seed, Path existingDirectory, Findings findings)
       throws IOException {
     if (!Files.isDirectory(existingDirectory) || !Files.isWritable(existingDirectory)) {
-      findings.addObstacle(
+      findings.addBlocker(
           existingDirectory + " is not a writable directory",
           "create the seed's data directory, and run the command as its owner");
     } else if (SeedOptions.hasData(seed)) {
-      findings.addObstacle(
+      findings.addBlocker(
           seed.self().dataDirectory() + " is not empty", SeedOptions.EXISTING_DATA_FIX);
     }
   }
@@ -141,7 +140,7 @@ public final class AdoptCommand extends BaseCommand {
     try (Connection connection = source.openConnection()) {
       version = MysqlVersion.readServerVersion(connection);
     }
-    // Any installation can report an unsupported version as an obstacle.
+    // Any installation can report an unsupported version as a blocker.
     return version.isSupported()
         ? MysqlLocator.SYSTEM.locateForSource(version)
         : MysqlLocator.SYSTEM.locateDefault();

@@ -116,7 +116,7 @@ class AdoptionIT {
 
   @Test
   @Order(1)
-  void preflightNamesEachObstacleAndChangesNothing() throws Exception {
+  void preflightNamesEachBlockerAndChangesNothing() throws Exception {
     String executed = source.queryValue("@@gtid_executed");
     CommandResult result = runAdopt("--check");
 

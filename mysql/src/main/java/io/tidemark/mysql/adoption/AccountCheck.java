@@ -57,7 +57,7 @@ record AccountCheck(SqlRunner source, SqlRunner target, Findings findings) {
     for (ResultRow account : accounts) {
       String user = account.get("user");
       if (!wasNode && user.equals(applicationUser)) {
-        findings.addObstacle(
+        findings.addBlocker(
             "Account " + quoteAccount(account) + " has the name of the cluster's generated account",
             "change application_user in secrets.yaml and the user in client.json");
       } else if (List.of(applicationUser, MysqlAccounts.NODE_USER, MysqlAccounts.CLONE_USER)
@@ -129,7 +129,7 @@ record AccountCheck(SqlRunner source, SqlRunner target, Findings findings) {
       if (revokesPrivileges || grant.isCurrentUser()) {
         findings.addChange("Account " + grant.account() + " loses " + grant.privileges());
       } else {
-        findings.addObstacle(
+        findings.addBlocker(
             "Account " + grant.account() + " has privileges that only a node may hold",
             String.join("; ", grant.toRevokeStatements())
                 + ", or pass --revoke-privileges to do that in the copy only");
@@ -138,7 +138,7 @@ record AccountCheck(SqlRunner source, SqlRunner target, Findings findings) {
   }
 
   private void addAccessChange(ResultRow account, String problem, String fix) {
-    findings.addObstacleUnlessAccepted(
+    findings.addBlockerUnlessAccepted(
         account.get("user") + "@" + account.get("host"),
         "Account " + quoteAccount(account) + " " + problem,
         fix);

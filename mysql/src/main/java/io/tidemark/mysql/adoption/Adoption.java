@@ -89,12 +89,12 @@ public final class Adoption implements AutoCloseable {
     // A transaction that stayed prepared while the staging server started is unlikely to end soon.
     for (String xid : readPreparedXids()) {
       if (initialXids.contains(xid)) {
-        findings.addObstacle(
+        findings.addBlocker(
             "The XA transaction " + xid + " is prepared",
             "commit it or roll it back, and pause XA writers");
       }
     }
-    if (findings.getObstacles().isEmpty()) {
+    if (findings.getBlockers().isEmpty()) {
       long dataBytes =
           Long.parseLong(
               source
@@ -102,7 +102,7 @@ public final class Adoption implements AutoCloseable {
                       "SELECT SUM(ALLOCATED_SIZE) FROM information_schema.INNODB_TABLESPACES")
                   .get(0));
       if (dataBytes > freeBytes) {
-        findings.addObstacle(
+        findings.addBlocker(
             "The copy needs %d MiB, and the seed's disk has %d MiB free"
                 .formatted(dataBytes >> 20, freeBytes >> 20),
             "add disk space");
@@ -198,11 +198,10 @@ public final class Adoption implements AutoCloseable {
   private GtidSet finishCopy(Consumer<String> progress) throws IOException, SQLException {
     Set<String> acceptedNames = new HashSet<>(options.acceptedNames());
     acceptedNames.addAll(StagingServer.RELAXED_VARIABLES.keySet());
-    List<String> obstacles =
-        runPreflight(new AdoptionOptions(options.revokesPrivileges(), acceptedNames))
-            .getObstacles();
-    if (!obstacles.isEmpty()) {
-      throw new SQLException("the source changed during the copy: " + obstacles.get(0));
+    List<String> blockers =
+        runPreflight(new AdoptionOptions(options.revokesPrivileges(), acceptedNames)).getBlockers();
+    if (!blockers.isEmpty()) {
+      throw new SQLException("the source changed during the copy: " + blockers.get(0));
     }
     copy.execute("SET sql_log_bin = OFF");
     PluginCheck.removeSemiSyncPlugins(copy);

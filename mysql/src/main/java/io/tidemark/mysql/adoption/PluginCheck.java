@@ -40,7 +40,7 @@ record PluginCheck(SqlRunner source, SqlRunner target, Findings findings) {
       if (name.startsWith(SEMI_SYNC_PREFIX) || name.matches("mysqlx.*|mysql_native_password")) {
         findings.addChange(problem);
       } else {
-        findings.addObstacleUnlessAccepted(
+        findings.addBlockerUnlessAccepted(
             name, problem, "load it with plugin_load_add in mysql_options");
       }
     }
@@ -58,7 +58,7 @@ record PluginCheck(SqlRunner source, SqlRunner target, Findings findings) {
     try {
       target.execute(sql, parameter);
     } catch (SQLException e) {
-      findings.addObstacle(
+      findings.addBlocker(
           "The nodes cannot load " + description + ": " + e.getMessage(),
           "add it to the nodes' MySQL installation, or UNINSTALL " + description);
     }

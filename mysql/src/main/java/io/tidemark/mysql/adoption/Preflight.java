@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Examines a server for all obstacles to its adoption, without changing it. Not thread-safe. */
+/** Examines a server for all blockers to its adoption, without changing it. Not thread-safe. */
 final class Preflight {
   /** What the checks, the clone, replication and the cutover use. */
   private static final List<String> REQUIRED_PRIVILEGES =
@@ -49,7 +49,7 @@ final class Preflight {
       throws IOException, SQLException {
     String version = source.readVariable("version");
     if (!MysqlVersion.parse(version).isSupported()) {
-      findings.addObstacle(
+      findings.addBlocker(
           "The server's version is " + version,
           "upgrade to MySQL " + MysqlVersion.SUPPORTED_SERIES);
     } else if (checkOwnPrivileges()) {
@@ -79,7 +79,7 @@ final class Preflight {
       missing.add("SELECT on every schema");
     }
     if (!missing.isEmpty()) {
-      findings.addObstacle(
+      findings.addBlocker(
           "The account of --user lacks " + String.join(", ", missing),
           "GRANT ALL ON *.* to it, and repeat the check");
     }
@@ -89,14 +89,14 @@ final class Preflight {
   private void checkClone() throws SQLException {
     for (SqlRunner server : List.of(source, target)) {
       if (Long.parseLong(server.readVariable("max_allowed_packet")) < MIN_CLONE_PACKET_BYTES) {
-        findings.addObstacle(
+        findings.addBlocker(
             "A clone needs a max_allowed_packet of at least 2 MiB",
             "raise it on the source and in mysql_options");
       }
     }
     for (String name : List.of("version_compile_os", "version_compile_machine")) {
       if (!source.readVariable(name).equals(target.readVariable(name))) {
-        findings.addObstacle(
+        findings.addBlocker(
             "%s is '%s', and a clone needs '%s'"
                 .formatted(name, source.readVariable(name), target.readVariable(name)),
             "move the primary to the nodes' platform first");
@@ -104,7 +104,7 @@ final class Preflight {
     }
     for (String name : List.of("innodb_redo_log_encrypt", "innodb_undo_log_encrypt")) {
       if (source.readVariable(name).equals("1")) {
-        findings.addObstacle(
+        findings.addBlocker(
             name + " is ON, and nodes have no keyring", "SET PERSIST " + name + " = OFF");
       }
     }
@@ -113,7 +113,7 @@ final class Preflight {
         source.queryColumn(
             "SELECT FILE_NAME FROM information_schema.FILES WHERE FILE_TYPE = 'TABLESPACE' AND TABLESPACE_NAME <> 'innodb_system'")) {
       if (file.startsWith("/") && !file.startsWith(dataDirectory)) {
-        findings.addObstacle(
+        findings.addBlocker(
             "The file " + file + " is outside the data directory",
             "move its tables with ALTER TABLE ... TABLESPACE = innodb_file_per_table, and drop any general tablespace");
       }
@@ -122,33 +122,33 @@ final class Preflight {
 
   private void checkReplication() throws SQLException {
     if (!source.readVariable("gtid_mode").equals("ON")) {
-      findings.addObstacle(
+      findings.addBlocker(
           "gtid_mode is not ON", "set gtid_mode=ON and enforce_gtid_consistency=ON");
     }
     if (!source.readVariable("binlog_format").equals("ROW")) {
-      findings.addObstacle(
+      findings.addBlocker(
           "binlog_format is not ROW", "SET PERSIST binlog_format = ROW, and reconnect all writers");
     }
     if (!source.readVariable("log_bin").equals("1")) {
-      findings.addObstacle("The binlog is disabled", "restart the server with log_bin");
+      findings.addBlocker("The binlog is disabled", "restart the server with log_bin");
     } else {
       ResultRow status = source.execute("SHOW BINARY LOG STATUS").get(0);
       if (!status.get("Binlog_Do_DB").isEmpty() || !status.get("Binlog_Ignore_DB").isEmpty()) {
-        findings.addObstacle(
+        findings.addBlocker(
             "The binlog is filtered", "restart without binlog_do_db and binlog_ignore_db");
       }
     }
     if (Long.parseLong(source.readVariable("server_id")) == StagingServer.SERVER_ID) {
-      findings.addObstacle(
+      findings.addBlocker(
           "server_id is " + StagingServer.SERVER_ID + ", which the copy uses", "change it");
     }
     if (!source.execute("SHOW REPLICA STATUS").isEmpty()) {
-      findings.addObstacle(
+      findings.addBlocker(
           "The server is a replica",
           "adopt its primary, or run STOP REPLICA and RESET REPLICA ALL");
     }
     if (!source.listActivePlugins().contains("clone")) {
-      findings.addObstacle(
+      findings.addBlocker(
           "The clone plugin is not active", "INSTALL PLUGIN clone SONAME 'mysql_clone.so'");
     }
   }
@@ -162,14 +162,14 @@ final class Preflight {
             ORDER BY 1, 2
             """)) {
       String table = SqlRunner.quoteTable(row);
-      findings.addObstacle(
+      findings.addBlocker(
           "Table " + table + " uses the engine " + row.get("ENGINE"),
           "ALTER TABLE " + table + " ENGINE = InnoDB");
     }
     for (String name :
         source.queryColumn(
             "SELECT NAME FROM information_schema.INNODB_TABLESPACES WHERE ENCRYPTION = 'Y'")) {
-      findings.addObstacle(
+      findings.addBlocker(
           "Tablespace " + name + " is encrypted, and nodes have no keyring",
           "alter it with ENCRYPTION = 'N', and encrypt the nodes' file systems instead");
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares all global variables of the source with those of a server that has the nodes' options. A
- * difference is an obstacle unless it is known not to affect applications. Not thread-safe.
+ * difference is a blocker unless it is known not to affect applications. Not thread-safe.
  *
  * @param builtInNames the variables that a node has without the source's plugins and components
  */
@@ -93,12 +93,11 @@ record VariableCheck(
     }
     String problem = setting + "the nodes would use '" + targetValue + "'";
     if (FILE_FORMAT_VARIABLES.contains(name)) {
-      findings.addObstacle(problem, describeFix(name, sourceValue, optionNames));
+      findings.addBlocker(problem, describeFix(name, sourceValue, optionNames));
     } else if (isHarmless(name, sourceValue, targetValue)) {
       findings.addChange(problem);
     } else {
-      findings.addObstacleUnlessAccepted(
-          name, problem, describeFix(name, sourceValue, optionNames));
+      findings.addBlockerUnlessAccepted(name, problem, describeFix(name, sourceValue, optionNames));
     }
   }
 

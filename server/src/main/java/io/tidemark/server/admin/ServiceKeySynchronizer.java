@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Merges the other shards' keys, accounts and revocations into the log of this node's shard. Each
  * round polls one shard in turn, and all pending ones. A shard is pending from the node's start or
- * a failed poll until it has nothing that this node lacks. See journal/decisions/api-key-merging.md.
- * Thread-safe.
+ * a failed poll until it has nothing that this node lacks. See
+ * journal/decisions/api-key-merging.md. Thread-safe.
  */
 public final class ServiceKeySynchronizer implements AutoCloseable {
   /** How long after the start of a round without pending shards a node rejects unknown keys. */

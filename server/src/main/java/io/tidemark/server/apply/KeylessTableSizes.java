@@ -13,7 +13,9 @@ import java.util.Set;
  * table's rows on the replica, and then follows its inserts in the log. Not thread-safe.
  */
 final class KeylessTableSizes {
-  /** A scan of this many rows takes about a millisecond. See journal/decisions/differential-test.md. */
+  /**
+   * A scan of this many rows takes about a millisecond. See journal/decisions/differential-test.md.
+   */
   private static final int MAX_ROW_COUNT = 1000;
 
   private final ApplierControl applier;

@@ -56,7 +56,7 @@ public interface Consensus {
   void stepDown();
 
   /** Sets what this node reports to its peers. */
-  void setLocalStatus(NodeRole role, boolean hasBase);
+  void setLocalStatus(NodeRole role, boolean canRecoverLocally);
 
   /** Returns the last report of each peer that has reported since this node started. */
   List<PeerStatus> getPeers();

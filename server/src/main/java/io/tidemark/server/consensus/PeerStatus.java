@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param nodeId the peer's id
  * @param role its role
- * @param hasBase whether its MySQL server holds the data of this history
+ * @param canRecoverLocally whether its MySQL server holds the data of this history
  * @param visiblePosition its {@code visible} watermark, negative while void
  * @param ageMillis the time since the report arrived; a reachable peer reports every 100 ms
  * @param attributes the values that it passed to {@link Consensus#setLocalAttribute}
@@ -16,7 +16,7 @@ import java.util.Map;
 public record PeerStatus(
     String nodeId,
     NodeRole role,
-    boolean hasBase,
+    boolean canRecoverLocally,
     long visiblePosition,
     long ageMillis,
     Map<String, String> attributes) {

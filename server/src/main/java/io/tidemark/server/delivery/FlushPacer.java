@@ -4,7 +4,8 @@ package io.tidemark.server.delivery;
  * Decides when one I/O thread may next send live events to its subscribers. A socket write costs as
  * much as dozens of events, so rounds are spaced by what they cost: an idle thread sends at once, a
  * busy one at the target interval, and one that would exceed its share of {@code event_send_cores}
- * less often. See journal/decisions/flush-pacing.md. Not thread-safe; the caller supplies the clock.
+ * less often. See journal/decisions/flush-pacing.md. Not thread-safe; the caller supplies the
+ * clock.
  */
 final class FlushPacer {
   private static final double INITIAL_FLUSH_COST_NS = 10_000;

@@ -5,8 +5,8 @@ import java.util.Arrays;
 /**
  * Shortens the interval after a round whose newest event was older than usual, and lengthens it
  * after one whose newest event was younger. The transactions that a slow commit has delayed then
- * wait less for their round, at about the same mean interval. See journal/decisions/flush-pacing.md. Not
- * thread-safe.
+ * wait less for their round, at about the same mean interval. See
+ * journal/decisions/flush-pacing.md. Not thread-safe.
  */
 final class JitterCompensator {
   /** The usual age is the median of this many rounds, so it follows a step of either clock. */

@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Counts the memory that the requests, responses and large rows of one process hold, which together
- * may be half of its heap. An object in several accounts counts once. See journal/decisions/memory-budget.md.
- * Thread-safe.
+ * may be half of its heap. An object in several accounts counts once. See
+ * journal/decisions/memory-budget.md. Thread-safe.
  */
 public final class MemoryBudget {
   /** The size from which an array delays or refuses further large rows. */

@@ -132,6 +132,8 @@ public final class Node implements AutoCloseable {
             settings.role(),
             consensus,
             mysql,
+            mysql.getReplication(),
+            mysql.getFence(),
             watermarks,
             System::nanoTime,
             HistoryIds::createInitial);

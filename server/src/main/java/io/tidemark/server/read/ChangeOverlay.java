@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings query results to a later position by applying the log to them, so that a read need not
- * wait for MySQL's applier. journal/decisions/change-overlay.md has the rules. Thread-safe; it starts no
- * thread, and no method blocks.
+ * wait for MySQL's applier. journal/decisions/change-overlay.md has the rules. Thread-safe; it
+ * starts no thread, and no method blocks.
  */
 public final class ChangeOverlay implements VisibilityObserver {
   /** Bounds the rows that are resolved on the calling thread, which can be an event loop. */

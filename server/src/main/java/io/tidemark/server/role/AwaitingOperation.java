@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
-/** Waits for a long operation of {@link Database}, and then continues with {@code next}. */
+/** Waits for a long operation of {@link MysqlLifecycle}, and then continues with {@code next}. */
 record AwaitingOperation(String name, CompletableFuture<Void> operation, Supplier<RoleState> next)
     implements RoleState {
   @Override

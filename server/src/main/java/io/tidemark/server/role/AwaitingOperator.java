@@ -12,7 +12,7 @@ record AwaitingOperator(String description) implements RoleState {
 
   /** Shuts MySQL down cleanly, because a newer series has written to the log. */
   static AwaitingOperator requestUpgrade(RoleContext context, String reason) {
-    context.database().shutDown();
+    context.mysql().shutDown();
     return new AwaitingOperator(
         "MySQL needs an upgrade: "
             + reason
@@ -25,7 +25,7 @@ record AwaitingOperator(String description) implements RoleState {
   }
 
   @Override
-  public boolean hasBase() {
+  public boolean canRecoverLocally() {
     return false;
   }
 

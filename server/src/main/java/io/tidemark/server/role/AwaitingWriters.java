@@ -34,9 +34,9 @@ final class AwaitingWriters implements RoleState {
 
   @Override
   public RoleState runStep() throws DatabaseException {
-    WriterActivity activity = context.database().readWriterActivity();
+    WriterActivity activity = context.fence().readWriterActivity();
     if (activity == WriterActivity.NONE || rollbackDeadline.hasPassed()) {
-      context.database().refuseWrites();
+      context.fence().refuseWrites();
       resignLeadership();
       return new SteppingDown(context, reason, /* isReadOnly= */ true);
     }

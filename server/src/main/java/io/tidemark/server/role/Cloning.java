@@ -21,7 +21,7 @@ final class Cloning implements RoleState {
   private final Deadline searchDeadline;
   private @Nullable AwaitingOperation copy;
   private String donorId = "";
-  private volatile String obstacle = "";
+  private volatile String waitReason = "";
 
   private Cloning(RoleContext context, String reason) {
     this.context = context;
@@ -30,7 +30,7 @@ final class Cloning implements RoleState {
   }
 
   static Cloning start(RoleContext context, String reason) {
-    context.database().kill();
+    context.mysql().kill();
     return new Cloning(context, reason);
   }
 
@@ -84,8 +84,8 @@ final class Cloning implements RoleState {
         new AwaitingOperation(
             "cloning " + donorId,
             context
-                .database()
-                .cloneFrom(donorId, getVersion(donor), newState, text -> obstacle = text),
+                .mysql()
+                .cloneFrom(donorId, getVersion(donor), newState, text -> waitReason = text),
             () -> new Stopped(context, "the clone is complete", Duration.ZERO));
   }
 
@@ -97,13 +97,13 @@ final class Cloning implements RoleState {
   }
 
   @Override
-  public boolean hasBase() {
+  public boolean canRecoverLocally() {
     return false;
   }
 
   @Override
   public String describe() {
     String step = copy == null ? "waiting for a clone donor" : copy.describe();
-    return (obstacle.isEmpty() ? step : obstacle) + ": " + reason;
+    return (waitReason.isEmpty() ? step : waitReason) + ": " + reason;
   }
 }

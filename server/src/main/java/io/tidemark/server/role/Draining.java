@@ -21,8 +21,8 @@ record Draining(RoleContext context, DatabaseException failure, Deadline deadlin
   public RoleState runStep() throws DatabaseException {
     // The node has stopped serving by now, so the fence hides the changed setting from no read.
     try {
-      context.database().setOffline(true);
-      context.database().refuseWrites();
+      context.fence().setOffline(true);
+      context.fence().refuseWrites();
     } catch (DatabaseException e) {
       failure.addSuppressed(e);
       throw failure;

@@ -22,7 +22,7 @@ final class Primary implements RoleState {
           context, "lost the leadership of term " + term, /* isReadOnly= */ false);
     }
     try {
-      context.database().checkHealth();
+      context.mysql().checkHealth();
     } catch (DatabaseException e) {
       return Draining.start(context, e);
     }
@@ -55,13 +55,12 @@ final class Primary implements RoleState {
   }
 
   private RoleState stepDown(String reason, Runnable resignation) throws DatabaseException {
-    Database database = context.database();
     try {
       // Before offline mode, so that writers learn the outcome of their commits.
-      database.refuseWrites();
+      context.fence().refuseWrites();
     } catch (DatabaseException e) {
       // A long statement blocks the change. Offline mode aborts it.
-      database.setOffline(true);
+      context.fence().setOffline(true);
       return new AwaitingWriters(context, reason, term, resignation);
     }
     resignation.run();

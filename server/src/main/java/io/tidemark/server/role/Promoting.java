@@ -32,7 +32,7 @@ final class Promoting implements RoleState {
   static Promoting start(RoleContext context, long term) throws DatabaseException {
     context.watermarks().requestApply();
     // Ends every user transaction that could block the applier.
-    context.database().setOffline(true);
+    context.fence().setOffline(true);
     return new Promoting(context, term);
   }
 
@@ -55,17 +55,16 @@ final class Promoting implements RoleState {
         || !handover.tryAcceptLocalCopy(end.position())) {
       return this;
     }
-    Database database = context.database();
-    database.stopApplier();
-    GtidSet executed = database.readExecutedGtids();
+    context.replication().stopApplier();
+    GtidSet executed = context.replication().readExecutedGtids();
     if (!executed.equals(end.gtidSet())) {
       throw new DatabaseException(
           "gtid_executed " + executed + " differs from the log's " + end.gtidSet());
     }
     // Recorded before the first write, so that any crash from here on leads to a rewind.
-    database.writeState(DatabaseState.createJoined(context.getHistoryId(), term));
+    context.mysql().writeState(DatabaseState.createJoined(context.getHistoryId(), term));
     // Attached before the first write, so that every commit waits for the quorum.
-    database.attachAcknowledger(context.consensus().openWriter(term));
+    context.replication().attachAcknowledger(context.consensus().openWriter(term));
     context.watermarks().setPrimary(true);
     return RestoringPrimaryState.start(context, term);
   }

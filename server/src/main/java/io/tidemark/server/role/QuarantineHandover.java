@@ -40,7 +40,7 @@ final class QuarantineHandover {
     List<PeerStatus> exactPeers =
         context
             .listReachablePeers()
-            .filter(peer -> peer.hasBase() && QuarantineRank.isReportedBy(peer))
+            .filter(peer -> peer.canRecoverLocally() && QuarantineRank.isReportedBy(peer))
             .filter(peer -> !QuarantineRank.mayLackChanges(peer))
             .toList();
     if ((isLossAccepted && exactPeers.isEmpty())

@@ -21,7 +21,7 @@ final class Replica implements RoleState {
 
   /** Admits users to a server whose applier runs. */
   static Replica start(RoleContext context) throws DatabaseException {
-    context.database().setOffline(false);
+    context.fence().setOffline(false);
     return new Replica(context);
   }
 

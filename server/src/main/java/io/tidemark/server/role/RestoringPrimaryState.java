@@ -10,7 +10,8 @@ import java.util.concurrent.CompletableFuture;
 record RestoringPrimaryState(RoleContext context, long term, CompletableFuture<Void> operation)
     implements RoleState {
   static RoleState start(RoleContext context, long term) throws DatabaseException {
-    var state = new RestoringPrimaryState(context, term, context.database().restorePrimaryState());
+    var state =
+        new RestoringPrimaryState(context, term, context.replication().restorePrimaryState());
     return state.operation.isDone() ? state.finishPromotion() : state;
   }
 
@@ -22,7 +23,7 @@ record RestoringPrimaryState(RoleContext context, long term, CompletableFuture<V
     if (operation.isDone()) {
       return finishPromotion();
     }
-    context.database().checkHealth();
+    context.mysql().checkHealth();
     return this;
   }
 
@@ -31,7 +32,7 @@ record RestoringPrimaryState(RoleContext context, long term, CompletableFuture<V
     if (!DataRedundancy.hasRecentCopy(context)) {
       throw new DatabaseException("the peers' copies were lost during the promotion");
     }
-    context.database().allowWrites();
+    context.fence().allowWrites();
     return new Primary(context, term);
   }
 

@@ -25,7 +25,9 @@ public record RoleContext(
     String seedNodeId,
     RoleSettings settings,
     Consensus consensus,
-    Database database,
+    MysqlLifecycle mysql,
+    ReplicationControl replication,
+    WriteFence fence,
     Watermarks watermarks,
     LongSupplier clockNs,
     LongSupplier historyIds) {
@@ -55,7 +57,7 @@ public record RoleContext(
 
   /** Returns whether everything that MySQL has executed is in the committed log. */
   boolean isDatabaseWithinLog() throws DatabaseException {
-    GtidSet executed = database.readExecutedGtids();
+    GtidSet executed = replication.readExecutedGtids();
     return getLog().getEnd().gtidSet().containsAll(executed);
   }
 
@@ -64,7 +66,7 @@ public record RoleContext(
     if (consensus.getState().isRecovering()) {
       throw new DatabaseException("the Raft log is being recovered from peers");
     }
-    database.checkHealth();
+    mysql.checkHealth();
   }
 
   Stream<PeerStatus> listReachablePeers() {

@@ -150,15 +150,14 @@ public final class RoleMachine {
       return new Unresponsive(context);
     }
     servingState.update(NodeRole.RECOVERING, servingState.hasLeader());
-    context.consensus().setLocalStatus(NodeRole.RECOVERING, state.hasBase());
+    context.consensus().setLocalStatus(NodeRole.RECOVERING, state.canRecoverLocally());
     context.resignLeadership();
     if (observed.getKind() == DatabaseException.Kind.UPGRADE_REQUIRED) {
       return AwaitingOperator.requestUpgrade(context, String.valueOf(observed.getMessage()));
     }
-    context.database().kill();
+    context.mysql().kill();
     context.watermarks().setPrimary(false);
-    DatabaseException failure =
-        Objects.requireNonNullElse(context.database().takeCrash(), observed);
+    DatabaseException failure = Objects.requireNonNullElse(context.mysql().takeCrash(), observed);
     String reason = String.valueOf(failure.getMessage());
     if (failure.getKind() == DatabaseException.Kind.APPLIER_ERROR) {
       dataFailureCount++;
@@ -180,7 +179,7 @@ public final class RoleMachine {
   private boolean canClone() {
     Genesis genesis = context.getLog().getGenesis();
     try {
-      DatabaseState data = context.database().readState();
+      DatabaseState data = context.mysql().readState();
       return genesis != null
           && data != null
           && !data.conflictsWith(genesis)
@@ -209,7 +208,7 @@ public final class RoleMachine {
     }
     redundancy.publishState();
     servingState.update(role, !leaderDeadline.hasPassed());
-    context.consensus().setLocalStatus(role, state.hasBase());
+    context.consensus().setLocalStatus(role, state.canRecoverLocally());
     String description = describe();
     if (!description.equals(loggedDescription)) {
       loggedDescription = description;
@@ -223,8 +222,8 @@ public final class RoleMachine {
       return;
     }
     Optional<PeerStatus> successor = context.findMostCurrentReplica();
-    if (successor.isEmpty() && !state.hasBase()) {
-      successor = context.listReachablePeers().filter(PeerStatus::hasBase).findFirst();
+    if (successor.isEmpty() && !state.canRecoverLocally()) {
+      successor = context.listReachablePeers().filter(PeerStatus::canRecoverLocally).findFirst();
     }
     if (successor.isPresent() && context.consensus().transferLeadership(successor.get().nodeId())) {
       LOGGER.info("Transferring leadership to {} while {}", successor.get().nodeId(), describe());

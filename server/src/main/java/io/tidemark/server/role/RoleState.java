@@ -25,7 +25,7 @@ interface RoleState {
   }
 
   /** Returns false if the node cannot become a replica without a peer's data. */
-  default boolean hasBase() {
+  default boolean canRecoverLocally() {
     return true;
   }
 }

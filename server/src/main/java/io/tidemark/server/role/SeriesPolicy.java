@@ -22,7 +22,7 @@ record SeriesPolicy(RoleContext context) {
   /** Reports the local version to the peers. Empty data must not influence their choice. */
   void publishVersion() {
     context
-        .database()
+        .mysql()
         .getVersion()
         .ifPresent(
             version ->
@@ -43,26 +43,20 @@ record SeriesPolicy(RoleContext context) {
             .listReachablePeers()
             .flatMap(peer -> findVersion(peer).stream())
             .reduce((first, second) -> first.hasOlderSeriesThan(second) ? first : second);
-    return Stream.concat(
-            oldestPeerVersion.stream(), context.database().readSourceVersion().stream())
+    return Stream.concat(oldestPeerVersion.stream(), context.mysql().readSourceVersion().stream())
         .reduce((first, second) -> first.hasOlderSeriesThan(second) ? second : first);
   }
 
   /** Returns whether the local series is older than that of {@code version}. */
   boolean isOlderThan(MysqlVersion version) {
-    return context
-        .database()
-        .getVersion()
-        .filter(own -> own.hasOlderSeriesThan(version))
-        .isPresent();
+    return context.mysql().getVersion().filter(own -> own.hasOlderSeriesThan(version)).isPresent();
   }
 
   /** Returns whether empty local data has another series than {@link #findShardVersion} gives. */
   boolean needsOtherSeries() {
-    Database database = context.database();
-    return !database.isVersionConfigured()
+    return !context.mysql().isVersionConfigured()
         && findShardVersion()
-            .flatMap(shard -> database.getVersion().filter(own -> !own.hasSameSeries(shard)))
+            .flatMap(shard -> context.mysql().getVersion().filter(own -> !own.hasSameSeries(shard)))
             .isPresent();
   }
 
@@ -117,7 +111,7 @@ record SeriesPolicy(RoleContext context) {
 
   private Optional<Member> findLocalMember() {
     return context
-        .database()
+        .mysql()
         .getVersion()
         .map(
             version ->
@@ -129,7 +123,7 @@ record SeriesPolicy(RoleContext context) {
   }
 
   private static Optional<Member> findMember(PeerStatus peer) {
-    boolean isCandidate = RoleContext.isReachable(peer) && peer.hasBase();
+    boolean isCandidate = RoleContext.isReachable(peer) && peer.canRecoverLocally();
     return findVersion(peer)
         .map(
             version ->

@@ -5,17 +5,16 @@ import io.tidemark.protocol.NodeRole;
 /**
  * Turns a primary into a replica without a restart. Any failure leads to a kill and a rewind.
  *
- * @param isReadOnly whether {@link Database#refuseWrites} has already returned
+ * @param isReadOnly whether {@link WriteFence#refuseWrites} has already returned
  */
 record SteppingDown(RoleContext context, String reason, boolean isReadOnly) implements RoleState {
   @Override
   public RoleState runStep() throws DatabaseException {
-    Database database = context.database();
     if (!isReadOnly) {
       // Disconnects the writers, so that none of them can receive a false confirmation.
-      database.setOffline(true);
+      context.fence().setOffline(true);
       try {
-        database.refuseWrites();
+        context.fence().refuseWrites();
       } catch (DatabaseException e) {
         return AwaitingWriters.startAfterTerm(context, reason);
       }
@@ -23,11 +22,11 @@ record SteppingDown(RoleContext context, String reason, boolean isReadOnly) impl
     if (!context.isDatabaseWithinLog()) {
       throw new DatabaseException("MySQL committed a transaction that is not in the log");
     }
-    database.detachAcknowledger();
+    context.replication().detachAcknowledger();
     context.watermarks().setPrimary(false);
     // Every transaction in the binlog is committed and durable, so there is nothing to rewind.
-    database.writeState(DatabaseState.createJoined(context.getHistoryId(), 0));
-    database.startApplier();
+    context.mysql().writeState(DatabaseState.createJoined(context.getHistoryId(), 0));
+    context.replication().startApplier();
     return Replica.start(context);
   }
 

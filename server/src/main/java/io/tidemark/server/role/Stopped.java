@@ -28,8 +28,7 @@ final class Stopped implements RoleState {
     if (!retryTime.hasPassed()) {
       return this;
     }
-    Database database = context.database();
-    DatabaseState state = database.readState();
+    DatabaseState state = context.mysql().readState();
     if (state == null) {
       return peerDeadline.hasPassed() || context.listReachablePeers().count() == PEER_COUNT
           ? initializeData(context)
@@ -52,14 +51,14 @@ final class Stopped implements RoleState {
       return startServer(context);
     }
     isAwaitingLog =
-        database.needsLogForRewind()
+        context.mysql().needsLogForRewind()
             && (context.isLeaderOf(state.primaryTerm()) || !context.isLogCurrent());
     if (isAwaitingLog) {
       return this;
     }
     return new AwaitingOperation(
         "rewinding the binlog of term " + state.primaryTerm(),
-        database.rewind(),
+        context.mysql().rewind(),
         () -> startServer(context));
   }
 
@@ -67,13 +66,13 @@ final class Stopped implements RoleState {
   static RoleState initializeData(RoleContext context) {
     return new AwaitingOperation(
         "initializing MySQL",
-        context.database().initialize(context.getSeriesPolicy().findShardVersion().orElse(null)),
+        context.mysql().initialize(context.getSeriesPolicy().findShardVersion().orElse(null)),
         () -> startServer(context));
   }
 
   private static RoleState startServer(RoleContext context) {
     return new AwaitingOperation(
-        "starting MySQL", context.database().start(), () -> new Verifying(context));
+        "starting MySQL", context.mysql().start(), () -> new Verifying(context));
   }
 
   @Override

@@ -152,8 +152,8 @@ final class Switchover {
    * one on a closed connection has an unknown outcome.
    */
   private void disconnectWriters() throws DatabaseException {
-    context.database().setOffline(true);
-    context.database().setOffline(false);
+    context.fence().setOffline(true);
+    context.fence().setOffline(false);
   }
 
   /** A stopping primary also waits for a peer that catches up and is not yet a replica. */
@@ -163,7 +163,10 @@ final class Switchover {
         && context
             .listReachablePeers()
             .anyMatch(
-                peer -> !peer.role().isServing() && peer.hasBase() && peer.visiblePosition() >= 0);
+                peer ->
+                    !peer.role().isServing()
+                        && peer.canRecoverLocally()
+                        && peer.visiblePosition() >= 0);
   }
 
   private boolean needsRepair(PeerStatus target) {

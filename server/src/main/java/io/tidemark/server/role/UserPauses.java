@@ -23,7 +23,7 @@ final class UserPauses {
   /** Starts or ends a pause if that is due. */
   void runStep() throws DatabaseException {
     if (deadline.hasPassed() && isPaused) {
-      context.database().setOffline(false);
+      context.fence().setOffline(false);
       isPaused = false;
       interval = interval.multipliedBy(2);
       deadline = context.startDeadline(interval);
@@ -33,7 +33,7 @@ final class UserPauses {
   }
 
   void startPause() throws DatabaseException {
-    context.database().setOffline(true);
+    context.fence().setOffline(true);
     isPaused = true;
     deadline = context.startDeadline(PAUSE_DURATION);
   }

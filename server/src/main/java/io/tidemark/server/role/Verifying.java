@@ -30,30 +30,29 @@ final class Verifying implements RoleState {
 
   @Override
   public RoleState runStep() throws DatabaseException {
-    Database database = context.database();
-    database.checkHealth();
+    context.mysql().checkHealth();
     if (!context.isLogCurrent()) {
       return this;
     }
-    DatabaseState state = Objects.requireNonNull(database.readState(), "database state");
+    DatabaseState state = Objects.requireNonNull(context.mysql().readState(), "database state");
     Genesis genesis = context.getLog().getGenesis();
     if (genesis == null && state.origin() != DatabaseState.Origin.JOINED) {
       proposeGenesis(state);
       return this;
     }
     if (genesis == null || state.conflictsWith(genesis)) {
-      database.shutDown();
+      context.mysql().shutDown();
       return AwaitingOperator.FOREIGN_DATA;
     }
     SeriesPolicy policy = context.getSeriesPolicy();
     if (state.origin() == DatabaseState.Origin.EMPTY
         && state.historyId() == 0
         && policy.needsOtherSeries()) {
-      database.kill();
+      context.mysql().kill();
       return Stopped.initializeData(context);
     }
     MysqlVersion newerVersion =
-        database.readSourceVersion().filter(policy::isOlderThan).orElse(null);
+        context.mysql().readSourceVersion().filter(policy::isOlderThan).orElse(null);
     if (newerVersion != null) {
       return AwaitingOperator.requestUpgrade(
           context, "the log has transactions of MySQL " + newerVersion);
@@ -71,11 +70,10 @@ final class Verifying implements RoleState {
   }
 
   private RoleState verifyGtids() throws DatabaseException {
-    Database database = context.database();
-    GtidSet executed = database.readExecutedGtids();
+    GtidSet executed = context.replication().readExecutedGtids();
     // Read first, because a fork during the next check can commit discarded GTIDs again.
     GtidSet errant = executed.subtract(context.getLog().getEnd().gtidSet());
-    if (database.hasDiscardedTransactions(executed)) {
+    if (context.replication().hasDiscardedTransactions(executed)) {
       return Cloning.start(context, "MySQL has transactions that a recovery has discarded");
     }
     if (context.getLog().findLongestPrefix(executed) == CommittedLog.NO_POSITION) {
@@ -89,10 +87,10 @@ final class Verifying implements RoleState {
           ? Cloning.start(context, "MySQL has transactions outside the log: " + errant)
           : this;
     }
-    database.writeState(DatabaseState.createJoined(context.getHistoryId(), 0));
+    context.mysql().writeState(DatabaseState.createJoined(context.getHistoryId(), 0));
     context.getSeriesPolicy().publishVersion();
-    database.startTracking();
-    database.startApplier();
+    context.replication().startTracking();
+    context.replication().startApplier();
     return new CatchingUp(context);
   }
 
@@ -106,13 +104,16 @@ final class Verifying implements RoleState {
       return;
     }
     // The id is stored first, so that the seed recognizes its own genesis after a crash.
-    Database database = context.database();
     long historyId = state.historyId() != 0 ? state.historyId() : context.historyIds().getAsLong();
-    database.writeState(new DatabaseState(state.origin(), historyId, 0));
+    context.mysql().writeState(new DatabaseState(state.origin(), historyId, 0));
     context.getSeriesPolicy().publishVersion();
     boolean hasBaseData = state.origin() == DatabaseState.Origin.ADOPTED;
     Genesis genesis =
-        new Genesis(historyId, database.readExecutedGtids(), hasBaseData, database.readCatalog());
+        new Genesis(
+            historyId,
+            context.replication().readExecutedGtids(),
+            hasBaseData,
+            context.replication().readCatalog());
     genesisAppend = context.consensus().openWriter(consensus.term()).appendGenesis(genesis);
   }
 
@@ -122,11 +123,11 @@ final class Verifying implements RoleState {
 
   @Override
   public boolean canLead() {
-    return hasBase() && (genesisAppend != null || !leadershipDeadline.hasPassed());
+    return canRecoverLocally() && (genesisAppend != null || !leadershipDeadline.hasPassed());
   }
 
   @Override
-  public boolean hasBase() {
+  public boolean canRecoverLocally() {
     return isSeed() || context.getLog().getGenesis() != null;
   }
 

@@ -40,7 +40,7 @@ record PeerClone(
       String donorId,
       MysqlVersion donorVersion,
       DatabaseState newState,
-      Consumer<String> obstacleListener)
+      Consumer<String> waitReasonListener)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     HistoryFile.Verification verification = historyFile.getCurrentVerification();
     boolean mayHaveDiscardedWrites = historyFile.mayHaveDiscardedTransactions();
@@ -56,7 +56,7 @@ record PeerClone(
         directory.delete();
         break;
       }
-      obstacleListener.accept(
+      waitReasonListener.accept(
           "waiting for disk space for a clone beside "
               + directory.getPath()
               + ", which may have saved writes that the donor lacks");
@@ -66,7 +66,7 @@ record PeerClone(
       }
       earlierMarks = fetchMarks(donorId, Long.MAX_VALUE, recipient);
     }
-    obstacleListener.accept("");
+    waitReasonListener.accept("");
     copyData(config, currentConfig.get().cluster().getNode(donorId).getMysqlAddress(), copy);
     QuarantineState marks = earlierMarks.merge(fetchMarks(donorId, Long.MAX_VALUE, recipient));
     // The copy's position can also lie within a quarantine that began and ended meanwhile.

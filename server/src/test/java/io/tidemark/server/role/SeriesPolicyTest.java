@@ -60,8 +60,13 @@ class SeriesPolicyTest {
     return SeriesPolicy.mustDeferPromotion(leader, List.of(peers));
   }
 
-  private static PeerStatus createPeer(String version, boolean hasBase, long ageMillis) {
+  private static PeerStatus createPeer(String version, boolean canRecoverLocally, long ageMillis) {
     return new PeerStatus(
-        "peer", NodeRole.RECOVERING, hasBase, -1, ageMillis, Map.of("mysql_version", version));
+        "peer",
+        NodeRole.RECOVERING,
+        canRecoverLocally,
+        -1,
+        ageMillis,
+        Map.of("mysql_version", version));
   }
 }

@@ -61,7 +61,7 @@ final class RaftStorageModel {
       return;
     }
     if (!isParticipating) {
-      storeVote(recovery.getSpentVote());
+      storeVote(recovery.getRecoveryVote());
       isParticipating = true;
     } else if (recovery.isCompleteLog(disk.getLastId())) {
       recovery = null;

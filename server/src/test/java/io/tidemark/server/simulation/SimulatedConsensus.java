@@ -42,7 +42,7 @@ final class SimulatedConsensus implements Consensus {
   private long catchUpIndex = Long.MAX_VALUE;
   private NodeRole role = NodeRole.RECOVERING;
   private long writerTerm;
-  private boolean hasBase;
+  private boolean canRecoverLocally;
   private final Map<String, String> attributes = new HashMap<>();
   private boolean isApplyScheduled;
 
@@ -131,9 +131,9 @@ final class SimulatedConsensus implements Consensus {
   }
 
   @Override
-  public void setLocalStatus(NodeRole newRole, boolean newHasBase) {
+  public void setLocalStatus(NodeRole newRole, boolean newCanRecoverLocally) {
     role = newRole;
-    hasBase = newHasBase;
+    canRecoverLocally = newCanRecoverLocally;
   }
 
   @Override
@@ -269,12 +269,17 @@ final class SimulatedConsensus implements Consensus {
   private LongFunction<PeerStatus> captureStatus() {
     NodeRole currentRole = role;
     Map<String, String> currentAttributes = Map.copyOf(attributes);
-    boolean currentHasBase = hasBase;
+    boolean currentCanRecoverLocally = canRecoverLocally;
     long visiblePosition = watermarks.visible().get();
 
     return ageMillis ->
         new PeerStatus(
-            machine.id, currentRole, currentHasBase, visiblePosition, ageMillis, currentAttributes);
+            machine.id,
+            currentRole,
+            currentCanRecoverLocally,
+            visiblePosition,
+            ageMillis,
+            currentAttributes);
   }
 
   @Override

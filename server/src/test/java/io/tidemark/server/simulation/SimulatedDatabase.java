@@ -10,10 +10,12 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.quarantine.QuarantineState;
-import io.tidemark.server.role.Database;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.role.DatabaseState;
+import io.tidemark.server.role.MysqlLifecycle;
+import io.tidemark.server.role.ReplicationControl;
 import io.tidemark.server.role.RoleSettings;
+import io.tidemark.server.role.WriteFence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -25,7 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The role state machine's control of the modelled MySQL. Each statement takes simulated time. */
-final class SimulatedDatabase implements Database {
+final class SimulatedDatabase implements MysqlLifecycle, ReplicationControl, WriteFence {
   private static final long TIMEOUT_US = RoleSettings.DEFAULTS.mysqlTimeout().toNanos() / 1000;
 
   private interface Operation {
@@ -123,7 +125,7 @@ final class SimulatedDatabase implements Database {
       String donorId,
       MysqlVersion donorVersion,
       DatabaseState newState,
-      Consumer<String> obstacleListener) {
+      Consumer<String> waitReasonListener) {
     return startOperation(
         () -> {
           SimulatedNode donorNode = machine.getLink(donorId).target.node;

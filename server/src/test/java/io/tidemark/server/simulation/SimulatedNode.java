@@ -35,6 +35,8 @@ final class SimulatedNode {
             RoleSettings.DEFAULTS,
             consensus,
             database,
+            database,
+            database,
             watermarks,
             scheduler::getTimeNs,
             () -> scheduler.random.nextLong() | 1);

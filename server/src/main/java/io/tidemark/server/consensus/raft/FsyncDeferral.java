@@ -5,8 +5,8 @@ import java.time.Duration;
 /**
  * Decides whether the leader waits before an fsync, so that one covers several entries. The two
  * followers are a quorum without it, so that costs nothing while both are fast. It affects only
- * timing, because Raft counts no copy before its fsync. See journal/decisions/raft-hand-offs.md. Not
- * thread-safe.
+ * timing, because Raft counts no copy before its fsync. See journal/decisions/raft-hand-offs.md.
+ * Not thread-safe.
  */
 final class FsyncDeferral {
   static final Duration DELAY = Duration.ofMillis(2);

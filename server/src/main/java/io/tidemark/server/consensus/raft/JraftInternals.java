@@ -29,8 +29,8 @@ import java.util.function.LongConsumer;
 
 /**
  * The only code that uses private members of JRaft 1.4.1, for what its public API lacks; see
- * journal/decisions/raft-integration.md. All members are looked up when Raft starts, so an incompatible
- * version fails every cluster test. Thread-safe.
+ * journal/decisions/raft-integration.md. All members are looked up when Raft starts, so an
+ * incompatible version fails every cluster test. Thread-safe.
  */
 final class JraftInternals {
   private static final long HALT_POLL_INTERVAL_NS = 200_000;

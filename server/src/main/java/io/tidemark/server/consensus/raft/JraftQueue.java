@@ -14,7 +14,8 @@ import java.util.function.Predicate;
 
 /**
  * Consumes one of JRaft's ring buffers on an event loop that is awake anyway, which saves a thread
- * wake-up per event; see journal/decisions/raft-hand-offs.md. Its own thread takes the other events.
+ * wake-up per event; see journal/decisions/raft-hand-offs.md. Its own thread takes the other
+ * events.
  *
  * <p>JRaft's handler keeps the guarantees of its original thread: it gets each event once, in
  * order, on one thread at a time that holds none of JRaft's locks. Thread-safe.

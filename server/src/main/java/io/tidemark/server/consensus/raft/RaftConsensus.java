@@ -180,8 +180,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
-  public void setLocalStatus(NodeRole role, boolean hasBase) {
-    statusExchange.setLocalStatus(role, hasBase);
+  public void setLocalStatus(NodeRole role, boolean canRecoverLocally) {
+    statusExchange.setLocalStatus(role, canRecoverLocally);
   }
 
   @Override

@@ -174,7 +174,7 @@ final class RaftSupervisor {
       if (!recovery.canParticipate()) {
         return;
       }
-      current.votes().storeVote(recovery.getSpentVote());
+      current.votes().storeVote(recovery.getRecoveryVote());
     }
     RaftNode node = new RaftNode(context, current.store(), current.votes());
     session = new Session(current.store(), current.votes(), node);

@@ -45,11 +45,11 @@ final class StatusExchange {
   /** Followed by a peer's id. The value is its generation in the sender's configuration. */
   private static final String GENERATION_ATTRIBUTE_PREFIX = "generation.";
 
-  private record LocalStatus(NodeRole role, boolean hasBase, boolean isStarting) {}
+  private record LocalStatus(NodeRole role, boolean canRecoverLocally, boolean isStarting) {}
 
   private record ReceivedStatus(
       long visiblePosition,
-      boolean hasBase,
+      boolean canRecoverLocally,
       NodeRole role,
       Map<String, String> attributes,
       long timeNs) {
@@ -59,7 +59,8 @@ final class StatusExchange {
 
     PeerStatus toPeerStatus(String peerId) {
       long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timeNs);
-      return new PeerStatus(peerId, role, hasBase, visiblePosition, ageMillis, attributes);
+      return new PeerStatus(
+          peerId, role, canRecoverLocally, visiblePosition, ageMillis, attributes);
     }
   }
 
@@ -69,7 +70,7 @@ final class StatusExchange {
   private final Map<String, ReceivedStatus> statusesByPeer = new ConcurrentSkipListMap<>();
   private final Map<String, String> localAttributes = new ConcurrentHashMap<>();
   private volatile LocalStatus localStatus =
-      new LocalStatus(NodeRole.RECOVERING, /* hasBase= */ false, /* isStarting= */ true);
+      new LocalStatus(NodeRole.RECOVERING, /* canRecoverLocally= */ false, /* isStarting= */ true);
 
   StatusExchange(RaftContext context, RaftSupervisor supervisor, NodeTls tls) {
     this.context = context;
@@ -83,8 +84,8 @@ final class StatusExchange {
         .scheduleTask(() -> context.config().peerIds().forEach(this::pollPeer), POLL_INTERVAL);
   }
 
-  void setLocalStatus(NodeRole role, boolean hasBase) {
-    localStatus = new LocalStatus(role, hasBase, /* isStarting= */ false);
+  void setLocalStatus(NodeRole role, boolean canRecoverLocally) {
+    localStatus = new LocalStatus(role, canRecoverLocally, /* isStarting= */ false);
   }
 
   void setLocalAttribute(String name, String value) {
@@ -158,7 +159,7 @@ final class StatusExchange {
     }
     output.writeLong(visiblePosition);
 
-    output.writeBoolean(status.hasBase()).writeCharSequence(status.role().name(), UTF_8);
+    output.writeBoolean(status.canRecoverLocally()).writeCharSequence(status.role().name(), UTF_8);
     return ByteBufUtil.getBytes(output);
   }
 

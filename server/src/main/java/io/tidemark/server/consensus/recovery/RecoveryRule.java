@@ -80,13 +80,15 @@ public final class RecoveryRule {
     isForced = true;
   }
 
-  /** Returns whether the node may take part in Raft, once it has stored {@link #getSpentVote}. */
+  /**
+   * Returns whether the node may take part in Raft, once it has stored {@link #getRecoveryVote}.
+   */
   public synchronized boolean canParticipate() {
     return requiredId != null;
   }
 
   /** Returns a vote that replaces every vote that the node may have forgotten. */
-  public synchronized Vote getSpentVote() {
+  public synchronized Vote getRecoveryVote() {
     return new Vote(Math.max(highestTerm, lossTerm == 0 ? 0 : lossTerm + 1), nodeId);
   }
 

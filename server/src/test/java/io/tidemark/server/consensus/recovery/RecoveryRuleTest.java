@@ -42,7 +42,7 @@ class RecoveryRuleTest {
     assertThat(rule.canParticipate()).isFalse();
 
     reportRound(NEW, OLD);
-    assertThat(rule.getSpentVote()).isEqualTo(new Vote(5, "a"));
+    assertThat(rule.getRecoveryVote()).isEqualTo(new Vote(5, "a"));
     assertThat(rule.isCompleteLog(OLD)).isFalse();
     assertThat(rule.isCompleteLog(new EntryId(2, 99))).isFalse();
     assertThat(rule.isCompleteLog(NEW)).isTrue();
@@ -78,7 +78,7 @@ class RecoveryRuleTest {
     rule.recordReport(0, "c", new PeerReport(5, OLD));
     reportRound(OLD, OLD);
     assertThat(rule.getLossTerm()).isEqualTo(99_999);
-    assertThat(rule.getSpentVote().term()).isEqualTo(100_000);
+    assertThat(rule.getRecoveryVote().term()).isEqualTo(100_000);
   }
 
   @Test
@@ -90,7 +90,7 @@ class RecoveryRuleTest {
     }
 
     assertThat(rule.getLossTerm()).isZero();
-    assertThat(rule.getSpentVote().term()).isEqualTo(7_000_000);
+    assertThat(rule.getRecoveryVote().term()).isEqualTo(7_000_000);
   }
 
   @Test

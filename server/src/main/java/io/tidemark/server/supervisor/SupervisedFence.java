@@ -1,0 +1,100 @@
+package io.tidemark.server.supervisor;
+
+import static io.tidemark.server.supervisor.DatabaseFailures.call;
+import static io.tidemark.server.supervisor.DatabaseFailures.run;
+
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.MysqlAdmin;
+import io.tidemark.mysql.control.MysqlProcess;
+import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.ScheduledEvents;
+import io.tidemark.mysql.control.ShutdownWatchdog;
+import io.tidemark.mysql.control.WriterActivity;
+import io.tidemark.server.flow.CommitThrottle;
+import io.tidemark.server.role.DatabaseException;
+import io.tidemark.server.role.WriteFence;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write fence of a {@link SupervisedMysql}, with the watchdog that guards a writable server.
+ * For the role thread.
+ */
+final class SupervisedFence implements WriteFence {
+  private final AdminSession session;
+  private final MysqlAdmin admin;
+  private final ScheduledEvents scheduledEvents;
+  private final InstallationSelector installation;
+  private final Supplier<MysqlProcess> runningProcess;
+  private final Duration timeout;
+  private final CommitThrottle throttle = new CommitThrottle(System::nanoTime);
+  private @Nullable ShutdownWatchdog watchdog;
+  private boolean isOffline;
+
+  SupervisedFence(
+      AdminSession session,
+      InstallationSelector installation,
+      Supplier<MysqlProcess> runningProcess,
+      Duration timeout) {
+    this.session = session;
+    this.installation = installation;
+    this.runningProcess = runningProcess;
+    this.timeout = timeout;
+    admin = new MysqlAdmin(session);
+    scheduledEvents = new ScheduledEvents(session);
+  }
+
+  CommitThrottle getThrottle() {
+    return throttle;
+  }
+
+  /** Returns whether the server has become writable as a primary, and admits users. */
+  boolean isOnlinePrimary() {
+    return watchdog != null && !isOffline;
+  }
+
+  void checkWatchdog() throws DatabaseException {
+    if (watchdog != null && !watchdog.isAlive()) {
+      throw new DatabaseException("the shutdown watchdog's process ended");
+    }
+  }
+
+  @Override
+  public void setOffline(boolean isOffline) throws DatabaseException {
+    run("setting offline_mode", () -> admin.setOffline(isOffline, timeout));
+    this.isOffline = isOffline;
+  }
+
+  @Override
+  public void allowWrites() throws DatabaseException {
+    run(
+        "allowing writes",
+        () -> {
+          MysqlServerConfig config = installation.getConfig();
+          watchdog = ShutdownWatchdog.start(config, runningProcess.get());
+          throttle.setEnabled(true);
+          admin.allowWrites();
+          isOffline = false;
+          scheduledEvents.setSchedulerRunning(config.runsScheduledEvents());
+        });
+  }
+
+  @Override
+  public void refuseWrites() throws DatabaseException {
+    throttle.setEnabled(false);
+    run("setting super_read_only", () -> admin.refuseWrites(timeout.dividedBy(2)));
+  }
+
+  @Override
+  public WriterActivity readWriterActivity() throws DatabaseException {
+    return call("listing killed sessions", () -> WriterActivity.readActivity(session, timeout));
+  }
+
+  void stopWatchdog() {
+    if (watchdog != null) {
+      watchdog.close();
+      watchdog = null;
+    }
+  }
+}
