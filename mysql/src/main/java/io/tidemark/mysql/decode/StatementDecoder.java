@@ -27,6 +27,7 @@ public final class StatementDecoder {
   private final Catalog catalog;
   private final Set<TableName> targets = new LinkedHashSet<>();
   private boolean isRecognized = true;
+  private String objectType = "";
 
   private StatementDecoder(SqlTokenizer tokens, String defaultDatabase, Catalog catalog) {
     this.tokens = tokens;
@@ -83,6 +84,16 @@ public final class StatementDecoder {
     return decoder.isRecognized;
   }
 
+  /** A statement's object type, such as {@code VIEW}, and its tables as the text names them. */
+  record Targets(String objectType, List<TableName> tables) {}
+
+  /** Parses a statement without its session. An unqualified name has an empty database. */
+  static Targets parseText(SqlTokenizer tokens) {
+    var decoder = new StatementDecoder(tokens, "", Catalog.EMPTY);
+    decoder.parseStatement();
+    return new Targets(decoder.objectType, List.copyOf(decoder.targets));
+  }
+
   private List<TableName> parseTargets() {
     parseStatement();
     if (!isRecognized) {
@@ -125,7 +136,8 @@ public final class StatementDecoder {
       isRecognized = false;
       return true;
     }
-    switch (tokens.readKeyword()) {
+    objectType = tokens.readKeyword();
+    switch (objectType) {
       case "TABLE", "TABLES" -> parseTables(verb);
       case "VIEW" -> parseNameList(verb);
       case "INDEX" -> parseIndex();

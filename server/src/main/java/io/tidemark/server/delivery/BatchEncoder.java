@@ -117,7 +117,7 @@ public final class BatchEncoder {
             event.table(),
             event.schema(),
             EventScope.of(event),
-            EncodedBatch.Cascade.of(event, format)));
+            Restriction.of(event, format)));
   }
 
   int getByteCount() {

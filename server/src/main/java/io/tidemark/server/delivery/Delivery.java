@@ -212,9 +212,9 @@ public final class Delivery {
       if (schema != null) {
         addSchema(schema);
       }
-      EncodedBatch.Cascade cascade = batch.getCascade(index);
-      if (cascade != null) {
-        parentTables.add(cascade.parentTable());
+      TableName parentTable = batch.getParentTable(index);
+      if (parentTable != null) {
+        parentTables.add(parentTable);
       }
     }
   }
@@ -245,19 +245,18 @@ public final class Delivery {
 
   /**
    * Returns false if the subscriber gets event {@code index} as it is encoded. Otherwise appends
-   * the range before it, and the event without its values if only those are withheld.
+   * the range before it, and the redacted event if only its {@link Restriction} applies.
    */
   private boolean endRangeUnlessShared(
       EncodedBatch batch, int rangeStart, int index, EventFilter filter) {
     boolean isAccepted = filter.accepts(batch.getTable(index), batch.getScope(index));
-    EncodedBatch.Cascade cascade = batch.getCascade(index);
-    if (isAccepted
-        && (cascade == null || filter.accepts(cascade.parentTable(), EventScope.CASCADED_VALUES))) {
+    Restriction restriction = batch.getRestriction(index);
+    if (isAccepted && (restriction == null || restriction.isAllowedBy(filter))) {
       return false;
     }
     addRange(batch, rangeStart, index);
-    if (isAccepted && cascade != null) {
-      addRange(cascade.encodeUndetermined(), 0, 1);
+    if (isAccepted && restriction != null) {
+      addRange(restriction.encodeRedacted(), 0, 1);
     }
     return true;
   }

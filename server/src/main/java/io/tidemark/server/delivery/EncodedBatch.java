@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class EncodedBatch {
   private static final int BATCH_OVERHEAD_BYTES = 128;
   private static final int EVENT_OVERHEAD_BYTES = 48;
-  private static final int CASCADE_OVERHEAD_BYTES = 128;
+  private static final int RESTRICTION_OVERHEAD_BYTES = 128;
   private static final long LARGE_BATCH_BYTES = 2 << 20;
 
   /** The metadata of one event; {@code endOffset} is the exclusive end of its bytes. */
@@ -32,11 +32,11 @@ public final class EncodedBatch {
       TableName table,
       @Nullable TableSchema schema,
       EventScope scope,
-      @Nullable Cascade cascade) {
+      @Nullable Restriction restriction) {
     /** Returns whether every subscriber treats this event and {@code other} alike. */
     boolean sharesRunWith(EventHeader other) {
-      return cascade == null
-          && other.cascade == null
+      return restriction == null
+          && other.restriction == null
           && scope == other.scope
           && table.equals(other.table)
           && Objects.equals(schema, other.schema)
@@ -48,30 +48,11 @@ public final class EncodedBatch {
     }
   }
 
-  /** A determined cascade's parent, and its form for subscribers that may not read that table. */
-  record Cascade(TableName parentTable, ChangeEvent undeterminedEvent, EventFormat format) {
-    /** Only an API key for all tables may read it. A gateway's upstream can omit the parent. */
-    private static final TableName UNKNOWN_PARENT = new TableName("", "");
-
-    static @Nullable Cascade of(ChangeEvent event, EventFormat format) {
-      return event.isDeterminedCascade()
-          ? new Cascade(
-              Objects.requireNonNullElse(event.parentTable(), UNKNOWN_PARENT),
-              event.toUndeterminedCascade(),
-              format)
-          : null;
-    }
-
-    EncodedBatch encodeUndetermined() {
-      return BatchEncoder.encode(List.of(undeterminedEvent), undeterminedEvent.token(), format);
-    }
-  }
-
   private final byte[] data;
   private final @Nullable LargeEvent largeEvent;
   private final EventHeader[] headers;
   private final Token endToken;
-  private final int cascadeCount;
+  private final int restrictionCount;
   private final int[] runEndIndexes;
   private final @Nullable LargeTransaction largeTransaction;
 
@@ -94,12 +75,12 @@ public final class EncodedBatch {
     this.runEndIndexes = new int[headers.length];
     int count = 0;
     for (int index = headers.length - 1; index >= 0; index--) {
-      count += headers[index].cascade() == null ? 0 : 1;
+      count += headers[index].restriction() == null ? 0 : 1;
       boolean continuesRun =
           index + 1 < headers.length && headers[index].sharesRunWith(headers[index + 1]);
       runEndIndexes[index] = continuesRun ? runEndIndexes[index + 1] : index + 1;
     }
-    this.cascadeCount = count;
+    this.restrictionCount = count;
   }
 
   /**
@@ -137,7 +118,7 @@ public final class EncodedBatch {
     return BATCH_OVERHEAD_BYTES
         + (largeTransaction == null ? 0 : LogWriter.TARGET_ENTRY_BYTES)
         + (long) EVENT_OVERHEAD_BYTES * headers.length
-        + (long) CASCADE_OVERHEAD_BYTES * cascadeCount
+        + (long) RESTRICTION_OVERHEAD_BYTES * restrictionCount
         + data.length
         + (largeEvent == null ? 0 : largeEvent.getByteCount());
   }
@@ -178,8 +159,8 @@ public final class EncodedBatch {
               endToken.historyId(),
               endToken.shard(),
               fingerprint -> Objects.requireNonNull(schema));
-      Cascade cascade = getCascade(index);
-      events.add(cascade == null ? event : event.withParentTable(cascade.parentTable()));
+      TableName parentTable = getParentTable(index);
+      events.add(parentTable == null ? event : event.withParentTable(parentTable));
     }
     if (arrayEndIndex < toIndex) {
       events.add(getLargeEvent().getEvent());
@@ -220,7 +201,7 @@ public final class EncodedBatch {
     for (int index = 0; index < headers.length; index++) {
       EventCodec.setTransactionInfo(buffer.readerIndex(getOffset(index)), commitTimeMs, eventCount);
       EventHeader header = headers[index];
-      if (header.cascade() != null) {
+      if (header.restriction() != null) {
         headers[index] =
             new EventHeader(
                 header.position(),
@@ -229,7 +210,7 @@ public final class EncodedBatch {
                 header.table(),
                 header.schema(),
                 header.scope(),
-                Cascade.of(decodeEvents(index, index + 1).get(0), EventFormat.BINARY));
+                Restriction.of(decodeEvents(index, index + 1).get(0), EventFormat.BINARY));
       }
     }
   }
@@ -248,8 +229,13 @@ public final class EncodedBatch {
     return new Token(endToken.historyId(), endToken.shard(), header.position(), header.index());
   }
 
-  @Nullable Cascade getCascade(int index) {
-    return headers[index].cascade();
+  @Nullable Restriction getRestriction(int index) {
+    return headers[index].restriction();
+  }
+
+  @Nullable TableName getParentTable(int index) {
+    Restriction restriction = getRestriction(index);
+    return restriction == null ? null : restriction.getParentTable();
   }
 
   EventScope getScope(int index) {

@@ -54,7 +54,7 @@ public interface EventFilter {
     return (table, scope) ->
         table.table().isEmpty()
             ? databases.contains(table.database()) && permitted.accepts(table, scope)
-            : scope == EventScope.CASCADED_VALUES
+            : scope == EventScope.REVEALED_TABLE
                 ? principal.canRead(table)
                 : tables.contains(table) || wholeDatabases.contains(table.database());
   }

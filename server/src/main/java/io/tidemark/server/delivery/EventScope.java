@@ -10,8 +10,8 @@ public enum EventScope {
   KEYLESS_ROW,
   /** Any other change to one table. */
   TABLE,
-  /** The values that a cascade copies from a parent table, which need not be subscribed. */
-  CASCADED_VALUES,
+  /** A table that need not be subscribed, and whose values or name another table's event holds. */
+  REVEALED_TABLE,
   /** Every table of a database, which is dropped. */
   DROPPED_DATABASE,
   /** A database's options or one of its objects other than a table, such as a stored procedure. */
