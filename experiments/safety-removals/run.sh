@@ -89,7 +89,7 @@ check_removal cascade-events "$root/mysql/src/main/java/io/tidemark/mysql/decode
   clients:gateway-stop
 check_removal cascade-invalidation change/CacheEffects.java \
   '/CacheEffect fromCascade/,/^  }/s/change.table()/new TableName("other", "other")/' clients:gateway-stop
-check_removal keys-only-deletes stream/BatchEncoder.java \
+check_removal keys-only-deletes delivery/BatchEncoder.java \
   's/^  private void copyEvent.*/& if (format == EventFormat.BINARY_KEYS_ONLY \&\& event.after() == null) return;/' \
   clients:gateway-stop
 # An evicted segment is overwritten while the index still refers to it.
