@@ -71,6 +71,12 @@ class BenchIT {
     assertThat(report.at("/clock/max_error_ms").asDouble()).isPositive();
     assertThat(report.at("/details/watched_read_back_ms_by_second")).hasSize(2);
     assertThat(report.at("/details/read_back_ms_by_worker")).hasSize(2);
+    assertThat(report.at("/details/event_ms_by_shard")).hasSize(2);
+    assertThat(report.at("/details/workers").findValuesAsText("host"))
+        .hasSize(3)
+        .doesNotContain("");
+    assertThat(report.get("bytes_per_read_back").asDouble()).isPositive();
+    assertThat(report.get("packets_per_read_back").asDouble()).isPositive();
   }
 
   @ParameterizedTest

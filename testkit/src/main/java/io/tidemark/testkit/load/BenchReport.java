@@ -26,6 +26,8 @@ public record BenchReport(
     Percentiles jobReadBackMs,
     Percentiles replayReadBackMs,
     double hitRate,
+    double bytesPerReadBack,
+    double packetsPerReadBack,
     Counts counts,
     Map<String, Double> coresByRole,
     List<String> violations,
@@ -50,12 +52,15 @@ public record BenchReport(
   public record Details(
       List<Percentiles> readBackMsByShard,
       List<Percentiles> readBackMsByWorker,
+      List<Percentiles> eventMsByShard,
+      List<Percentiles> eventMsByWorker,
       List<Percentiles> readBackMsBySecond,
       List<Percentiles> watchedReadBackMsBySecond,
       List<Percentiles> commitMsBySecond,
       List<Percentiles> commitMsByShard,
       Map<String, Long> readBacksByNode,
-      Map<String, Double> serverRatesPerS) {}
+      Map<String, Double> serverRatesPerS,
+      List<WorkerResult.ProcessReport> workers) {}
 
   /** Returns whether every consumer received every event and no answer was wrong. */
   public boolean hasPassed() {
@@ -82,6 +87,7 @@ public record BenchReport(
         read-back     %s (%,.0f/s)
         %sworst shard   read-back p99 %.2f ms
         cache hits    %.2f%% of the nodes' reads
+        network       %.0f bytes and %.2f packets per read-back, on the consumers' machines
         server cores  %.2f %s; %.2f cores of CPU steal
         writes        %,d acknowledged, %,d unknown, %,d unsent, %,d retries
         events        %,d delivered, %,d undelivered, %,d incomplete streams, %,d failed reads
@@ -97,6 +103,8 @@ public record BenchReport(
                 + formatOptionalLine("replaying", replayReadBackMs),
             details.readBackMsByShard().stream().mapToDouble(Percentiles::p99).max().orElse(0),
             hitRate * 100,
+            bytesPerReadBack,
+            packetsPerReadBack,
             serverCores,
             coresByRole,
             stealCores,

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Generates load in this process. Only {@link #stopLoad} may be called concurrently. */
 public final class LocalWorker implements Worker {
-  private static final int STEAL_FIELD_INDEX = 8;
-  private static final long CLOCK_TICK_US = 10_000;
   private static final Map<String, String> DRIVER_PROPERTIES =
       Map.of(
           "allowMultiQueries",
@@ -56,8 +54,7 @@ public final class LocalWorker implements Worker {
   private final List<JobRunner> jobs = new ArrayList<>();
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private @Nullable Resources resources;
-  private double cores;
-  private double stealCores;
+  private MachineUsage usage = MachineUsage.NONE;
 
   private record Resources(LoadSettings settings, JdbcClient jdbc, ConsumerPool consumers) {}
 
@@ -141,7 +138,7 @@ public final class LocalWorker implements Worker {
               Tasks.runInParallel(jobs, job -> job.runSteps(window));
               return jobs;
             }));
-    measureCores(window);
+    measureUsage(window);
     schedules.forEach(schedule -> schedule.truncateAt(clock.getTimeUs()));
     for (Future<?> task : tasks) {
       Tasks.awaitResult(task);
@@ -164,9 +161,10 @@ public final class LocalWorker implements Worker {
         .processes()
         .add(
             new WorkerResult.ProcessReport(
+                Files.readString(Path.of("/proc/sys/kernel/hostname")).strip(),
                 role,
-                cores,
-                stealCores,
+                usage,
+                result.measurements().summarizeTimer(Measurements.Timer.EVENT),
                 result.measurements().summarizeTimer(Measurements.Timer.READ_BACK),
                 violations.getTotalCount(),
                 violations.getExamples()));
@@ -184,32 +182,17 @@ public final class LocalWorker implements Worker {
   }
 
   /** Returns at the end of {@code window} or after {@link #stopLoad}. */
-  private void measureCores(RunWindow window) throws IOException, InterruptedException {
+  private void measureUsage(RunWindow window) throws IOException, InterruptedException {
     if (!awaitStop(window.measureUs())) {
       getResources().consumers().startReplays();
-      long startUs = clock.getTimeUs();
-      long startCpuUs = getCpuTimeUs();
-      long startStealUs = readStealTimeUs();
+      MachineUsage.Sample start = MachineUsage.takeSample(clock.getTimeUs());
       awaitStop(window.endUs());
-      long elapsedUs = Math.max(1, clock.getTimeUs() - startUs);
-      cores = (double) (getCpuTimeUs() - startCpuUs) / elapsedUs;
-      stealCores = (double) (readStealTimeUs() - startStealUs) / elapsedUs;
+      usage = MachineUsage.computeUsage(start, MachineUsage.takeSample(clock.getTimeUs()));
     }
-  }
-
-  /** Returns how long this machine's processors have waited for the hypervisor. */
-  private static long readStealTimeUs() throws IOException {
-    String[] fields = Files.readAllLines(Path.of("/proc/stat")).get(0).split(" +", -1);
-    return Long.parseLong(fields[STEAL_FIELD_INDEX]) * CLOCK_TICK_US;
   }
 
   private boolean awaitStop(long deadlineUs) throws InterruptedException {
     return stopRequested.await(deadlineUs - clock.getTimeUs(), TimeUnit.MICROSECONDS);
-  }
-
-  private static long getCpuTimeUs() {
-    return TimeUnit.MICROSECONDS.convert(
-        ProcessHandle.current().info().totalCpuDuration().orElseThrow());
   }
 
   private Recorder createRecorder(LoadSettings settings) {

@@ -6,10 +6,14 @@ import io.tidemark.testkit.load.Measurements.Counter;
 import io.tidemark.testkit.load.Measurements.Timer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Turns the merged results of all workers into a {@link BenchReport}. Not thread-safe. */
 final class ReportBuilder {
@@ -33,7 +37,7 @@ final class ReportBuilder {
       examples.addAll(process.examples());
       coresByRole.merge(
           process.role() == WorkerRole.BOTH ? "load_generator" : process.role().toString(),
-          process.cores(),
+          process.usage().cores(),
           Double::sum);
     }
     double serverCores =
@@ -42,16 +46,16 @@ final class ReportBuilder {
     var details =
         new BenchReport.Details(
             readBacks.byShard().summarizeEach(),
-            total.processes().stream()
-                .map(WorkerResult.ProcessReport::readBackMs)
-                .filter(percentiles -> percentiles.count() > 0)
-                .toList(),
+            summarizeWorkers(WorkerResult.ProcessReport::readBackMs),
+            measurements.getLatencies(Timer.EVENT).byShard().summarizeEach(),
+            summarizeWorkers(WorkerResult.ProcessReport::eventMs),
             readBacks.bySecond().summarizeEach(),
             readBacks.watchedBySecond().summarizeEach(),
             measurements.getLatencies(Timer.COMMIT).bySecond().summarizeEach(),
             measurements.getLatencies(Timer.COMMIT).byShard().summarizeEach(),
             total.readCountsByNode(),
-            roundValues(usage.ratesPerSecond()));
+            roundValues(usage.ratesPerSecond()),
+            total.processes());
     return new BenchReport(
         measurements.summarizeTimer(Timer.READ_BACK),
         measurements.summarizeTimer(Timer.COMMIT),
@@ -60,7 +64,7 @@ final class ReportBuilder {
         roundValue(serverCores),
         roundValue(
             total.processes().stream()
-                .mapToDouble(WorkerResult.ProcessReport::stealCores)
+                .mapToDouble(process -> process.usage().stealCores())
                 .max()
                 .orElse(0)),
         computeRate(Timer.COMMIT),
@@ -70,11 +74,37 @@ final class ReportBuilder {
         measurements.summarizeTimer(Timer.JOB_READ_BACK),
         measurements.summarizeTimer(Timer.REPLAY_READ_BACK),
         computeHitRate(usage),
+        computePerReadBack(MachineUsage::bytesPerS),
+        computePerReadBack(MachineUsage::packetsPerS),
         buildCounts(settings, copyCount, usage),
         roundValues(coresByRole),
         examples,
         settings,
         details);
+  }
+
+  private List<Percentiles> summarizeWorkers(
+      Function<WorkerResult.ProcessReport, Percentiles> phase) {
+    return total.processes().stream()
+        .map(phase)
+        .filter(percentiles -> percentiles.count() > 0)
+        .toList();
+  }
+
+  /** Divides a rate of the consumers' machines, each counted once, by that of all read-backs. */
+  private double computePerReadBack(ToDoubleFunction<MachineUsage> rate) {
+    Map<String, Double> ratesByHost = new HashMap<>();
+    total.processes().stream()
+        .filter(process -> process.role() != WorkerRole.WRITER)
+        .forEach(process -> ratesByHost.put(process.host(), rate.applyAsDouble(process.usage())));
+    double readBacksPerS =
+        Stream.of(Timer.READ_BACK, Timer.JOB_READ_BACK, Timer.REPLAY_READ_BACK)
+            .mapToDouble(this::computeRate)
+            .sum();
+    return readBacksPerS == 0
+        ? 0
+        : roundValue(
+            ratesByHost.values().stream().mapToDouble(Double::doubleValue).sum() / readBacksPerS);
   }
 
   private BenchReport.Counts buildCounts(

@@ -24,13 +24,14 @@ public record WorkerResult(
   /**
    * One load-generating process.
    *
-   * @param cores its mean CPU use during the measured time
+   * @param usage covers the measured time
    * @param examples the first of its {@code wrongCount} violations
    */
   public record ProcessReport(
+      String host,
       WorkerRole role,
-      double cores,
-      double stealCores,
+      MachineUsage usage,
+      Percentiles eventMs,
       Percentiles readBackMs,
       long wrongCount,
       List<String> examples) {}
