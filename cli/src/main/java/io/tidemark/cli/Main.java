@@ -1,4 +1,5 @@
 package io.tidemark.cli;
+import io.tidemark.cli.adoption.ArchiveCommand;
 
 import io.tidemark.cli.adoption.AdoptCommand;
 import io.tidemark.cli.adoption.BackupCommand;
@@ -80,6 +81,7 @@ public final class Main {
           AdoptCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+ ArchiveCommand.class,
           KeysCommand.class,
           AccountsCommand.class,
           CertificatesCommand.class,

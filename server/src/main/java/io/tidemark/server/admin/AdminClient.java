@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_RESPONSE_BYTES = 16 << 20;
+  private static final int MAX_RESPONSE_BYTES = 32 << 20;
 
   // Bounded by the node count: a caller uses one thread per node and waits for all of them.
   private static final ExecutorService EXECUTOR =
@@ -104,7 +104,7 @@ public final class AdminClient {
   /** Returns {@link #fetchStatuses()} for one node. */
   public NodeStatus fetchStatus(String nodeId) {
     try {
-      JsonNode body = sendRequest(nodeId, "/v1/status", null, config.apiKey(), STATUS_TIMEOUT);
+      JsonNode body = parseJson(sendRequest(nodeId, "/v1/status", null, config.apiKey(), STATUS_TIMEOUT));
       NodeStatus status = Json.MAPPER.treeToValue(body, NodeStatus.class);
       return nodeId.equals(status.id())
           ? status
@@ -153,8 +153,12 @@ public final class AdminClient {
     return sendAdminRequest(nodeId, path, body, OPERATION_TIMEOUT);
   }
 
-  JsonNode sendAdminRequest(String nodeId, String path, @Nullable Object body, Duration timeout)
-      throws IOException {
+  JsonNode sendAdminRequest(String nodeId, String path, @Nullable Object body, Duration timeout) throws IOException {
+    return parseJson(fetchAdminBytes(nodeId, path, body, timeout));
+  }
+
+  /** Like {@link #sendAdminRequest(String, String, Object)}, for a response of any media type. */
+  public byte[] fetchAdminBytes(String nodeId, String path, @Nullable Object body, Duration timeout) throws IOException {
     if (config.adminKey() == null) {
       throw TidemarkException.of(
           ErrorCode.PERMISSION_DENIED, "the client configuration has no admin_key");
@@ -166,7 +170,7 @@ public final class AdminClient {
     }
   }
 
-  private JsonNode sendRequest(
+  private byte[] sendRequest(
       String nodeId, String path, @Nullable Object body, String key, Duration timeout)
       throws IOException {
     URI uri = URI.create(getNode(nodeId).httpUrl()).resolve(path);
@@ -186,17 +190,21 @@ public final class AdminClient {
     return readResponse(connection);
   }
 
-  private static JsonNode readResponse(HttpURLConnection connection) throws IOException {
+  private static JsonNode parseJson(byte[] body) throws IOException {
+    JsonNode response = Json.MAPPER.readTree(body);
+    return response.isMissingNode() ? Json.MAPPER.createObjectNode() : response;
+  }
+
+  private static byte[] readResponse(HttpURLConnection connection) throws IOException {
     int statusCode = connection.getResponseCode();
     boolean isSuccess = statusCode / 100 == 2;
     try (InputStream input =
         isSuccess ? connection.getInputStream() : connection.getErrorStream()) {
-      JsonNode response =
-          Json.MAPPER.readTree(input == null ? new byte[0] : input.readNBytes(MAX_RESPONSE_BYTES));
+      byte[] body = input == null ? new byte[0] : input.readNBytes(MAX_RESPONSE_BYTES);
       if (isSuccess) {
-        return response.isMissingNode() ? Json.MAPPER.createObjectNode() : response;
+        return body;
       }
-      JsonNode error = response.path("error");
+      JsonNode error = parseJson(body).path("error");
       for (ErrorCode code : ErrorCode.values()) {
         if (code.name().equals(error.path("code").asText())) {
           throw TidemarkException.of(code, error.path("message").asText());

@@ -97,6 +97,11 @@ public final class PersistentLog implements Closeable {
     return appliedLog;
   }
 
+  /** Returns the view for readers that copy the log. */
+  public CommittedEntries getCommittedEntries() {
+    return new CommittedEntries(appliedLog, seekIndex, entryReader, files);
+  }
+
   /** Returns the last applied entry. */
   public EntryId getAppliedId() {
     return appliedLog.getState().lastId();
@@ -195,12 +200,8 @@ public final class PersistentLog implements Closeable {
 
   /** Returns the snapshot at the base, so that its receiver can also get all retained entries. */
   public CheckpointManifest getBaseSnapshot() {
-    LogState base = seekIndex.getBase();
-    return new CheckpointManifest(
-        base.lastId(),
-        files.listSnapshotFiles(base).stream()
-            .map(file -> String.valueOf(file.getFileName()))
-            .toList());
+    CommittedEntries.Base base = getCommittedEntries().getBase();
+ return new CheckpointManifest(base.id(), base.fileNames());
   }
 
   /** Returns the path of a file of a {@link CheckpointManifest}, and throws for any other name. */

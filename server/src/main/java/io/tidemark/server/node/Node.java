@@ -1,4 +1,5 @@
 package io.tidemark.server.node;
+import io.tidemark.server.fetch.LogFetchRoutes;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -103,8 +104,7 @@ public final class Node implements AutoCloseable {
     tls.writeCopies(CertificateFiles.forMysql(config));
     ConsensusConfig consensusConfig =
         ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
-    Consensus consensus =
-        addComponent(
+    RaftConsensus consensus = addComponent(
             RaftConsensus.start(
                 consensusConfig,
                 tls,
@@ -172,8 +172,7 @@ public final class Node implements AutoCloseable {
     monitor.start(consensus, roles, servingState, watermarks);
   }
 
-  private void startListeners(
-      Consensus consensus, MysqlEndpoint mysql, NodeControl control, RepairService repairs)
+  private void startListeners( RaftConsensus consensus, MysqlEndpoint mysql, NodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
     CommittedLog log = consensus.getLog();
@@ -237,6 +236,7 @@ public final class Node implements AutoCloseable {
     admin.start(consensus, control, mysql, httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
     monitor.addTo(httpServer.getRouter());
+    addComponent(new LogFetchRoutes(self.shard(), consensus, consensus.getCommittedEntries(), watermarks, settings.storage().cloneBytesPerSecond(), registry)).addTo(httpServer.getRouter());
     httpServer.start();
   }
 

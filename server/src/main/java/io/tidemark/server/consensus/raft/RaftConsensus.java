@@ -1,4 +1,5 @@
 package io.tidemark.server.consensus.raft;
+import io.tidemark.server.log.CommittedEntries;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -120,8 +121,12 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return context.log().getCommittedLog();
   }
 
-  @Override
-  public void addListener(Runnable listener) {
+  /** Returns the committed log as entries. */
+  public CommittedEntries getCommittedEntries() {
+    return context.log().getCommittedEntries();
+  }
+
+  @Override public void addListener(Runnable listener) {
     context.tracker().addListener(listener);
   }
 

@@ -1,4 +1,5 @@
 package io.tidemark.server.log.store;
+import java.util.Arrays;
 
 import io.tidemark.mysql.control.DurableFiles;
 import java.io.IOException;
@@ -47,6 +48,15 @@ public final class LogFiles {
       throw new UnsupportedFormatException(file, version, FORMAT_VERSION);
     }
     return buffer;
+  }
+
+  /** Returns the content of an envelope that was read from {@code file}, or throws if corrupt. */
+  public static byte[] unwrapContent(Path file, byte[] envelope) throws IOException {
+    ByteBuffer content = unwrapEnvelope(file, envelope);
+    if (content == null) {
+      throw new IOException(file + " is damaged: a checksum does not match");
+    }
+    return Arrays.copyOfRange(envelope, content.position(), envelope.length);
   }
 
   /** Returns the content of {@code file}, or null if the file is missing or corrupt. */
