@@ -176,7 +176,7 @@ final class NetworkClient extends TidemarkClient {
       if (requests.size() == 1
           && !first.isWhere()
           && (!first.keys().isEmpty() || first.keyColumns().isEmpty())) {
-        // Every server version accepts a READ frame.
+        // A READ frame is smaller, and servers answer it in batches.
         return readAsync(token, first.table(), first.keys(), timeout)
             .thenApply(
                 result -> new MultiReadResult(List.of(result), result.token(), result.nodeId()));

@@ -9,12 +9,8 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.ReadResult;
-import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
-import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.wire.ReadRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,31 +72,6 @@ class NetworkClientTest {
         .extracting(row -> row.getLong("id"))
         .isEqualTo(ids);
     assertThat(primary.readCount).hasValue(0);
-  }
-
-  @Test
-  void relatedReadNamesTheCapabilityThatOldNodesLack() throws Exception {
-    List<ReadRequest> reads = List.of(ReadRequest.ofWhere("shop.orders", "id", 5));
-
-    assertThatThrownBy(() -> client.readAsync(EVENT.token(), reads, Duration.ofSeconds(3)).get())
-        .hasCauseInstanceOf(RetryableException.class)
-        .hasMessageContaining("lacks MULTI_READ");
-    assertThat(
-            client
-                .read(EVENT.token(), List.of(ReadRequest.of("shop.orders", Key.of(5))))
-                .getRows(0))
-        .hasSize(1);
-  }
-
-  @Test
-  void oldNodeDoesNotConfirmThatKeyColumnsAreUnconverted() {
-    var probe = new ReadRequest(EVENT.table(), List.of("id"), List.of(), false);
-
-    assertThatThrownBy(() -> client.read(EVENT.token(), List.of(probe)))
-        .isInstanceOfSatisfying(
-            TidemarkException.class,
-            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.KEY_MISMATCH))
-        .hasMessageContaining("lacks KEY_CONVERSIONS");
   }
 
   @Test

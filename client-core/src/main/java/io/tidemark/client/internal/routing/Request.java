@@ -2,16 +2,12 @@ package io.tidemark.client.internal.routing;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.transport.Connection;
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.ReadResult;
-import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.row.KeyMismatchException;
-import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.protocol.wire.MultiReadCodec;
@@ -71,14 +67,6 @@ public interface Request<T> {
       ReadResult result =
           ReadResultCodec.readResult(
               frame, connection, connection.selectHistory(token), connection.getNodeId());
-      if (!result.schema().matchesPrimaryKey(request.keyColumns())
-          && !connection.getServerCapabilities().hasCapability(Capability.KEY_COLUMNS)) {
-        throw TidemarkException.ofInvalidArgument(
-            new KeyMismatchException(
-                result.schema(),
-                request.keyColumns(),
-                "the version of " + result.nodeId() + " ignores column names"));
-      }
       List<Key> keys = request.keys();
       if (result.rows().size() != keys.size() || result.token().position() < token.position()) {
         throw new IllegalStateException(
@@ -102,22 +90,12 @@ public interface Request<T> {
   record MultiRead(Token token, List<ReadRequest> requests) implements Request<MultiReadResult> {
     @Override
     public void writeTo(Connection connection, int id, int timeoutMs) {
-      // Key columns without keys ask whether DDL has converted them. A gateway caches the answer.
-      boolean isConversionProbe =
-          requests.stream().allMatch(read -> read.keys().isEmpty() && !read.keyColumns().isEmpty());
-      if (isConversionProbe
-          && !connection.checkCapability(id, Capability.KEY_CONVERSIONS, ErrorCode.KEY_MISMATCH)) {
-        return;
-      }
-      // Retryable, because another node may already be upgraded.
-      if (connection.checkCapability(id, Capability.MULTI_READ, ErrorCode.UNAVAILABLE)) {
-        int[] tableIds = connection.getTableIds().defineTables(requests);
-        MultiReadCodec.writeRequest(
-            connection.getOutput(),
-            id,
-            new MultiReadCodec.MultiRead(token, timeoutMs, requests),
-            tableIds);
-      }
+      int[] tableIds = connection.getTableIds().defineTables(requests);
+      MultiReadCodec.writeRequest(
+          connection.getOutput(),
+          id,
+          new MultiReadCodec.MultiRead(token, timeoutMs, requests),
+          tableIds);
     }
 
     @Override

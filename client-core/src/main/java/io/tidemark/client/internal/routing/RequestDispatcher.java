@@ -166,16 +166,7 @@ final class RequestDispatcher {
       if (future == null) {
         return;
       }
-      T result;
-      try {
-        result = request.readResult(connection, frame);
-      } catch (TidemarkException e) {
-        if (e.getCode() != ErrorCode.KEY_MISMATCH) {
-          throw e; // A malformed frame closes the connection.
-        }
-        fail(e);
-        return;
-      }
+      T result = request.readResult(connection, frame);
       Token token = request.getToken(result);
       if (token != null) {
         servingNode = connection.getNode();

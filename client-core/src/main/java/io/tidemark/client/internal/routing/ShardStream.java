@@ -13,7 +13,6 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.EventCursors;
-import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.Message;
 import java.util.List;
@@ -231,13 +230,11 @@ final class ShardStream implements Connection.Exchange {
     isConfirmed = false;
     lastActivityNs = clock.getTimeNs();
     serverCreditBytes = computeFreeBytes();
-    if (options.effectListener() != null
-        && target.getServerCapabilities().hasCapability(Capability.CACHE_EFFECTS)) {
+    if (options.effectListener() != null) {
       target.sendMessage(new Message.FollowEffects(subscriptionId));
     }
     String quotaKeyName = options.quotaKeyName();
-    if (quotaKeyName != null
-        && target.getServerCapabilities().hasCapability(Capability.QUOTA_KEYS)) {
+    if (quotaKeyName != null) {
       target.sendMessage(new Message.QuotaKey(subscriptionId, quotaKeyName));
     }
     target.sendMessage(

@@ -12,7 +12,6 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.Capabilities;
-import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
@@ -59,7 +58,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
   private final IntObjectMap<Token> historyTokensByShard = new IntObjectHashMap<>();
   private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
-  private final TableIds tableIds = new TableIds(this::sendDefinition);
+  private final TableIds tableIds = new TableIds(this::sendMessage);
   private final FrameAssembler assembler;
   private final Runnable flushTask = this::flushOutput;
   private final FrameAssembler.RefusalListener refusalListener = this::failRefusedExchange;
@@ -122,28 +121,6 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
 
   public TableIds getTableIds() {
     return tableIds;
-  }
-
-  /**
-   * Returns whether the server has {@code capability}. If not, exchange {@code id} later fails with
-   * {@code errorCode}.
-   */
-  public boolean checkCapability(int id, Capability capability, ErrorCode errorCode) {
-    if (serverCapabilities.hasCapability(capability)) {
-      return true;
-    }
-    TidemarkException error =
-        TidemarkException.of(
-            errorCode, "the version of " + nodeId + " lacks " + capability + "; upgrade it");
-    Objects.requireNonNull(context).executor().execute(() -> failExchange(id, error));
-    return false;
-  }
-
-  private void sendDefinition(Message.DefineTable definition) {
-    sendMessage(
-        serverCapabilities.hasCapability(Capability.KEY_COLUMNS)
-            ? definition
-            : new Message.DefineTable(definition.tableId(), definition.table()));
   }
 
   public void sendMessage(Message message) {
