@@ -9,8 +9,10 @@ import io.tidemark.client.internal.group.HandlerPool;
 import io.tidemark.client.internal.group.HandlerWatchdog;
 import io.tidemark.client.internal.group.SerialExecutor;
 import io.tidemark.client.internal.group.ShardMembership;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.task.GuardedScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +48,7 @@ public final class GroupConsumer implements AutoCloseable {
   private final ScheduledThreadPoolExecutor workers;
   private final List<ShardMembership> memberships = new ArrayList<>();
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
-  private @Nullable Throwable failure;
+  private volatile @Nullable Throwable failure;
 
   GroupConsumer(
       TidemarkClient client,
@@ -116,10 +118,26 @@ public final class GroupConsumer implements AutoCloseable {
    * Returns the permanent errors of this member's shards, such as an expired offset. The member
    * logs each of them, retries that shard every few seconds and continues with the others. After
    * {@code INVALID_TOKEN} it waits for a reset instead. It stops only if all shards of the cluster
-   * fail.
+   * fail. Once an error has stopped the member, every shard has a failure; a handler's exception
+   * has the code {@code INTERNAL}.
    */
   public List<ShardFailedException> getShardFailures() {
-    return memberships.stream().map(ShardMembership::getFailure).filter(Objects::nonNull).toList();
+    return memberships.stream().map(this::findFailure).filter(Objects::nonNull).toList();
+  }
+
+  private @Nullable ShardFailedException findFailure(ShardMembership membership) {
+    ShardFailedException shardFailure = membership.getFailure();
+    Throwable cause = failure;
+    if (shardFailure != null || cause == null) {
+      return shardFailure;
+    }
+    ErrorCode code =
+        cause instanceof TidemarkException error && !error.isRetryable()
+            ? error.getCode()
+            : ErrorCode.INTERNAL;
+    return new ShardFailedException(
+        membership.getShard(),
+        TidemarkException.of(code, "the member has stopped: " + cause, cause));
   }
 
   /**

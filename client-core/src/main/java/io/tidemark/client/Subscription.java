@@ -269,6 +269,9 @@ public final class Subscription implements AutoCloseable {
 
   /** Returns whether another shard remains. */
   private synchronized boolean recordFailure(ShardFailedException error) {
+    if (failure != null) {
+      return false;
+    }
     failuresByShard.put(error.getShard(), error);
     if (closed || failuresByShard.size() == resumePositions.size()) {
       return false;

@@ -65,6 +65,9 @@ class GroupConsumerTest {
     putOrder(1);
     ChangeEvent expected = putOrder(1);
     assertThatThrownBy(failed::awaitTermination).hasCauseInstanceOf(IOException.class);
+    assertThat(failed.getShardFailures())
+        .hasSize(client.getShardCount())
+        .allSatisfy(failure -> assertThat(failure).hasRootCauseInstanceOf(IOException.class));
     assertNextMemberHandles(expected);
   }
 

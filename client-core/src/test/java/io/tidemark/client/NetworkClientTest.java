@@ -75,6 +75,22 @@ class NetworkClientTest {
   }
 
   @Test
+  void closingTheClientReportsNoFailedShard() throws Exception {
+    List<ClientConfig.Node> shardNodes = config.getNodes(0);
+    var shards =
+        List.of(new ClientConfig.Shard(0, shardNodes), new ClientConfig.Shard(1, shardNodes));
+    reconnectClient(
+        new ClientConfig(MockNode.API_KEY, null, null, null, shards, List.of()),
+        ClientOptions.DEFAULTS);
+    Subscription subscription = subscribeFromEarliest(1000);
+    subscription.whenStarted().get();
+
+    client.close();
+
+    assertThat(subscription.getShardFailures()).isEmpty();
+  }
+
+  @Test
   void pauseOfTheClientDoesNotExpireARequest() throws Exception {
     client.readRow(EVENT);
     var result = new CompletableFuture<CompletableFuture<ReadResult>>();

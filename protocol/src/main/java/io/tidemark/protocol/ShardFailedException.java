@@ -9,7 +9,8 @@ public final class ShardFailedException extends TidemarkException {
 
   private final int shard;
 
-  private ShardFailedException(int shard, TidemarkException cause) {
+  /** Creates a failure of {@code shard} with the code and message of {@code cause}. */
+  public ShardFailedException(int shard, TidemarkException cause) {
     super(cause.getCode(), "shard " + shard + ": " + cause.getMessage(), cause);
     this.shard = shard;
   }
