@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param term the Raft term
  * @param detail the current step of the role state machine or the cause of a failure; may be empty
  * @param quarantinedTables the tables of this copy that await a comparison or a repair
+ * @param needsClone whether only a clone of the primary can make this copy equal
  * @param quarantineReleaseCount changes whenever rows of this copy leave quarantine
  * @param comparison the state of the shard's comparisons, on its primary only
  */
@@ -30,6 +31,7 @@ public record NodeStatus(
     @Nullable Long term,
     String detail,
     List<String> quarantinedTables,
+    boolean needsClone,
     @Nullable Long quarantineReleaseCount,
     @Nullable ComparisonStatus comparison) {
   /** Copies the list, which a node of an earlier release omits. */

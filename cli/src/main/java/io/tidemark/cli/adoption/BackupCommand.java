@@ -1,6 +1,5 @@
 package io.tidemark.cli.adoption;
 
-import io.tidemark.cli.operator.QuarantineCheck;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
@@ -150,7 +149,7 @@ public final class BackupCommand extends BaseCommand {
           "node %s has the quarantined tables %s; back up another node, or pass --allow-stale"
               .formatted(nodeId, status.quarantinedTables()));
     }
-    if (!allowsStale && QuarantineCheck.needsClone(status)) {
+    if (!allowsStale && status.needsClone()) {
       throw new CommandException(
           "node " + nodeId + " needs a clone; back up another node, or pass --allow-stale");
     }
@@ -207,7 +206,7 @@ public final class BackupCommand extends BaseCommand {
     }
     NodeStatus status = fetchServingStatus(client);
     boolean wasQuarantined =
-        QuarantineCheck.needsClone(status)
+        status.needsClone()
             || !status.quarantinedTables().isEmpty()
             || !Objects.equals(status.quarantineReleaseCount(), previous.quarantineReleaseCount());
     if (wasQuarantined && !allowsStale) {

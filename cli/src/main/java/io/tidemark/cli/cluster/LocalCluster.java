@@ -288,6 +288,7 @@ public final class LocalCluster implements AutoCloseable {
         null,
         process.isPresent() ? status.detail() : "no process",
         List.of(),
+        /* needsClone= */ false,
         null,
         null);
   }

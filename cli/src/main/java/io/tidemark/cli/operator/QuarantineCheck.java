@@ -2,20 +2,12 @@ package io.tidemark.cli.operator;
 
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
-import io.tidemark.server.quarantine.QuarantineState;
 import java.util.List;
 import java.util.Objects;
 
 /** Tells whether a shard depends on one node for its quarantined tables. Stateless. */
-public final class QuarantineCheck {
+final class QuarantineCheck {
   private QuarantineCheck() {}
-
-  /**
-   * Returns whether {@code node} lacks a change that only a clone restores, even one of no table.
-   */
-  public static boolean needsClone(NodeStatus node) {
-    return node.detail().contains(QuarantineState.CLONE_LABEL);
-  }
 
   /**
    * Returns whether one peer of {@code nodeId} has quarantined tables or needs a clone, and the
@@ -30,7 +22,7 @@ public final class QuarantineCheck {
 
   private static boolean hasMarks(NodeStatus node) {
     return node.role() != NodeRole.PRIMARY
-        && (needsClone(node) || !node.quarantinedTables().isEmpty());
+        && (node.needsClone() || !node.quarantinedTables().isEmpty());
   }
 
   private static boolean hasUnknownContent(NodeStatus node) {

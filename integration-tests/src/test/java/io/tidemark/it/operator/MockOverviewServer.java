@@ -75,6 +75,7 @@ final class MockOverviewServer implements AutoCloseable {
             3L,
             "mock",
             quarantinedTables,
+            /* needsClone= */ false,
             0L,
             role == NodeRole.PRIMARY
                 ? new ComparisonStatus("2027-01-02T03:04:05Z", List.of())

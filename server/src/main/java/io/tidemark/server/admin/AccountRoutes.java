@@ -45,20 +45,14 @@ record AccountRoutes(
                     body.getString("name"),
                     AccountRole.parse(body.getString("role")),
                     body.getString("password_hash")));
-    return submitCommand(
+    return keyRoutes.submitCommand(
         ServiceKeyStore.encodeAccountCreation(account), "Created account " + account.name());
   }
 
   private CompletableFuture<ApiResponse> dropAccount(ApiRequest request) {
     String name = request.parseBody(List.of("name")).getString("name");
     ApiRequest.parseValue("name", () -> ServiceAccount.checkName(name));
-    return submitCommand(ServiceKeyStore.encodeAccountDrop(name), "Dropped account " + name);
-  }
-
-  private CompletableFuture<ApiResponse> submitCommand(byte[] command, String auditMessage) {
-    if (!keyRoutes.recordsHashes()) {
-      throw ApiRequest.createInvalidError("upgrade all nodes of the shard to use accounts");
-    }
-    return keyRoutes.submitCommand(command, auditMessage);
+    return keyRoutes.submitCommand(
+        ServiceKeyStore.encodeAccountDrop(name), "Dropped account " + name);
   }
 }

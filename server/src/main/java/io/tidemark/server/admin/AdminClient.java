@@ -1,6 +1,7 @@
 package io.tidemark.server.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientTls;
@@ -105,7 +106,7 @@ public final class AdminClient {
   public NodeStatus fetchStatus(String nodeId) {
     try {
       JsonNode body = sendRequest(nodeId, "/v1/status", null, config.apiKey(), STATUS_TIMEOUT);
-      NodeStatus status = Json.MAPPER.treeToValue(body, NodeStatus.class);
+      NodeStatus status = parseStatus(body);
       return nodeId.equals(status.id())
           ? status
           : createDownStatus(nodeId, "node " + status.id() + " answers at this address");
@@ -210,6 +211,17 @@ public final class AdminClient {
     return createDownStatus(getShardOf(nodeId), getNode(nodeId), detail);
   }
 
+  /**
+   * A node of commit e2265c8d, as during a rolling upgrade, reports a needed clone only in its
+   * detail.
+   */
+  static NodeStatus parseStatus(JsonNode body) throws IOException {
+    if (body instanceof ObjectNode fields && !fields.has("needs_clone")) {
+      fields.put("needs_clone", fields.path("detail").asText().contains("; needs a clone: "));
+    }
+    return Json.MAPPER.treeToValue(body, NodeStatus.class);
+  }
+
   static NodeStatus createDownStatus(int shard, ClientConfig.Node node, String detail) {
     return new NodeStatus(
         node.id(),
@@ -227,6 +239,7 @@ public final class AdminClient {
         null,
         detail,
         List.of(),
+        /* needsClone= */ false,
         null,
         null);
   }

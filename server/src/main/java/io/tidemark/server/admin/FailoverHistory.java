@@ -5,14 +5,15 @@ import io.tidemark.protocol.json.Json;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.Demotion;
+import io.tidemark.server.consensus.MemberState;
 import io.tidemark.server.consensus.PeerStatus;
-import io.tidemark.server.role.Demotion;
+import io.tidemark.server.consensus.ShardMembers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,15 +58,14 @@ final class FailoverHistory {
     return changes;
   }
 
-  /** Records a new primary. {@code localDemotion} is this node's {@link Demotion} attribute. */
-  void recordState(
-      ConsensusState state, List<PeerStatus> peers, NodeRole localRole, String localDemotion) {
+  /** Records a new primary. */
+  void recordState(ConsensusState state, ShardMembers members, MemberState localState) {
     long nowMs = System.currentTimeMillis();
     String leaderId = state.leaderId();
     boolean isLeaderPrimary =
         nodeId.equals(leaderId)
-            ? localRole == NodeRole.PRIMARY
-            : peers.stream()
+            ? localState.role() == NodeRole.PRIMARY
+            : members.peers().stream()
                 .anyMatch(
                     peer -> peer.nodeId().equals(leaderId) && peer.role() == NodeRole.PRIMARY);
     if (leaderId != null && isLeaderPrimary) {
@@ -89,12 +89,10 @@ final class FailoverHistory {
     if (change != null
         && UNREPORTED_REASON.equals(change.reason())
         && nowMs - change.timeMs() < REPORT_TIMEOUT_MS) {
-      Stream.concat(
-              Stream.of(localDemotion),
-              peers.stream()
-                  .map(peer -> peer.attributes().getOrDefault(Demotion.ATTRIBUTE_NAME, "")))
-          .map(attribute -> Demotion.findReason(attribute, previousTerm))
-          .filter(Objects::nonNull)
+      Stream.concat(Stream.of(localState), members.peers().stream().map(PeerStatus::state))
+          .flatMap(member -> Stream.ofNullable(member.demotion()))
+          .filter(demotion -> demotion.term() == previousTerm)
+          .map(Demotion::reason)
           .findFirst()
           .ifPresent(
               reason ->

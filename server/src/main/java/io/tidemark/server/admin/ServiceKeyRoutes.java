@@ -3,7 +3,6 @@ package io.tidemark.server.admin;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.http.ApiRequest;
 import io.tidemark.server.http.ApiResponse;
@@ -45,12 +44,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
     }
     ServiceKeyList list =
         digests.contains(store.getDigest()) ? ServiceKeyList.EMPTY : store.getKeyList();
-    return ApiResponse.ofJson(recordsHashes() ? list : new ServiceKeyList(list.keys(), null))
-        .toFuture();
-  }
-
-  boolean recordsHashes() {
-    return consensus.isEnabled(Capability.KEY_MERGES);
+    return ApiResponse.ofJson(list).toFuture();
   }
 
   private CompletableFuture<ApiResponse> createKey(ApiRequest request) {
@@ -67,8 +61,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
     JsonBody body = request.parseBody(List.of("name"));
     String name =
         ApiRequest.parseValue("name", () -> ApiKeyRecord.checkName(body.getString("name")));
-    return submitCommand(
-        ServiceKeyStore.encodeRevocation(name, recordsHashes()), "Revoked API key " + name);
+    return submitCommand(ServiceKeyStore.encodeRevocation(name), "Revoked API key " + name);
   }
 
   CompletableFuture<ApiResponse> submitCommand(byte[] command, String auditMessage) {

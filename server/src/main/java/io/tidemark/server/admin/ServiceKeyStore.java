@@ -66,8 +66,8 @@ public final class ServiceKeyStore implements ReplicatedState {
     return encodeJson(new KeyCommand(key, null, null, false, null, null));
   }
 
-  static byte[] encodeRevocation(String name, boolean recordsHash) {
-    return encodeJson(new KeyCommand(null, name, null, recordsHash, null, null));
+  static byte[] encodeRevocation(String name) {
+    return encodeJson(new KeyCommand(null, name, null, true, null, null));
   }
 
   static byte[] encodeMerge(ServiceKeyList changes) {

@@ -5,7 +5,6 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.task.GuardedScheduler;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
@@ -113,9 +112,7 @@ public final class ServiceKeySynchronizer implements AutoCloseable {
       return true;
     }
     try {
-      if (consensus.isEnabled(Capability.KEY_MERGES)) {
-        commitChanges(shard, remoteList);
-      }
+      commitChanges(shard, remoteList);
     } catch (ExecutionException | TimeoutException e) {
       LOGGER.debug("Cannot commit the API keys of shard {}", shard, e);
     } catch (InterruptedException e) {
@@ -126,7 +123,7 @@ public final class ServiceKeySynchronizer implements AutoCloseable {
       mergedShards.add(shard);
       return true;
     }
-    return !consensus.isEnabled(Capability.KEY_MERGES);
+    return false;
   }
 
   private void commitChanges(int shard, ServiceKeyList remoteList)

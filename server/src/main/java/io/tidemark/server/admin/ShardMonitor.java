@@ -10,8 +10,6 @@ import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.http.ApiRequest;
 import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
-import io.tidemark.server.role.RoleThread;
-import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,15 +37,11 @@ public final class ShardMonitor implements AutoCloseable {
   }
 
   /** Starts the periodic sampling. */
-  public void start(
-      Consensus consensus, RoleThread roles, ServingState servingState, Watermarks watermarks) {
+  public void start(Consensus consensus, Watermarks watermarks) {
     timer.scheduleWithFixedDelay(
         () ->
             failovers.recordState(
-                consensus.getState(),
-                consensus.getPeers(),
-                servingState.getRole(),
-                roles.getDemotion()),
+                consensus.getState(), consensus.getMembers(), consensus.getLocalState().getState()),
         0,
         FailoverHistory.POLL_INTERVAL.toNanos(),
         TimeUnit.NANOSECONDS);

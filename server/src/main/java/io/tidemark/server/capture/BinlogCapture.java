@@ -295,16 +295,14 @@ public final class BinlogCapture extends ReplicationTask {
     foreignKeyReloader.reloadChildren(catalogTracker.findChildrenToReload());
   }
 
-  /** Logs the tracker's catalog if it has changed, or if format version 2 has become available. */
+  /** Logs the tracker's catalog if it has changed. */
   @SuppressWarnings("ReferenceEquality") // This runs for each batch, and catalogs can be large.
   private void proposeCatalog() throws IOException {
-    Catalog current = catalogTracker.getCatalog();
-    boolean usesFormat2 = loggedCatalog.hasTableDefinitions() || writer.supportsFormat2();
-    if (current == comparedCatalog && usesFormat2 == loggedCatalog.hasTableDefinitions()) {
+    Catalog catalog = catalogTracker.getCatalog();
+    if (catalog == comparedCatalog) {
       return;
     }
-    comparedCatalog = current;
-    Catalog catalog = usesFormat2 ? current : current.withoutTableDefinitions();
+    comparedCatalog = catalog;
     if (!catalog.equals(loggedCatalog)) {
       loggedCatalog = catalog;
       proposeEntry(0, () -> writer.appendCatalog(catalog));

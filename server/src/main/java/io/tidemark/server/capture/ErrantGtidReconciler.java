@@ -8,7 +8,6 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.apply.ReplicationTask;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
 import java.nio.file.Path;
@@ -66,9 +65,7 @@ public final class ErrantGtidReconciler {
       harmlessGtids = MaintenanceStatements.readGtids(dataDirectory);
     }
     List<String> gtids = listHarmless(errantGtids);
-    if (gtids.size() < errantGtids.countGtids()
-        || System.nanoTime() - deadlineNs > 0
-        || !consensus.isEnabled(Capability.PEER_SERVICES)) {
+    if (gtids.size() < errantGtids.countGtids() || System.nanoTime() - deadlineNs > 0) {
       // The server restarts without these GTIDs, and can then use them again.
       harmlessGtids = List.of();
       oldestErrantGtids = GtidSet.EMPTY;

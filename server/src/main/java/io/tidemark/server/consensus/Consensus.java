@@ -1,10 +1,8 @@
 package io.tidemark.server.consensus;
 
-import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -55,11 +53,11 @@ public interface Consensus {
   /** Gives up leadership, if this node has it, which forces an election in a new term. */
   void stepDown();
 
-  /** Sets what this node reports to its peers. */
-  void setLocalStatus(NodeRole role, boolean canRecoverLocally);
+  /** Returns what this node reports to its peers, the same object for the life of the process. */
+  LocalMemberState getLocalState();
 
-  /** Returns the last report of each peer that has reported since this node started. */
-  List<PeerStatus> getPeers();
+  /** Returns the peers' last reports. */
+  ShardMembers getMembers();
 
   /**
    * Lets a recovering node go on with the reports of the peers that have answered. Acknowledged
@@ -78,10 +76,7 @@ public interface Consensus {
    * Returns whether all nodes of the shard support {@code capability}. Once true, it stays true,
    * also after a restart while a peer is down. Listeners run when it becomes true.
    */
-  boolean isEnabled(Capability capability);
-
-  /** Sets a small value that peers receive in {@link PeerStatus#attributes()}. */
-  void setLocalAttribute(String name, String value);
+  boolean isEnabled(NodeCapability capability);
 
   /** Serves the peers' requests to {@code serviceName} from now on. */
   void registerService(String serviceName, PeerService service);

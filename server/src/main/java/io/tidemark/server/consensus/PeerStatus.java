@@ -1,39 +1,35 @@
 package io.tidemark.server.consensus;
 
 import io.tidemark.protocol.NodeRole;
-import java.util.Map;
+import java.time.Duration;
 
 /**
- * What a peer last reported about itself. Immutable.
+ * What a peer last reported about itself. A node polls each peer every 100 ms. Immutable.
  *
- * @param nodeId the peer's id
- * @param role its role
- * @param canRecoverLocally whether its MySQL server holds the data of this history
- * @param visiblePosition its {@code visible} watermark, negative while void
- * @param ageMillis the time since the report arrived; a reachable peer reports every 100 ms
- * @param attributes the values that it passed to {@link Consensus#setLocalAttribute}
+ * @param visiblePosition its {@code visible} watermark, negative while unknown; {@code state} is at
+ *     least as new
+ * @param ageMillis the time since the report arrived
  */
-public record PeerStatus(
-    String nodeId,
-    NodeRole role,
-    boolean canRecoverLocally,
-    long visiblePosition,
-    long ageMillis,
-    Map<String, String> attributes) {
-  /** Present until the peer's first call of {@link Consensus#setLocalStatus}. */
-  public static final String STARTING_ATTRIBUTE = "starting";
+public record PeerStatus(String nodeId, MemberState state, long visiblePosition, long ageMillis) {
+  /** The age from which a report no longer describes its peer. */
+  public static final Duration STALE_AGE = Duration.ofSeconds(2);
 
-  /** The id of the history that the peer's MySQL data follows. An earlier release omits it. */
-  public static final String HISTORY_ATTRIBUTE = "history";
+  /** Below the default election timeout, so that a new leader never relies on the failed one. */
+  private static final Duration UNREACHABLE_AGE = Duration.ofMillis(500);
 
-  /** Returns false if the peer's MySQL data is known to follow another history. */
-  public boolean mayFollowHistory(long historyId) {
-    String reportedId = attributes.get(HISTORY_ATTRIBUTE);
-    return reportedId == null || reportedId.equals(Long.toString(historyId));
+  public NodeRole role() {
+    return state.role();
   }
 
-  /** Returns whether the peer, which already votes, has yet to inspect its MySQL data. */
-  public boolean isStarting() {
-    return attributes.containsKey(STARTING_ATTRIBUTE);
+  public boolean isStale() {
+    return ageMillis >= STALE_AGE.toMillis();
+  }
+
+  /**
+   * Returns whether the report is recent enough to entrust the peer with leadership or with the
+   * second copy of data.
+   */
+  public boolean isReachable() {
+    return ageMillis < UNREACHABLE_AGE.toMillis();
   }
 }

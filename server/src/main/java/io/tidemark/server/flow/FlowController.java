@@ -67,7 +67,8 @@ public final class FlowController {
   public void runStep() {
     long nowNs = System.nanoTime();
     long durablePosition = watermarks.durable().get();
-    throttle.setCommitRate(policy.computeCommitRate(nowNs, durablePosition, consensus.getPeers()));
+    throttle.setCommitRate(
+        policy.computeCommitRate(nowNs, durablePosition, consensus.getMembers().peers()));
     // A replica goes on applying during the election.
     failoverSeconds =
         watermarks.isPrimary()

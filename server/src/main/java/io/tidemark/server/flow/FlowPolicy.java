@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/flow-control.md. Not thread-safe.
  */
 final class FlowPolicy {
-  private static final long MAX_REPORT_AGE_MS = 1500;
 
   /** Half of the interval of reports. A smaller difference is the same report again. */
   private static final long MIN_SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -75,7 +74,7 @@ final class FlowPolicy {
 
   private void recordReport(long nowNs, long durablePosition, PeerStatus peer) {
     long visiblePosition = peer.visiblePosition();
-    if (visiblePosition < 0 || peer.ageMillis() > MAX_REPORT_AGE_MS) {
+    if (visiblePosition < 0 || peer.isStale()) {
       replicasById.remove(peer.nodeId());
       return;
     }

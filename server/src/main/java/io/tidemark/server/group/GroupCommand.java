@@ -22,10 +22,6 @@ record GroupCommand(
     @Nullable List<String> tables,
     long timeMs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long creationPosition) {
-  /** Returns this command without the fields that need {@code Capability.GROUP_ORIGINS}. */
-  GroupCommand withoutOrigin() {
-    return new GroupCommand(type, group, keyName, member, epoch, offset, null, 0, null);
-  }
 
   enum CommandType {
     ASSIGN,

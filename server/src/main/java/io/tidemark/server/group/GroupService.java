@@ -14,7 +14,6 @@ import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.task.GuardedScheduler;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.security.Principal;
@@ -186,8 +185,7 @@ public final class GroupService implements AutoCloseable {
       GroupCoordinator coordinator, Principal principal, GroupRecord group, GroupRequest request) {
     if (request.timeMs() == null
         || group.offset() != null
-        || !getMember(request).equals(group.owner())
-        || !storesOrigins()) {
+        || !getMember(request).equals(group.owner())) {
       return CompletableFuture.completedFuture(null);
     }
     long groupTimeMs = Math.min(request.timeMs(), group.creationTimeMs());
@@ -204,10 +202,10 @@ public final class GroupService implements AutoCloseable {
                     : coordinator.initializeOffset(group, offset.get()).thenRun(() -> {}));
   }
 
-  /** Returns the request's validated tables, or null if it has none or they cannot be stored. */
+  /** Returns the request's validated tables, or null if it has none . */
   private @Nullable List<String> getTables(GroupRequest request) {
     List<String> names = request.tables();
-    if (names == null || !storesOrigins()) {
+    if (names == null) {
       return null;
     }
     if (String.join("", names).length() > MAX_TABLES_LENGTH) {
@@ -221,10 +219,6 @@ public final class GroupService implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw TidemarkException.of(ErrorCode.INVALID_REQUEST, "'tables': " + e.getMessage(), e);
     }
-  }
-
-  private boolean storesOrigins() {
-    return consensus.isEnabled(Capability.GROUP_ORIGINS);
   }
 
   private static String getMember(GroupRequest request) {
@@ -310,7 +304,7 @@ public final class GroupService implements AutoCloseable {
               shard,
               shardCount,
               store,
-              command -> batcher.submitCommand(storesOrigins() ? command : command.withoutOrigin()),
+              batcher::submitCommand,
               () -> NANOSECONDS.toMillis(System.nanoTime()),
               positions::getLatestPosition);
     }

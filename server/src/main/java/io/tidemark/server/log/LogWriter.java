@@ -26,12 +26,6 @@ public interface LogWriter {
   /** The largest encoded entry that is accepted. */
   int MAX_ENTRY_BYTES = SegmentStore.MAX_PAYLOAD_BYTES;
 
-  /**
-   * Returns whether all nodes read format version 2, which transaction attributes, table
-   * definitions and corrections need. Once true, it stays true.
-   */
-  boolean supportsFormat2();
-
   /** Appends the first entry. Fails if the log already has a genesis. */
   CompletableFuture<Void> appendGenesis(Genesis genesis);
 

@@ -52,6 +52,7 @@ record LocalNodeControl(
         consensus.getState().term(),
         roles.describe() + flow.describe() + quarantine.describe(),
         quarantine.listTableNames(),
+        quarantine.cloneReason() != null,
         watermarks.quarantine().getReleaseCount(),
         repairs.getStatus());
   }

@@ -169,7 +169,7 @@ public final class Node implements AutoCloseable {
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
     startListeners(consensus, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();
-    monitor.start(consensus, roles, servingState, watermarks);
+    monitor.start(consensus, watermarks);
   }
 
   private void startListeners(

@@ -35,14 +35,6 @@ public record QuarantineMark(
     return reasons.stream().anyMatch(QuarantineReason::isKnownCause);
   }
 
-  /** Returns this mark with only the reasons that every release can parse. */
-  QuarantineMark toBasicReasons() {
-    Set<QuarantineReason> basicReasons = new HashSet<>();
-    reasons.forEach(
-        reason -> basicReasons.add(reason.isKnownCause() ? reason : QuarantineReason.COMPARISON));
-    return new QuarantineMark(basicReasons, position, keys, isStrict);
-  }
-
   /** Returns a mark of the whole table that covers this mark and {@code other}. */
   QuarantineMark merge(QuarantineMark other) {
     Set<QuarantineReason> allReasons = new HashSet<>(reasons);

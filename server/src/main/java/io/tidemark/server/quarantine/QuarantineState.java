@@ -28,12 +28,6 @@ public record QuarantineState(Map<TableName, QuarantineMark> marks, @Nullable St
    */
   public static final TableName ALL_TABLES = new TableName("", "*");
 
-  /**
-   * Precedes the reason of a needed clone in a status line. Commands search for it, in every
-   * release.
-   */
-  public static final String CLONE_LABEL = "; needs a clone: ";
-
   private static final int FORMAT_VERSION = 1;
 
   public QuarantineState {
@@ -62,7 +56,7 @@ public record QuarantineState(Map<TableName, QuarantineMark> marks, @Nullable St
     List<String> names = listTableNames();
     return (names.isEmpty() ? "" : "; quarantined: " + names.get(0))
         + (names.size() > 1 ? " and " + (names.size() - 1) + " more" : "")
-        + (cloneReason == null ? "" : CLONE_LABEL + cloneReason);
+        + (cloneReason == null ? "" : "; needs a clone: " + cloneReason);
   }
 
   /** Returns the versioned binary form. It omits the positions, which change with every cause. */
@@ -133,13 +127,6 @@ public record QuarantineState(Map<TableName, QuarantineMark> marks, @Nullable St
     Map<TableName, QuarantineMark> otherMarks = new HashMap<>(marks);
     otherMarks.keySet().removeAll(tables);
     return new QuarantineState(otherMarks, cloneReason).mayLackChanges();
-  }
-
-  /** Returns the state to send to a peer, which may know only the basic reasons. */
-  public QuarantineState toPeerState(boolean supportsAllReasons) {
-    Map<TableName, QuarantineMark> peerMarks = new HashMap<>(marks);
-    peerMarks.replaceAll((table, mark) -> supportsAllReasons ? mark : mark.toBasicReasons());
-    return new QuarantineState(peerMarks, cloneReason);
   }
 
   /** Returns the tables in which this copy failed to reproduce a change. */

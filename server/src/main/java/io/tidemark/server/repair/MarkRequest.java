@@ -37,9 +37,9 @@ record MarkRequest(
     RESUME_STRICT,
     LIFT,
     CLONE,
-    /** See {@link DifferenceRecords#storeExemption}. An earlier release rejects it. */
+    /** See {@link DifferenceRecords#storeExemption}. */
     EXEMPT,
-    /** Adds {@link QuarantineReason#UNDECIDED}. An earlier release rejects it. */
+    /** Adds {@link QuarantineReason#UNDECIDED}. */
     MARK_UNDECIDED
   }
 
@@ -63,8 +63,7 @@ record MarkRequest(
     return new MarkRequest(type, List.copyOf(tables), position, List.of(), "");
   }
 
-  Marks applyTo(QuarantineSet quarantine, DifferenceRecords differences, boolean supportsAllReasons)
-      throws IOException {
+  Marks applyTo(QuarantineSet quarantine, DifferenceRecords differences) throws IOException {
     switch (type) {
       case READ -> {}
       case MARK -> markTables(quarantine);
@@ -78,7 +77,7 @@ record MarkRequest(
       case CLONE -> quarantine.requestClone(reason);
       case EXEMPT -> differences.storeExemption(position);
     }
-    QuarantineState state = quarantine.getState().toPeerState(supportsAllReasons);
+    QuarantineState state = quarantine.getState();
     List<Mark> marks = new ArrayList<>();
     state
         .marks()

@@ -5,7 +5,6 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.watermark.ServingState;
@@ -21,7 +20,6 @@ public record RepairContext(
     MysqlEndpoint mysql,
     Watermarks watermarks,
     ServingState servingState) {
-  private static final long MAX_STATUS_AGE_MS = 2000;
 
   String getNodeId() {
     return node.self().id();
@@ -34,8 +32,10 @@ public record RepairContext(
 
   /** Returns the ids of the peers that serve as replicas. */
   List<String> listReplicaIds() {
-    return consensus.getPeers().stream()
-        .filter(peer -> peer.role() == NodeRole.REPLICA && peer.ageMillis() < MAX_STATUS_AGE_MS)
+    return consensus
+        .getMembers()
+        .listLivePeers()
+        .filter(peer -> peer.role() == NodeRole.REPLICA)
         .map(PeerStatus::nodeId)
         .sorted()
         .toList();
@@ -43,8 +43,7 @@ public record RepairContext(
 
   /** Returns whether this node directs the shard's comparisons and repairs. */
   boolean isCoordinator() {
-    return servingState.getRole() == NodeRole.PRIMARY
-        && consensus.isEnabled(Capability.PEER_SERVICES);
+    return servingState.getRole() == NodeRole.PRIMARY;
   }
 
   ComparisonConnection openConnection() throws SQLException {

@@ -3,7 +3,6 @@ package io.tidemark.server.repair;
 import io.tidemark.mysql.compare.RowKey;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.quarantine.QuarantineReason;
 import java.io.IOException;
 import java.sql.DataTruncation;
@@ -228,8 +227,7 @@ record RepairRound(
   private void markUndecidedReplicas(TableName table, TableRepair repair)
       throws IOException, InterruptedException {
     Set<String> nodeIds = repair.getUndecidedNodeIds();
-    if (nodeIds.size() < shard.context().listNodeIds().size() - 1
-        || !shard.context().consensus().isEnabled(Capability.QUARANTINE_REASONS)) {
+    if (nodeIds.size() < shard.context().listNodeIds().size() - 1) {
       return;
     }
     for (String nodeId : nodeIds) {

@@ -5,7 +5,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.protocol.ComparisonStatus;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.task.TaskGuard;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.quarantine.DifferenceRecords;
 import io.tidemark.server.quarantine.QuarantineSet;
@@ -59,12 +58,7 @@ public final class RepairService implements AutoCloseable {
                 context,
                 MarkRequest.SERVICE_NAME,
                 MarkRequest.class,
-                request ->
-                    Json.toBytes(
-                        request.applyTo(
-                            quarantine,
-                            differences,
-                            context.consensus().isEnabled(Capability.QUARANTINE_REASONS))),
+                request -> Json.toBytes(request.applyTo(quarantine, differences)),
                 executor),
             new ChangeHistory(context.consensus().getLog()),
             new DifferenceRecorder(),

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * and with a growing delay if the need keeps returning. Not thread-safe.
  */
 final class CloneScheduler {
-  private static final String DUE_ATTRIBUTE = "clone_due";
 
   /** Exceeds the age of a reachable peer's status, so that two replicas see each other's intent. */
   private static final Duration ANNOUNCEMENT_PERIOD = Duration.ofSeconds(1);
@@ -49,12 +48,12 @@ final class CloneScheduler {
         || !backoffDeadline.hasPassed()
         || !canClonePrimary()) {
       announcementDeadline = null;
-      context.consensus().setLocalAttribute(DUE_ATTRIBUTE, "false");
+      context.getLocalState().setCloneDue(false);
       return state;
     }
     if (announcementDeadline == null) {
       announcementDeadline = context.startDeadline(ANNOUNCEMENT_PERIOD);
-      context.consensus().setLocalAttribute(DUE_ATTRIBUTE, "true");
+      context.getLocalState().setCloneDue(true);
     }
     if (!announcementDeadline.hasPassed()
         || context.listReachablePeers().anyMatch(this::hasPrecedence)) {
@@ -76,8 +75,7 @@ final class CloneScheduler {
 
   private boolean hasPrecedence(PeerStatus peer) {
     return !peer.role().isServing()
-        || (Boolean.parseBoolean(peer.attributes().get(DUE_ATTRIBUTE))
-            && peer.nodeId().compareTo(context.nodeId()) < 0);
+        || (peer.state().isCloneDue() && peer.nodeId().compareTo(context.nodeId()) < 0);
   }
 
   private void startBackoff() {

@@ -5,6 +5,7 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.PeerStatus;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +47,13 @@ final class Cloning implements RoleState {
     boolean needsPrimary = context.watermarks().quarantine().getState().cloneReason() != null;
     return context
         .listReachablePeers()
-        .filter(peer -> peer.role().isServing() && peer.visiblePosition() >= minPosition)
-        .filter(peer -> peer.mayFollowHistory(context.getLog().getLineage().getCurrentId()))
+        .filter(peer -> peer.visiblePosition() >= minPosition)
+        .filter(peer -> peer.state().isServingHistory(context.getLog().getLineage().getCurrentId()))
         .filter(peer -> !context.getSeriesPolicy().isOlderThan(getVersion(peer)))
         .min(
             needsPrimary
                 ? replicaFirst.reversed()
-                : Comparator.comparingInt(QuarantineRank::getPeerRank).thenComparing(replicaFirst));
+                : QuarantineRank.PEER_ORDER.thenComparing(replicaFirst));
   }
 
   @Override
@@ -67,14 +68,14 @@ final class Cloning implements RoleState {
     if (copy.operation().isDone()) {
       return copy.runStep();
     }
-    if (context.consensus().getPeers().stream().noneMatch(this::isRunningDonor)) {
+    if (context.getMembers().findPeer(donorId).filter(Cloning::isRunningDonor).isEmpty()) {
       throw new DatabaseException("clone donor " + donorId + " has stopped");
     }
     return this;
   }
 
   private static MysqlVersion getVersion(PeerStatus servingPeer) {
-    return SeriesPolicy.findVersion(servingPeer).orElseThrow();
+    return Objects.requireNonNull(servingPeer.state().mysqlVersion(), "mysqlVersion");
   }
 
   private void startCopy(PeerStatus donor) {
@@ -90,10 +91,8 @@ final class Cloning implements RoleState {
   }
 
   /** A donor whose MySQL only stalls stops serving, but keeps its visible position. */
-  private boolean isRunningDonor(PeerStatus peer) {
-    return peer.nodeId().equals(donorId)
-        && peer.visiblePosition() >= 0
-        && peer.ageMillis() < DONOR_TIMEOUT.toMillis();
+  private static boolean isRunningDonor(PeerStatus peer) {
+    return peer.visiblePosition() >= 0 && peer.ageMillis() < DONOR_TIMEOUT.toMillis();
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.tidemark.server.role;
 
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.watermark.Watermark;
-import java.time.Duration;
 import java.util.List;
 
 /**
@@ -11,10 +10,6 @@ import java.util.List;
  * primary only if a peer has it. Not thread-safe.
  */
 final class DataRedundancy {
-  private static final String USABLE_DATA_ATTRIBUTE = "usable_data";
-
-  /** How long a primary relies on a silent peer while the other peer reports. */
-  private static final Duration SILENT_PEER_TIMEOUT = Duration.ofSeconds(2);
 
   private final RoleContext context;
 
@@ -27,7 +22,7 @@ final class DataRedundancy {
 
   /** Returns whether a reachable peer has usable data, which a promotion requires. */
   static boolean hasReachableCopy(RoleContext context) {
-    return context.listReachablePeers().anyMatch(DataRedundancy::hasUsableData);
+    return context.listReachablePeers().anyMatch(peer -> peer.state().hasUsableData());
   }
 
   /**
@@ -35,17 +30,11 @@ final class DataRedundancy {
    * because no write is confirmed while both peers are silent.
    */
   static boolean hasRecentCopy(RoleContext context) {
-    List<PeerStatus> peers = context.consensus().getPeers();
+    List<PeerStatus> peers = context.getMembers().peers();
     long minAgeMillis = peers.stream().mapToLong(PeerStatus::ageMillis).min().orElse(0);
     return peers.stream()
-        .filter(peer -> peer.ageMillis() - minAgeMillis < SILENT_PEER_TIMEOUT.toMillis())
-        .anyMatch(DataRedundancy::hasUsableData);
-  }
-
-  /** A release without the attribute has a visible position only on verified data. */
-  private static boolean hasUsableData(PeerStatus peer) {
-    String value = peer.attributes().get(USABLE_DATA_ATTRIBUTE);
-    return value == null ? peer.visiblePosition() >= 0 : Boolean.parseBoolean(value);
+        .filter(peer -> peer.ageMillis() - minAgeMillis < PeerStatus.STALE_AGE.toMillis())
+        .anyMatch(peer -> peer.state().hasUsableData());
   }
 
   /** Reports the data of the stopped server as unusable, until it has been verified again. */
@@ -61,6 +50,6 @@ final class DataRedundancy {
     boolean isUsable =
         dataPosition != Watermark.UNKNOWN
             && dataPosition >= context.getLog().getFirstPosition() - 1;
-    context.consensus().setLocalAttribute(USABLE_DATA_ATTRIBUTE, Boolean.toString(isUsable));
+    context.getLocalState().setUsableData(isUsable);
   }
 }

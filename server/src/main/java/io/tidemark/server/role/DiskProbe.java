@@ -60,7 +60,7 @@ public final class DiskProbe implements DiskStallDetector.Disks, AutoCloseable {
   @Override
   public CompletableFuture<Void> probePeerDisks() {
     return CompletableFuture.allOf(
-        consensus.getPeers().stream()
+        consensus.getMembers().peers().stream()
             .map(
                 peer ->
                     consensus.sendRequest(

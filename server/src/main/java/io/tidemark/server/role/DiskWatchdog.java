@@ -1,6 +1,5 @@
 package io.tidemark.server.role;
 
-import io.tidemark.server.config.ShardSpec;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +24,7 @@ public final class DiskWatchdog {
   public void checkDisk() {
     if (context.consensus().getState().isLeader()
         && detector.isStalled(context.clockNs().getAsLong(), context.watermarks().durable().get())
-        && context.listReachablePeers().count() == ShardSpec.NODES_PER_SHARD - 1
+        && context.getMembers().areAllPeersReachable()
         && context.findMostCurrentReplica().isPresent()) {
       context.resignLeadership();
       // The log may be on the same disk.

@@ -1,8 +1,6 @@
 package io.tidemark.server.role;
 
 import io.tidemark.protocol.NodeRole;
-import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.quarantine.QuarantineState;
 import java.time.Duration;
 import java.util.Set;
@@ -16,12 +14,6 @@ import java.util.stream.Stream;
  * thread.
  */
 final class LossAcceptance {
-  private static final String ATTRIBUTE = "accepts_loss";
-  private static final String TARGET_ATTRIBUTE = "forced_switchover_target";
-  private static final String TABLES_ATTRIBUTE = "forced_switchover_tables";
-
-  /** No identifier contains this character. */
-  private static final String SEPARATOR = "\0";
 
   private static final Duration LEASE_DURATION = Duration.ofSeconds(3);
 
@@ -40,44 +32,24 @@ final class LossAcceptance {
   /** Tells the leader, which is {@code state} or a peer, whether this copy may be promoted. */
   void publishLease(RoleState state) {
     if (state.getRole() == NodeRole.PRIMARY
-        || context.listReachablePeers().anyMatch(peer -> peer.role() == NodeRole.PRIMARY)) {
+        || context.getMembers().findReachablePrimary().isPresent()) {
       leaseDeadline = context.startDeadline(Duration.ZERO);
     }
     boolean isAccepted = !leaseDeadline.hasPassed();
-    context.consensus().setLocalAttribute(ATTRIBUTE, Boolean.toString(isAccepted));
+    context.getLocalState().setLossAccepted(isAccepted);
     if (state instanceof Promoting promoting) {
       promoting.setLossAccepted(isAccepted);
     }
   }
 
-  static boolean isAnnouncedBy(PeerStatus peer) {
-    return Boolean.parseBoolean(peer.attributes().get(ATTRIBUTE));
-  }
-
-  /**
-   * Lets {@code targetId}, or nobody if it is empty, become primary with marks of {@code tables}.
-   */
-  static void announceForcedSwitchover(
-      RoleContext context, String targetId, Set<TableName> tables) {
-    context
-        .consensus()
-        .setLocalAttribute(
-            TABLES_ATTRIBUTE,
-            tables.stream().map(TableName::toSql).collect(Collectors.joining(SEPARATOR)));
-    context.consensus().setLocalAttribute(TARGET_ATTRIBUTE, targetId);
-  }
-
-  /**
-   * Returns whether a peer's forced switchover covers all of the local {@code state}. An earlier
-   * release names no tables, and also forces its switchover when it stops, so it covers nothing.
-   */
+  /** Returns whether a peer's forced switchover covers all of the local {@code state}. */
   static boolean isForcedSwitchoverTarget(RoleContext context, QuarantineState state) {
     Set<String> names =
         context
             .listReachablePeers()
-            .filter(peer -> context.nodeId().equals(peer.attributes().get(TARGET_ATTRIBUTE)))
-            .map(peer -> peer.attributes().getOrDefault(TABLES_ATTRIBUTE, ""))
-            .flatMap(value -> Stream.of(value.split(SEPARATOR, -1)))
+            .flatMap(peer -> Stream.ofNullable(peer.state().forcedSwitchover()))
+            .filter(switchover -> switchover.targetId().equals(context.nodeId()))
+            .flatMap(switchover -> switchover.tableNames().stream())
             .collect(Collectors.toSet());
     return !state.mayLackChangesOutside(
         state.marks().keySet().stream()

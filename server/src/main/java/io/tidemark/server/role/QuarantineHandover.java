@@ -3,7 +3,6 @@ package io.tidemark.server.role;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.quarantine.QuarantineState;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -40,8 +39,7 @@ final class QuarantineHandover {
     List<PeerStatus> exactPeers =
         context
             .listReachablePeers()
-            .filter(peer -> peer.canRecoverLocally() && QuarantineRank.isReportedBy(peer))
-            .filter(peer -> !QuarantineRank.mayLackChanges(peer))
+            .filter(peer -> peer.state().canRecoverLocally() && !peer.state().mayLackChanges())
             .toList();
     if ((isLossAccepted && exactPeers.isEmpty())
         || LossAcceptance.isForcedSwitchoverTarget(context, state)) {
@@ -53,12 +51,12 @@ final class QuarantineHandover {
     isWaiting = true;
     Stream<PeerStatus> successors =
         exactPeers.isEmpty()
-            ? context.listReachablePeers().filter(LossAcceptance::isAnnouncedBy)
+            ? context.listReachablePeers().filter(peer -> peer.state().acceptsLoss())
             : exactPeers.stream();
     // A peer that is behind may still reach the cause, so its marks count only at the log's end.
     successors
         .filter(peer -> peer.role() == NodeRole.REPLICA && peer.visiblePosition() >= endPosition)
-        .min(Comparator.comparingInt(QuarantineRank::getPeerRank))
+        .min(QuarantineRank.PEER_ORDER)
         .ifPresent(this::transferLeadership);
     return false;
   }

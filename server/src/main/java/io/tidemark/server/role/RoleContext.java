@@ -4,7 +4,9 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.LocalMemberState;
 import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.watermark.Watermarks;
 import java.time.Duration;
@@ -31,7 +33,6 @@ public record RoleContext(
     Watermarks watermarks,
     LongSupplier clockNs,
     LongSupplier historyIds) {
-  private static final long PEER_TIMEOUT_MS = 500;
 
   CommittedLog getLog() {
     return consensus.getLog();
@@ -69,12 +70,16 @@ public record RoleContext(
     mysql.checkHealth();
   }
 
-  Stream<PeerStatus> listReachablePeers() {
-    return consensus.getPeers().stream().filter(RoleContext::isReachable);
+  ShardMembers getMembers() {
+    return consensus.getMembers();
   }
 
-  static boolean isReachable(PeerStatus peer) {
-    return peer.ageMillis() < PEER_TIMEOUT_MS;
+  LocalMemberState getLocalState() {
+    return consensus.getLocalState();
+  }
+
+  Stream<PeerStatus> listReachablePeers() {
+    return getMembers().listReachablePeers();
   }
 
   SeriesPolicy getSeriesPolicy() {

@@ -2,6 +2,7 @@ package io.tidemark.server.role;
 
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.consensus.Demotion;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.log.Genesis;
 import io.tidemark.server.watermark.ServingState;
@@ -42,7 +43,7 @@ public final class RoleMachine {
   private final DataRedundancy redundancy;
   private volatile RoleState state;
   private volatile @Nullable Switchover switchover;
-  private volatile String demotion = "";
+
   private Deadline leaderDeadline;
   private String loggedDescription = "";
   private int failureCount;
@@ -126,10 +127,6 @@ public final class RoleMachine {
     return state.describe() + (failure == null ? "" : "; Raft storage failed: " + failure);
   }
 
-  String getDemotion() {
-    return demotion;
-  }
-
   /** Returns whether the next step depends on the {@code visible} watermark and is urgent. */
   boolean isPromoting() {
     return state instanceof Promoting;
@@ -137,8 +134,7 @@ public final class RoleMachine {
 
   private void reportDemotion(RoleState previous, String reason) {
     if (previous instanceof Primary primary) {
-      demotion = Demotion.formatAttribute(primary.getTerm(), reason);
-      context.consensus().setLocalAttribute(Demotion.ATTRIBUTE_NAME, demotion);
+      context.getLocalState().setDemotion(new Demotion(primary.getTerm(), reason));
     }
   }
 
@@ -150,7 +146,7 @@ public final class RoleMachine {
       return new Unresponsive(context);
     }
     servingState.update(NodeRole.RECOVERING, servingState.hasLeader());
-    context.consensus().setLocalStatus(NodeRole.RECOVERING, state.canRecoverLocally());
+    context.getLocalState().setRole(NodeRole.RECOVERING, state.canRecoverLocally());
     context.resignLeadership();
     if (observed.getKind() == DatabaseException.Kind.UPGRADE_REQUIRED) {
       return AwaitingOperator.requestUpgrade(context, String.valueOf(observed.getMessage()));
@@ -208,7 +204,7 @@ public final class RoleMachine {
     }
     redundancy.publishState();
     servingState.update(role, !leaderDeadline.hasPassed());
-    context.consensus().setLocalStatus(role, state.canRecoverLocally());
+    context.getLocalState().setRole(role, state.canRecoverLocally());
     String description = describe();
     if (!description.equals(loggedDescription)) {
       loggedDescription = description;
@@ -223,7 +219,8 @@ public final class RoleMachine {
     }
     Optional<PeerStatus> successor = context.findMostCurrentReplica();
     if (successor.isEmpty() && !state.canRecoverLocally()) {
-      successor = context.listReachablePeers().filter(PeerStatus::canRecoverLocally).findFirst();
+      successor =
+          context.listReachablePeers().filter(peer -> peer.state().canRecoverLocally()).findFirst();
     }
     if (successor.isPresent() && context.consensus().transferLeadership(successor.get().nodeId())) {
       LOGGER.info("Transferring leadership to {} while {}", successor.get().nodeId(), describe());

@@ -77,11 +77,6 @@ public final class RoleThread implements AutoCloseable {
     return machine.describe();
   }
 
-  /** Returns the last {@link Demotion} attribute of this node, or an empty string. */
-  public String getDemotion() {
-    return machine.getDemotion();
-  }
-
   private void runMachine() {
     try {
       while (!isClosed) {
@@ -94,7 +89,7 @@ public final class RoleThread implements AutoCloseable {
       Thread.currentThread().interrupt();
     } finally {
       servingState.update(NodeRole.RECOVERING, false);
-      context.consensus().setLocalStatus(NodeRole.RECOVERING, false);
+      context.getLocalState().setRole(NodeRole.RECOVERING, false);
       context.resignLeadership();
     }
   }

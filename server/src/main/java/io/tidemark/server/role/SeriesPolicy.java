@@ -11,29 +11,19 @@ import java.util.stream.Stream;
  * replicates from or clones a newer one. See journal/decisions/mysql-versions.md. Not thread-safe.
  */
 record SeriesPolicy(RoleContext context) {
-  private static final String VERSION_ATTRIBUTE = "mysql_version";
-
-  /** A release that reports no version supports only this series. */
-  private static final MysqlVersion UNREPORTED_VERSION = new MysqlVersion(8, 4, 0);
+  /** No peer can run an older series. */
+  private static final MysqlVersion OLDEST_VERSION = new MysqlVersion(8, 4, 0);
 
   /** A node whose data belongs to the shard. */
   record Member(String nodeId, MysqlVersion version, boolean isCandidate, int quarantineRank) {}
 
   /** Reports the local version to the peers. Empty data must not influence their choice. */
   void publishVersion() {
-    context
-        .mysql()
-        .getVersion()
-        .ifPresent(
-            version ->
-                context.consensus().setLocalAttribute(VERSION_ATTRIBUTE, version.toString()));
+    context.mysql().getVersion().ifPresent(context.getLocalState()::setMysqlVersion);
   }
 
-  /** Returns the version of {@code peer}, which is known at least while it serves. */
-  static Optional<MysqlVersion> findVersion(PeerStatus peer) {
-    return Optional.ofNullable(peer.attributes().get(VERSION_ATTRIBUTE))
-        .map(MysqlVersion::parse)
-        .or(() -> peer.role().isServing() ? Optional.of(UNREPORTED_VERSION) : Optional.empty());
+  private static Optional<MysqlVersion> findVersion(PeerStatus peer) {
+    return Optional.ofNullable(peer.state().mysqlVersion());
   }
 
   /** Returns the version for a node without data: the oldest peer's, unless the log's is newer. */
@@ -74,7 +64,7 @@ record SeriesPolicy(RoleContext context) {
   /** Returns whether this node, as the leader, is or may be the only upgraded node. */
   boolean mustDeferPromotion() {
     return findLocalMember()
-        .filter(leader -> mustDeferPromotion(leader, context.consensus().getPeers()))
+        .filter(leader -> mustDeferPromotion(leader, context.getMembers().peers()))
         .isPresent();
   }
 
@@ -84,10 +74,10 @@ record SeriesPolicy(RoleContext context) {
    */
   static boolean mustDeferPromotion(Member leader, List<PeerStatus> peers) {
     List<Member> others = toMembers(peers);
-    List<PeerStatus> reachablePeers = peers.stream().filter(RoleContext::isReachable).toList();
-    if (reachablePeers.isEmpty() || reachablePeers.stream().anyMatch(PeerStatus::isStarting)) {
-      return UNREPORTED_VERSION.hasOlderSeriesThan(leader.version())
-          && hasNewestSeries(leader, others);
+    List<PeerStatus> reachablePeers = peers.stream().filter(PeerStatus::isReachable).toList();
+    if (reachablePeers.isEmpty()
+        || reachablePeers.stream().anyMatch(peer -> peer.state().isStarting())) {
+      return OLDEST_VERSION.hasOlderSeriesThan(leader.version()) && hasNewestSeries(leader, others);
     }
     return mustDefer(leader, others);
   }
@@ -105,7 +95,7 @@ record SeriesPolicy(RoleContext context) {
 
   private List<Member> listMembers() {
     return Stream.concat(
-            findLocalMember().stream(), toMembers(context.consensus().getPeers()).stream())
+            findLocalMember().stream(), toMembers(context.getMembers().peers()).stream())
         .toList();
   }
 
@@ -123,10 +113,10 @@ record SeriesPolicy(RoleContext context) {
   }
 
   private static Optional<Member> findMember(PeerStatus peer) {
-    boolean isCandidate = RoleContext.isReachable(peer) && peer.canRecoverLocally();
+    boolean isCandidate = peer.isReachable() && peer.state().canRecoverLocally();
     return findVersion(peer)
         .map(
             version ->
-                new Member(peer.nodeId(), version, isCandidate, QuarantineRank.getPeerRank(peer)));
+                new Member(peer.nodeId(), version, isCandidate, peer.state().quarantineRank()));
   }
 }

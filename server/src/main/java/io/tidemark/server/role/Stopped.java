@@ -5,7 +5,6 @@ import java.time.Duration;
 
 /** MySQL is not running. Decides whether to initialize, rewind or start it. */
 final class Stopped implements RoleState {
-  private static final int PEER_COUNT = 2;
 
   /** How long a node without data waits to learn its peers' series, before it installs MySQL. */
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
@@ -30,7 +29,7 @@ final class Stopped implements RoleState {
     }
     DatabaseState state = context.mysql().readState();
     if (state == null) {
-      return peerDeadline.hasPassed() || context.listReachablePeers().count() == PEER_COUNT
+      return peerDeadline.hasPassed() || context.getMembers().areAllPeersReachable()
           ? initializeData(context)
           : this;
     }

@@ -1,9 +1,9 @@
 package io.tidemark.server.role;
 
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.consensus.ForcedSwitchover;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.quarantine.QuarantineCauseFinder;
@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One switchover request, from the choice of a target until a peer reports that it is primary. */
@@ -112,8 +113,8 @@ final class Switchover {
             ? context
                 .listReplicas()
                 .min(
-                    Comparator.<PeerStatus, Boolean>comparing(QuarantineRank::mayLackChanges)
-                        .thenComparingInt(QuarantineRank::getPeerRank)
+                    Comparator.<PeerStatus, Boolean>comparing(peer -> peer.state().mayLackChanges())
+                        .thenComparing(QuarantineRank.PEER_ORDER)
                         .thenComparingLong(peer -> -peer.visiblePosition()))
             : context.listReplicas().filter(peer -> peer.nodeId().equals(requestedId)).findAny();
     if (requestedId != null && context.getSeriesPolicy().isOnlyUpgradedNode(requestedId)) {
@@ -165,18 +166,17 @@ final class Switchover {
             .anyMatch(
                 peer ->
                     !peer.role().isServing()
-                        && peer.canRecoverLocally()
+                        && peer.state().canRecoverLocally()
                         && peer.visiblePosition() >= 0);
   }
 
   private boolean needsRepair(PeerStatus target) {
     boolean isComparisonPending =
-        QuarantineRank.getPeerRank(target) > QuarantineRank.getLocalRank(context);
+        target.state().quarantineRank() > QuarantineRank.getLocalRank(context);
     return switch (mode) {
-      case SAFE -> QuarantineRank.mayLackChanges(target) || isComparisonPending;
+      case SAFE -> target.state().mayLackChanges() || isComparisonPending;
       case SHUTDOWN ->
-          QuarantineRank.mayLackChanges(target)
-              || (isComparisonPending && !repairDeadline.hasPassed());
+          target.state().mayLackChanges() || (isComparisonPending && !repairDeadline.hasPassed());
       case FORCED -> false;
     };
   }
@@ -205,9 +205,10 @@ final class Switchover {
   }
 
   private void announceForcedTarget(String targetId) {
-    LossAcceptance.announceForcedSwitchover(context, targetId, chosenTables);
-    result.whenComplete(
-        (primaryId, failure) -> LossAcceptance.announceForcedSwitchover(context, "", Set.of()));
+    Set<String> tableNames =
+        chosenTables.stream().map(TableName::toSql).collect(Collectors.toSet());
+    context.getLocalState().setForcedSwitchover(new ForcedSwitchover(targetId, tableNames));
+    result.whenComplete((primaryId, failure) -> context.getLocalState().setForcedSwitchover(null));
   }
 
   private boolean isCurrent(PeerStatus target) {
@@ -225,11 +226,7 @@ final class Switchover {
       return;
     }
     Optional<String> primaryId =
-        context
-            .listReachablePeers()
-            .filter(peer -> peer.role() == NodeRole.PRIMARY)
-            .map(PeerStatus::nodeId)
-            .findAny();
+        context.getMembers().findReachablePrimary().map(PeerStatus::nodeId);
     if (primaryId.isEmpty()
         && !transferDeadline.hasPassed()
         && context.findMostCurrentReplica().isPresent()) {

@@ -19,7 +19,7 @@ import java.util.concurrent.ExecutionException;
 final class AcceptedLossFile {
   private static final String FILE_NAME = "tidemark.accepted-loss";
   private static final String SERVICE_NAME = "accepted-loss";
-  private static final String ATTRIBUTE = "accepted_loss_position";
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final Path dataDirectory;
@@ -56,20 +56,17 @@ final class AcceptedLossFile {
 
   /**
    * Returns the highest position of a serving peer. It asks {@code donorId}, whose last status can
-   * be older than its marks. An earlier release reports none. Blocks.
+   * be older than its marks. Blocks.
    */
   long fetchPeerPosition(String donorId) throws ExecutionException, InterruptedException {
     long historyId = consensus.getLog().getLineage().getCurrentId();
     long maxPosition = 0;
-    for (PeerStatus peer : consensus.getPeers()) {
-      String reportedPosition = peer.attributes().get(ATTRIBUTE);
-      if (reportedPosition == null) {
-        continue;
-      }
+    for (PeerStatus peer : consensus.getMembers().peers()) {
+
       if (peer.nodeId().equals(donorId)) {
         maxPosition = Math.max(maxPosition, fetchPosition(donorId));
-      } else if (peer.role().isServing() && peer.mayFollowHistory(historyId)) {
-        maxPosition = Math.max(maxPosition, Long.parseLong(reportedPosition));
+      } else if (peer.state().isServingHistory(historyId)) {
+        maxPosition = Math.max(maxPosition, peer.state().acceptedLossPosition());
       }
     }
     return maxPosition;
@@ -86,7 +83,7 @@ final class AcceptedLossFile {
 
   private void publishPosition(long newPosition) {
     position = newPosition;
-    consensus.setLocalAttribute(ATTRIBUTE, Long.toString(newPosition));
+    consensus.getLocalState().setAcceptedLossPosition(newPosition);
   }
 
   private static byte[] encodePosition(long position) {

@@ -2,7 +2,6 @@ package io.tidemark.server.supervisor;
 
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.consensus.Consensus;
-import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.recovery.TermEpochs;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.Lineage;
@@ -94,7 +93,7 @@ final class HistoryFile {
   private void recordVerification(Verification verification) throws IOException {
     writeVerification(directory.getPath(), verification);
     followedId = verification.historyId();
-    consensus.setLocalAttribute(PeerStatus.HISTORY_ATTRIBUTE, Long.toString(followedId));
+    consensus.getLocalState().setHistoryId(followedId);
   }
 
   /** Returns null for data that has not joined the shard, or was last run by an earlier release. */

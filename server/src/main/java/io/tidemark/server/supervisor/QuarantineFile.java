@@ -2,9 +2,7 @@ package io.tidemark.server.supervisor;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.log.store.LogFiles;
@@ -12,26 +10,22 @@ import io.tidemark.server.quarantine.QuarantineMark;
 import io.tidemark.server.quarantine.QuarantineReason;
 import io.tidemark.server.quarantine.QuarantineSet;
 import io.tidemark.server.quarantine.QuarantineState;
-import io.tidemark.server.role.QuarantineRank;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link QuarantineSet} in the MySQL data directory, and copies it with a clone.
  * Thread-safe.
  */
 final class QuarantineFile {
-  private static final Logger LOGGER = LoggerFactory.getLogger(QuarantineFile.class);
+
   private static final String FILE_NAME = "tidemark.quarantine";
   private static final String SERVICE_NAME = "quarantine";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -54,13 +48,7 @@ final class QuarantineFile {
         SERVICE_NAME,
         (peerId, request) ->
             CompletableFuture.completedFuture(
-                quarantine
-                    .getStateSince(
-                        request.length == Long.BYTES
-                            ? ByteBuffer.wrap(request).getLong()
-                            : Long.MAX_VALUE)
-                    .toPeerState(consensus.isEnabled(Capability.QUARANTINE_REASONS))
-                    .toByteArray()));
+                quarantine.getStateSince(ByteBuffer.wrap(request).getLong()).toByteArray()));
   }
 
   /** Loads the marks of the current data, none of whose causes is after {@code lastPosition}. */
@@ -81,23 +69,13 @@ final class QuarantineFile {
 
   /** Returns a lower bound of the position that {@code peerId} has applied. */
   long getAppliedPosition(String peerId) {
-    return consensus.getPeers().stream()
-        .filter(peer -> peer.nodeId().equals(peerId))
-        .mapToLong(PeerStatus::visiblePosition)
-        .findAny()
-        .orElse(0);
+    return consensus.getMembers().findPeer(peerId).map(PeerStatus::visiblePosition).orElse(0L);
   }
 
-  /**
-   * Returns {@link QuarantineSet#getStateSince} of {@code peerId}. An earlier release ignores
-   * {@code position}. Blocks.
-   */
+  /** Returns {@link QuarantineSet#getStateSince} of {@code peerId}. Blocks. */
   QuarantineState fetchStateSince(String peerId, long position)
       throws ExecutionException, InterruptedException {
-    if (consensus.getPeers().stream()
-        .noneMatch(peer -> peer.nodeId().equals(peerId) && QuarantineRank.isReportedBy(peer))) {
-      return QuarantineState.EMPTY;
-    }
+
     return QuarantineState.fromByteArray(
         consensus
             .sendRequest(
@@ -107,33 +85,6 @@ final class QuarantineFile {
                 REQUEST_TIMEOUT)
             .get(),
         0);
-  }
-
-  /**
-   * Quarantines the tables in which the primary may lack changes, because this copy may have them,
-   * as a former primary does. Only a primary of an earlier release has such tables. Blocks.
-   */
-  void markInexactTablesOfPrimary() throws InterruptedException {
-    for (PeerStatus peer : consensus.getPeers()) {
-      if (peer.role() == NodeRole.PRIMARY && QuarantineRank.getPeerRank(peer) > 0) {
-        markInexactTablesOf(peer.nodeId());
-      }
-    }
-  }
-
-  private void markInexactTablesOf(String primaryId) throws InterruptedException {
-    try {
-      List<TableName> tables =
-          fetchState(primaryId).listInexactTables().stream()
-              .filter(table -> !table.equals(QuarantineState.ALL_TABLES))
-              .filter(table -> quarantine.findMark(table) == null)
-              .toList();
-      // The next loadState replaces this position.
-      quarantine.markTables(tables, QuarantineReason.COMPARISON, Long.MAX_VALUE);
-    } catch (ExecutionException e) {
-      // The shard may need this copy to replace that primary.
-      LOGGER.warn("Cannot read the quarantine marks of primary {}: {}", primaryId, e.getMessage());
-    }
   }
 
   /**

@@ -216,7 +216,6 @@ public final class SupervisedMysql implements MysqlLifecycle {
           launcher.startOnData(installation.getConfig());
           recoveryPoint.deleteRecoveryPoint(session);
           directory.removeOrphanSchemaDirectories(admin.readSchemaNames());
-          quarantineFile.markInexactTablesOfPrimary();
         });
   }
 

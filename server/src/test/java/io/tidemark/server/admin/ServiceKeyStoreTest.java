@@ -48,7 +48,7 @@ class ServiceKeyStoreTest {
     Principal search = apiKeys.authenticate("first");
     Principal billing = apiKeys.authenticate("second");
 
-    store.applyCommand(ServiceKeyStore.encodeRevocation("search", false));
+    store.applyCommand(ServiceKeyStore.encodeRevocation("search"));
 
     assertThat(search.isRevoked()).isTrue();
     assertThat(apiKeys.authenticate("first")).isNull();
@@ -68,7 +68,7 @@ class ServiceKeyStoreTest {
   void replacesAllKeysFromSnapshot() {
     createKey("search", "first", "*");
     byte[] snapshot = store.saveSnapshot();
-    store.applyCommand(ServiceKeyStore.encodeRevocation("search", true));
+    store.applyCommand(ServiceKeyStore.encodeRevocation("search"));
     createKey("billing", "second", "*");
 
     store.restoreSnapshot(snapshot);
@@ -95,7 +95,7 @@ class ServiceKeyStoreTest {
   void onlyRevokedKeysAreRejectedWhileAShardIsUnreachable() {
     createKey("search", "first", "*");
     createKey("billing", "second", "*");
-    store.applyCommand(ServiceKeyStore.encodeRevocation("search", true));
+    store.applyCommand(ServiceKeyStore.encodeRevocation("search"));
     apiKeys.setCompleteCondition(() -> false);
 
     assertThat(apiKeys.authenticate("first")).isNull();
@@ -126,7 +126,7 @@ class ServiceKeyStoreTest {
           shard.getKeyList().keys().stream()
               .filter(other -> other.name().equals(key.name()))
               .forEach(expectedKeys::remove);
-          shard.applyCommand(ServiceKeyStore.encodeRevocation(key.name(), true));
+          shard.applyCommand(ServiceKeyStore.encodeRevocation(key.name()));
         }
         default -> mergeChanges(shard, shards.get(random.nextInt(4)));
       }

@@ -42,7 +42,7 @@ abstract class ReplicationFixture {
   void startServers(@TempDir Path logDirectory) throws Exception {
     directory = logDirectory;
     log = new SingleNodeLog(logDirectory);
-    log.supportsFormat2 = startsWithFormat2();
+
     log.appendGenesis(new Genesis(1, GtidSet.EMPTY, false, Catalog.EMPTY)).join();
     Future<ReplicatedServer> startingReplica = executor.submit(() -> new ReplicatedServer(log));
     primary = new ReplicatedServer(log);
@@ -113,11 +113,6 @@ abstract class ReplicationFixture {
     assertThat(failure).hasMessageContaining(expectedCause);
     assertThatThrownBy(result::get).hasCauseInstanceOf(SQLException.class);
     assertCopiesEqual();
-  }
-
-  /** Returns whether the log accepts format version 2 from its start. */
-  boolean startsWithFormat2() {
-    return true;
   }
 
   void switchOver() throws Exception {

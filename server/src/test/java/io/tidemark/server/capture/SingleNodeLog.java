@@ -33,7 +33,6 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private boolean isPaused;
   private int maxFormatVersion;
-  volatile boolean supportsFormat2 = true;
 
   /** Whether each correction is empty, as after a term that ended without it. */
   volatile boolean losesCorrections;
@@ -96,11 +95,6 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
     }
     watermarksOfNodes.forEach(watermarks -> watermarks.durable().advance(result.lastPosition()));
     proposal.result().complete(result.lastPosition());
-  }
-
-  @Override
-  public boolean supportsFormat2() {
-    return supportsFormat2;
   }
 
   @Override

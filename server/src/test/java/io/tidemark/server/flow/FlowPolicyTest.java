@@ -2,12 +2,11 @@ package io.tidemark.server.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.consensus.LocalMemberState;
 import io.tidemark.server.consensus.PeerStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +63,7 @@ class FlowPolicyTest {
 
     PeerStatus getStatus() {
       return new PeerStatus(
-          id, NodeRole.REPLICA, true, reportedPosition, timeMs - reportTimeMs, Map.of());
+          id, new LocalMemberState().getState(), reportedPosition, timeMs - reportTimeMs);
     }
   }
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.consensus.LocalMemberState;
 import io.tidemark.server.consensus.PeerStatus;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SeriesPolicyTest {
@@ -16,13 +16,7 @@ class SeriesPolicyTest {
   private static final PeerStatus UNREACHABLE_OLD_PEER =
       createPeer(OLD_VERSION, true, EXPIRED_AGE_MILLIS);
   private static final PeerStatus STARTING_PEER =
-      new PeerStatus(
-          "starting",
-          NodeRole.RECOVERING,
-          false,
-          -1,
-          0,
-          Map.of(PeerStatus.STARTING_ATTRIBUTE, "true"));
+      new PeerStatus("starting", new LocalMemberState().getState(), -1, 0);
 
   @Test
   void defersPromotionUntilTheVoterReportsItsData() {
@@ -61,12 +55,9 @@ class SeriesPolicyTest {
   }
 
   private static PeerStatus createPeer(String version, boolean canRecoverLocally, long ageMillis) {
-    return new PeerStatus(
-        "peer",
-        NodeRole.RECOVERING,
-        canRecoverLocally,
-        -1,
-        ageMillis,
-        Map.of("mysql_version", version));
+    var state = new LocalMemberState();
+    state.setRole(NodeRole.RECOVERING, canRecoverLocally);
+    state.setMysqlVersion(MysqlVersion.parse(version));
+    return new PeerStatus("peer", state.getState(), -1, ageMillis);
   }
 }

@@ -1,11 +1,13 @@
 package io.tidemark.server.simulation;
 
-import io.tidemark.protocol.NodeRole;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.LocalMemberState;
+import io.tidemark.server.consensus.MemberState;
+import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.consensus.PeerService;
 import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.log.LogWriter;
@@ -15,7 +17,6 @@ import io.tidemark.server.watermark.Watermarks;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,10 +41,10 @@ final class SimulatedConsensus implements Consensus {
   private final Map<EntryId, CompletableFuture<Void>> proposals = new TreeMap<>();
   private ConsensusState state = new ConsensusState(0, null, false, true, false, null);
   private long catchUpIndex = Long.MAX_VALUE;
-  private NodeRole role = NodeRole.RECOVERING;
+
   private long writerTerm;
-  private boolean canRecoverLocally;
-  private final Map<String, String> attributes = new HashMap<>();
+
+  private final LocalMemberState localState = new LocalMemberState();
   private boolean isApplyScheduled;
 
   SimulatedConsensus(Machine machine, SimulatedProcess process, Watermarks watermarks) {
@@ -131,17 +132,17 @@ final class SimulatedConsensus implements Consensus {
   }
 
   @Override
-  public void setLocalStatus(NodeRole newRole, boolean newCanRecoverLocally) {
-    role = newRole;
-    canRecoverLocally = newCanRecoverLocally;
+  public LocalMemberState getLocalState() {
+    return localState;
   }
 
   @Override
-  public List<PeerStatus> getPeers() {
+  public ShardMembers getMembers() {
     long nowUs = machine.scheduler.getTimeUs();
-    return statusesByPeer.values().stream()
-        .map(received -> received.statusByAgeMillis().apply((nowUs - received.timeUs()) / 1000))
-        .toList();
+    return new ShardMembers(
+        statusesByPeer.values().stream()
+            .map(received -> received.statusByAgeMillis().apply((nowUs - received.timeUs()) / 1000))
+            .toList());
   }
 
   @Override
@@ -155,13 +156,8 @@ final class SimulatedConsensus implements Consensus {
   }
 
   @Override
-  public boolean isEnabled(Capability capability) {
+  public boolean isEnabled(NodeCapability capability) {
     return true;
-  }
-
-  @Override
-  public void setLocalAttribute(String name, String value) {
-    attributes.put(name, value);
   }
 
   @Override
@@ -267,19 +263,10 @@ final class SimulatedConsensus implements Consensus {
   }
 
   private LongFunction<PeerStatus> captureStatus() {
-    NodeRole currentRole = role;
-    Map<String, String> currentAttributes = Map.copyOf(attributes);
-    boolean currentCanRecoverLocally = canRecoverLocally;
+    MemberState memberState = localState.getState();
     long visiblePosition = watermarks.visible().get();
 
-    return ageMillis ->
-        new PeerStatus(
-            machine.id,
-            currentRole,
-            currentCanRecoverLocally,
-            visiblePosition,
-            ageMillis,
-            currentAttributes);
+    return ageMillis -> new PeerStatus(machine.id, memberState, visiblePosition, ageMillis);
   }
 
   @Override

@@ -192,6 +192,9 @@ final class SimulatedDatabase implements MysqlLifecycle, ReplicationControl, Wri
     node.watermarks.submitted().advance(node.consensus.getLog().getLastPosition());
     machine.history.checkCopy(machine.id, mysql.data);
     loadQuarantine();
+    node.consensus
+        .getLocalState()
+        .setHistoryId(node.consensus.getLog().getLineage().getCurrentId());
     mysql.isTracking = true;
     mysql.scheduleTracking();
   }

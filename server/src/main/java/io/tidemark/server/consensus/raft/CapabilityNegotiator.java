@@ -2,13 +2,14 @@ package io.tidemark.server.consensus.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.server.consensus.Capability;
+import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.log.store.LogFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,14 +24,28 @@ import org.slf4j.LoggerFactory;
  * only grows, and is stored before it takes effect. Thread-safe.
  */
 final class CapabilityNegotiator {
+  /** Always in use. Peers and stored files of commit e2265c8d still list them. */
+  private static final List<String> BASELINE_NAMES =
+      List.of(
+          "FORKS",
+          "GROUP_ORIGINS",
+          "KEY_MERGES",
+          "PEER_SERVICES",
+          "LOG_FORMAT_2",
+          "QUARANTINE_REASONS");
+
   static final Set<String> SUPPORTED_NAMES =
-      Stream.of(Capability.values()).map(Capability::name).collect(Collectors.toUnmodifiableSet());
+      Stream.concat(
+              BASELINE_NAMES.stream(), Stream.of(NodeCapability.values()).map(NodeCapability::name))
+          .collect(Collectors.toUnmodifiableSet());
+
+  private record PeerCapabilities(Set<String> supported, Set<String> enabled) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CapabilityNegotiator.class);
 
   private final Path file;
   private final int peerCount;
-  private final Map<String, NodeDescription> descriptionsByPeer = new ConcurrentHashMap<>();
+  private final Map<String, PeerCapabilities> capabilitiesByPeer = new ConcurrentHashMap<>();
   private volatile Set<String> enabledNames;
 
   /**
@@ -59,8 +74,8 @@ final class CapabilityNegotiator {
     return enabledNames;
   }
 
-  void recordDescription(String peerId, NodeDescription description) {
-    descriptionsByPeer.put(peerId, description);
+  void recordPeer(String peerId, Set<String> supported, Set<String> enabled) {
+    capabilitiesByPeer.put(peerId, new PeerCapabilities(supported, enabled));
   }
 
   /** Stores and enables what the reports permit, and returns whether the set grew. Blocks. */
@@ -76,7 +91,7 @@ final class CapabilityNegotiator {
   }
 
   private boolean isAgreed(String name) {
-    Collection<NodeDescription> peers = descriptionsByPeer.values();
+    Collection<PeerCapabilities> peers = capabilitiesByPeer.values();
     return peers.stream().filter(peer -> peer.supported().contains(name)).count() == peerCount
         || peers.stream().anyMatch(peer -> peer.enabled().contains(name));
   }

@@ -8,9 +8,7 @@ import java.util.Set;
  *
  * @param supported the names of the capabilities of the node's release
  * @param enabled the names of the capabilities that it knows all nodes to support
- * @param attributes what its components report to their peers
+ * @param attributes the named fields of a {@link StatusResponse}
  */
-record NodeDescription(Set<String> supported, Set<String> enabled, Map<String, String> attributes) {
-  /** Describes a node that sends status format 1. */
-  static final NodeDescription EMPTY = new NodeDescription(Set.of(), Set.of(), Map.of());
-}
+record NodeDescription(
+    Set<String> supported, Set<String> enabled, Map<String, String> attributes) {}

@@ -3,14 +3,14 @@ package io.tidemark.server.consensus.raft;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.LocalMemberState;
+import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.consensus.PeerService;
-import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.transport.PeerTransport;
@@ -25,7 +25,6 @@ import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +51,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   private RaftConsensus(RaftContext context, NodeTls tls) {
     this.context = context;
-    this.supervisor = new RaftSupervisor(context, this::getPeers);
+    this.supervisor = new RaftSupervisor(context, this::getMembers);
     this.statusExchange = new StatusExchange(context, supervisor, tls);
     this.services = new PeerServices(context.transport());
     ConsensusConfig config = context.config();
@@ -154,11 +153,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
               if (report.lossTerm() == 0 || forkTerm > report.lossTerm() || forkTerm == term) {
                 return NO_RESPONSE;
               }
-              if (!isEnabled(Capability.FORKS)) {
-                LOGGER.warn(
-                    "A recovery may have lost writes, and a peer is too old for a fork of the log");
-                return NO_RESPONSE;
-              }
+
               LOGGER.warn(
                   "A recovery may have lost writes; the log forks after position {}",
                   getLog().getLastPosition());
@@ -180,13 +175,13 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
-  public void setLocalStatus(NodeRole role, boolean canRecoverLocally) {
-    statusExchange.setLocalStatus(role, canRecoverLocally);
+  public LocalMemberState getLocalState() {
+    return statusExchange.getLocalState();
   }
 
   @Override
-  public List<PeerStatus> getPeers() {
-    return statusExchange.getPeers();
+  public ShardMembers getMembers() {
+    return statusExchange.getMembers();
   }
 
   @Override
@@ -224,13 +219,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
-  public boolean isEnabled(Capability capability) {
+  public boolean isEnabled(NodeCapability capability) {
     return context.capabilities().getEnabledNames().contains(capability.name());
-  }
-
-  @Override
-  public void setLocalAttribute(String name, String value) {
-    statusExchange.setLocalAttribute(name, value);
   }
 
   @Override
@@ -263,7 +253,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private CompletableFuture<byte[]> handleMessage(String peerId, byte type, byte[] body) {
     return switch (type) {
       case MessageType.STATUS ->
-          CompletableFuture.completedFuture(statusExchange.encodeLocalStatus(body));
+          CompletableFuture.completedFuture(statusExchange.encodeLocalStatus());
       case MessageType.SERVICE_REQUEST -> services.handleRequest(peerId, body);
       case MessageType.COMMIT_NOTICE -> {
         commitNotifier.handleNotice(body);

@@ -3,7 +3,6 @@ package io.tidemark.server.consensus.raft;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.recovery.VoteStore;
 import io.tidemark.server.consensus.transport.PeerTransport;
 import io.tidemark.server.log.ApplyResult;
@@ -138,13 +137,7 @@ final class RaftNode {
       JraftThreads.getWorkers().execute(() -> internals.stepDownLeader(term));
       return;
     }
-    writer =
-        new TermWriter(
-            term,
-            proposal -> proposal.submitTo(node, term),
-            this::getStoredIndex,
-            () ->
-                context.capabilities().getEnabledNames().contains(Capability.LOG_FORMAT_2.name()));
+    writer = new TermWriter(term, proposal -> proposal.submitTo(node, term), this::getStoredIndex);
     context.tracker().recordLeaderCommit(context.log().getAppliedId());
     context.tracker().setLeader(term, context.config().nodeId());
   }

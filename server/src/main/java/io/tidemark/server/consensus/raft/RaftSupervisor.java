@@ -1,7 +1,7 @@
 package io.tidemark.server.consensus.raft;
 
 import io.tidemark.protocol.task.GuardedScheduler;
-import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.recovery.VoteStore;
@@ -13,7 +13,6 @@ import io.tidemark.server.watermark.Watermark;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -60,11 +59,11 @@ final class RaftSupervisor {
   private long deletableIndex;
   private String loggedFailure = "";
 
-  RaftSupervisor(RaftContext context, Supplier<List<PeerStatus>> peers) {
+  RaftSupervisor(RaftContext context, Supplier<ShardMembers> members) {
     this.context = context;
     this.log = context.log();
     this.tracker = context.tracker();
-    this.retentionGuard = new RetentionGuard(context.config().logDirectory(), peers);
+    this.retentionGuard = new RetentionGuard(context.config().logDirectory(), members);
   }
 
   /** Opens the storage and starts the thread. Only an unsupported format is not retried. */

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.watermark.Watermark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,17 +23,16 @@ import org.slf4j.LoggerFactory;
 final class RetentionGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetentionGuard.class);
   private static final int PEER_COUNT = 2;
-  private static final long MAX_REPORT_AGE_MS = 1000;
 
   private final Path file;
-  private final Supplier<List<PeerStatus>> peers;
+  private final Supplier<ShardMembers> members;
 
   /** Stored, so that a node can free a full disk on which its MySQL server cannot start. */
   private long syncedPosition = Watermark.UNKNOWN;
 
-  RetentionGuard(Path logDirectory, Supplier<List<PeerStatus>> peers) {
+  RetentionGuard(Path logDirectory, Supplier<ShardMembers> members) {
     this.file = logDirectory.resolve("mysql-position");
-    this.peers = peers;
+    this.members = members;
   }
 
   /** Reads the position of {@link #storeSyncedPosition}. A missing or torn file holds none. */
@@ -66,11 +66,7 @@ final class RetentionGuard {
   /** Returns the highest position that the local MySQL server or both peers have applied. */
   long getMaxDeletablePosition() {
     List<Long> peerPositions =
-        peers.get().stream()
-            .filter(peer -> peer.ageMillis() < MAX_REPORT_AGE_MS)
-            .map(PeerStatus::visiblePosition)
-            .sorted()
-            .toList();
+        members.get().listReachablePeers().map(PeerStatus::visiblePosition).sorted().toList();
     return peerPositions.size() < PEER_COUNT
         ? syncedPosition
         : Math.max(syncedPosition, peerPositions.get(0));

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class TermWriter implements LogWriter {
   private final long term;
   private final Consumer<Proposal> submitter;
   private final LongSupplier storedIndex;
-  private final BooleanSupplier supportsFormat2;
+
   private final Queue<Proposal> delayed = new ArrayDeque<>();
 
   /** The submitted proposals that are not yet both applied and stored locally. */
@@ -42,12 +41,8 @@ final class TermWriter implements LogWriter {
   private long nextSequence;
   private @Nullable String failure;
 
-  TermWriter(
-      long term,
-      Consumer<Proposal> submitter,
-      LongSupplier storedIndex,
-      BooleanSupplier supportsFormat2) {
-    this.supportsFormat2 = supportsFormat2;
+  TermWriter(long term, Consumer<Proposal> submitter, LongSupplier storedIndex) {
+
     this.term = term;
     this.submitter = submitter;
     this.storedIndex = storedIndex;
@@ -55,18 +50,13 @@ final class TermWriter implements LogWriter {
 
   /** Returns the writer of a term that this node does not lead. */
   static TermWriter createClosed(long term) {
-    TermWriter writer = new TermWriter(term, proposal -> {}, () -> 0, () -> false);
+    TermWriter writer = new TermWriter(term, proposal -> {}, () -> 0);
     writer.close("this node does not lead term " + term);
     return writer;
   }
 
   long getTerm() {
     return term;
-  }
-
-  @Override
-  public boolean supportsFormat2() {
-    return supportsFormat2.getAsBoolean();
   }
 
   @Override

@@ -22,7 +22,9 @@ final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
   private final MessageHandler handler;
   private final Incarnations incarnations;
   private @Nullable String peerId;
-  private long incarnationId = Incarnations.UNKNOWN_ID;
+
+  /** Null until the keepalive with which a supported peer begins each connection. */
+  private @Nullable Long incarnationId;
 
   InboundHandler(Set<String> peerIds, Incarnations incarnations, MessageHandler handler) {
     this.incarnations = incarnations;
@@ -31,8 +33,7 @@ final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, Frame frame)
-      throws SSLPeerUnverifiedException {
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
     CompletableFuture<byte[]> response = dispatchFrame(authenticatePeer(context), frame);
     if (frame.kind() == Frame.REQUEST) {
       response.whenComplete(
@@ -57,10 +58,14 @@ final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
     context.close();
   }
 
-  private CompletableFuture<byte[]> dispatchFrame(String senderId, Frame frame) {
+  private CompletableFuture<byte[]> dispatchFrame(String senderId, Frame frame) throws IOException {
     if (frame.type() == Frame.KEEPALIVE_TYPE) {
+      Incarnations.checkRelease(senderId, frame.body());
       incarnationId = Incarnations.decodeId(frame.body(), 0);
       return CompletableFuture.completedFuture(incarnations.encodeResponse(incarnationId));
+    }
+    if (incarnationId == null) {
+      throw new IOException("node " + senderId + " sent a message before its first keepalive");
     }
     if (!incarnations.isAccepted(senderId, incarnationId)) {
       return CompletableFuture.failedFuture(

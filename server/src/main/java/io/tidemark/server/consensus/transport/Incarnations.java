@@ -19,10 +19,11 @@ import org.slf4j.LoggerFactory;
  * at the peer's address is accepted. Thread-safe.
  *
  * <p>A keepalive request holds the sender's id. Its response holds the responder's id, and then the
- * sender's if that is superseded. Both are empty in an earlier release.
+ * sender's if that is superseded. Both are empty before commit e2265c8d, which is how such a peer
+ * is recognized.
  */
 final class Incarnations {
-  /** The id of a node that has not opened its storage, or that runs an earlier release. */
+  /** The id of a node that has not opened its storage. */
   static final long UNKNOWN_ID = 0;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Incarnations.class);
@@ -120,6 +121,16 @@ final class Incarnations {
   }
 
   static long decodeId(byte[] body, int offset) {
-    return body.length < offset + Long.BYTES ? UNKNOWN_ID : ByteBuffer.wrap(body).getLong(offset);
+    return ByteBuffer.wrap(body).getLong(offset);
+  }
+
+  /** Throws if {@code keepaliveBody} shows that {@code peerId} runs an unsupported release. */
+  static void checkRelease(String peerId, byte[] keepaliveBody) throws IOException {
+    if (keepaliveBody.length == 0) {
+      throw new IOException(
+          "node "
+              + peerId
+              + " runs a release from before commit e2265c8d; upgrade all nodes of the shard to e2265c8d by a rolling restart, and then to this release");
+    }
   }
 }

@@ -136,6 +136,7 @@ final class PeerLink {
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
       if (frame.kind() == Frame.RESPONSE && frame.type() == Frame.KEEPALIVE_TYPE) {
+        Incarnations.checkRelease(peerId, frame.body());
         incarnationId = incarnations.recordResponse(peerId, incarnationId, frame.body());
       }
       if (!incarnations.isAccepted(peerId, incarnationId)) {

@@ -22,9 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -53,7 +51,7 @@ public final class PeerTransport implements AutoCloseable {
   private final Map<String, PeerLink> controlLinks = new LinkedHashMap<>();
   private final Map<String, PeerLink> entryLinks = new LinkedHashMap<>();
   private final Map<String, PeerLink> serviceLinks = new LinkedHashMap<>();
-  private final Set<String> servicePeerIds = ConcurrentHashMap.newKeySet();
+
   private final EventLoopGroup inboundGroup =
       NettyTransport.createEventLoopGroup(INBOUND_LOOP_COUNT, "raft-inbound");
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup(1, "raft-io");
@@ -143,11 +141,6 @@ public final class PeerTransport implements AutoCloseable {
     incarnations.storeIds();
   }
 
-  /** Keeps a {@link LinkType#SERVICES} connection to {@code peerId} open from now on. */
-  public void openServiceLink(String peerId) {
-    servicePeerIds.add(peerId);
-  }
-
   /** Sends a notice to each connected peer. Must be called on the main event loop. */
   public void broadcastNotice(byte type, byte[] body) {
     controlLinks.values().forEach(link -> link.sendNotice(type, body));
@@ -225,7 +218,7 @@ public final class PeerTransport implements AutoCloseable {
     // A recovering peer gets no report until this node has seen its new incarnation.
     controlLinks.values().forEach(PeerLink::sendKeepalive);
     entryLinks.forEach(this::maintainLink);
-    servicePeerIds.forEach(peerId -> maintainLink(peerId, getLink(peerId, LinkType.SERVICES)));
+    serviceLinks.forEach(this::maintainLink);
   }
 
   private void maintainLink(String peerId, PeerLink link) {

@@ -3,10 +3,10 @@ package io.tidemark.server.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.server.consensus.Capability;
 import io.tidemark.server.consensus.ConsensusSettings;
 import io.tidemark.server.consensus.PeerService;
 import io.tidemark.server.consensus.raft.TestRaftGroup.Member;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -24,11 +24,11 @@ class PeerServicesIT {
       Member second = group.members.get(1);
       first.start();
       second.start();
-      second.getConsensus().setLocalAttribute("name", "value");
+      second.getConsensus().getLocalState().setHistoryId(7);
       group.waitUntil(
           () ->
-              first.getConsensus().getPeers().stream()
-                  .anyMatch(peer -> "value".equals(peer.attributes().get("name"))));
+              first.getConsensus().getMembers().peers().stream()
+                  .anyMatch(peer -> peer.state().historyId() == 7));
       assertThat(isEnabled(first)).isFalse();
 
       group.members.get(2).start();
@@ -67,7 +67,7 @@ class PeerServicesIT {
   }
 
   private static boolean isEnabled(Member member) {
-    return member.getConsensus().isEnabled(Capability.PEER_SERVICES);
+    return Files.exists(member.config.logDirectory().resolve("capabilities"));
   }
 
   private static CompletableFuture<byte[]> sendRequest(

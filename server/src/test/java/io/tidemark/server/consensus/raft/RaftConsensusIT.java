@@ -49,11 +49,11 @@ class RaftConsensusIT extends RaftGroupFixture {
   @Test
   void replicatesWatermarksStatusAndCommands() throws Exception {
     leader.watermarks.primaryVisible().advance(7);
-    leader.getConsensus().setLocalStatus(NodeRole.PRIMARY, true);
+    leader.getConsensus().getLocalState().setRole(NodeRole.PRIMARY, true);
     group.waitUntil(() -> follower.watermarks.released().get() == 7);
     group.waitUntil(
         () ->
-            follower.getConsensus().getPeers().stream()
+            follower.getConsensus().getMembers().peers().stream()
                 .anyMatch(peer -> peer.role() == NodeRole.PRIMARY && peer.visiblePosition() == 50));
 
     assertThat(submitCommand(leader)).isEqualTo(1);

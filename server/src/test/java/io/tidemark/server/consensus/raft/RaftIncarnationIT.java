@@ -60,7 +60,7 @@ class RaftIncarnationIT extends RaftGroupFixture {
 
     follower.start();
 
-    group.waitUntil(() -> !follower.getConsensus().getPeers().isEmpty());
+    group.waitUntil(() -> !follower.getConsensus().getMembers().peers().isEmpty());
     Thread.sleep(5 * ELECTION_TIMEOUT.toMillis());
     assertThat(follower.getState().isRecovering()).isTrue();
     assertThat(follower.getState().leaderId()).isNull();

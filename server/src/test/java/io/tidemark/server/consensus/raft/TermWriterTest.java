@@ -14,8 +14,7 @@ class TermWriterTest {
 
   private final List<Proposal> submitted = new ArrayList<>();
   private long storedIndex;
-  private final TermWriter writer =
-      new TermWriter(1, submitted::add, () -> storedIndex, () -> true);
+  private final TermWriter writer = new TermWriter(1, submitted::add, () -> storedIndex);
 
   @Test
   void delaysAppendsUntilLocalDiskHasStoredEarlierOnes() {

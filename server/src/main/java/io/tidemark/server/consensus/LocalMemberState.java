@@ -1,0 +1,84 @@
+package io.tidemark.server.consensus;
+
+import io.tidemark.mysql.control.MysqlVersion;
+import io.tidemark.protocol.NodeRole;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link MemberState} of this node, which documents the values. Thread-safe. */
+public final class LocalMemberState {
+  private NodeRole role = NodeRole.RECOVERING;
+  private boolean isStarting = true;
+  private boolean canRecoverLocally;
+  private boolean hasUsableData;
+  private @Nullable MysqlVersion mysqlVersion;
+  private long historyId;
+  private long acceptedLossPosition;
+  private int quarantineRank;
+  private boolean mayLackChanges;
+  private boolean isCloneDue;
+  private boolean acceptsLoss;
+  private @Nullable ForcedSwitchover forcedSwitchover;
+  private @Nullable Demotion demotion;
+
+  /** Returns the current values. */
+  public synchronized MemberState getState() {
+    return new MemberState(
+        role,
+        isStarting,
+        canRecoverLocally,
+        hasUsableData,
+        mysqlVersion,
+        historyId,
+        acceptedLossPosition,
+        quarantineRank,
+        mayLackChanges,
+        isCloneDue,
+        acceptsLoss,
+        forcedSwitchover,
+        demotion);
+  }
+
+  /** The first call also ends {@link MemberState#isStarting}. */
+  public synchronized void setRole(NodeRole role, boolean canRecoverLocally) {
+    this.role = role;
+    this.canRecoverLocally = canRecoverLocally;
+    isStarting = false;
+  }
+
+  public synchronized void setUsableData(boolean hasUsableData) {
+    this.hasUsableData = hasUsableData;
+  }
+
+  public synchronized void setMysqlVersion(MysqlVersion mysqlVersion) {
+    this.mysqlVersion = mysqlVersion;
+  }
+
+  public synchronized void setHistoryId(long historyId) {
+    this.historyId = historyId;
+  }
+
+  public synchronized void setAcceptedLossPosition(long acceptedLossPosition) {
+    this.acceptedLossPosition = acceptedLossPosition;
+  }
+
+  public synchronized void setQuarantine(int quarantineRank, boolean mayLackChanges) {
+    this.quarantineRank = quarantineRank;
+    this.mayLackChanges = mayLackChanges;
+  }
+
+  public synchronized void setCloneDue(boolean isCloneDue) {
+    this.isCloneDue = isCloneDue;
+  }
+
+  public synchronized void setLossAccepted(boolean acceptsLoss) {
+    this.acceptsLoss = acceptsLoss;
+  }
+
+  public synchronized void setForcedSwitchover(@Nullable ForcedSwitchover forcedSwitchover) {
+    this.forcedSwitchover = forcedSwitchover;
+  }
+
+  public synchronized void setDemotion(Demotion demotion) {
+    this.demotion = demotion;
+  }
+}
