@@ -7,10 +7,12 @@ import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.conversion.ConversionSummary;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.StoredEntry;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ final class AppliedLog implements CommittedLog {
   private final LogTail tail;
   private final SeekIndex seekIndex;
   private final EntryReader entryReader;
+  private final InstantSource clock;
   private final ForkStore forkStore = new ForkStore(this);
   private final List<Runnable> correctionListeners = new CopyOnWriteArrayList<>();
   private final List<Consumer<UnfinishedTransaction>> chunkListeners = new CopyOnWriteArrayList<>();
@@ -27,7 +30,8 @@ final class AppliedLog implements CommittedLog {
   private @Nullable UnfinishedTransaction unfinishedTransaction;
   private volatile LogState state = LogState.INITIAL;
 
-  AppliedLog(LogTail tail, SeekIndex seekIndex, EntryReader entryReader) {
+  AppliedLog(LogTail tail, SeekIndex seekIndex, EntryReader entryReader, InstantSource clock) {
+    this.clock = clock;
     this.tail = tail;
     this.seekIndex = seekIndex;
     this.entryReader = entryReader;
@@ -143,7 +147,16 @@ final class AppliedLog implements CommittedLog {
 
   @Override
   public long findPositionBeforeTime(long timeMicros) {
-    long position = findLastPosition(prefix -> prefix.maxCommitTimeMicros() < timeMicros);
+    long startPosition =
+        state
+            .prefix()
+            .commitTimes()
+            .findLastCorrection(timeMicros, TimeUnit.MILLISECONDS.toMicros(clock.millis()));
+    long position =
+        findLastPosition(
+            prefix ->
+                prefix.position() < startPosition
+                    || prefix.commitTimes().getMaxMicrosFrom(startPosition) < timeMicros);
     return position == NO_POSITION && getFirstPosition() == 1 ? 0 : position;
   }
 

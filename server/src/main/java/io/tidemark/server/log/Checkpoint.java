@@ -19,7 +19,8 @@ record Checkpoint(LogState state, long creationTimeMillis, Map<String, byte[]> s
   /** Returns a time by which all was committed, even if a primary's clock ran ahead. */
   long getCommitTimeBoundMillis() {
     return Math.min(
-        creationTimeMillis, TimeUnit.MICROSECONDS.toMillis(state.prefix().maxCommitTimeMicros()));
+        creationTimeMillis,
+        TimeUnit.MICROSECONDS.toMillis(state.prefix().getMaxCommitTimeMicros()));
   }
 
   Checkpoint withoutSnapshots() {

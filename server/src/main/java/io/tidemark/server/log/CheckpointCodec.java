@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ColumnConversion;
+import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.conversion.ConversionSummary;
 import io.tidemark.server.log.store.EntryId;
 import java.nio.ByteBuffer;
@@ -30,7 +31,7 @@ final class CheckpointCodec {
     FieldCodec.writeBytes(output, state.catalog().toByteArray());
     output.writeLong(state.getPosition());
     FieldCodec.writeGtidSet(output, state.prefix().gtidSet());
-    output.writeLong(state.prefix().maxCommitTimeMicros());
+    output.writeLong(state.prefix().getMaxCommitTimeMicros());
 
     output.writeInt(state.prepared().size());
     for (TransactionLocation location : state.prepared().values()) {
@@ -45,6 +46,7 @@ final class CheckpointCodec {
       FieldCodec.writeBytes(output, snapshot.getValue());
     }
     state.conversions().writeTo(output);
+    state.prefix().commitTimes().writeSteps(output);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -55,8 +57,9 @@ final class CheckpointCodec {
     long nextSequence = input.readLong();
     Genesis genesis = FieldCodec.readGenesis(input, this::decodeCatalog);
     Catalog catalog = decodeCatalog(FieldCodec.readBytes(input));
-    PrefixSummary prefix =
-        new PrefixSummary(input.readLong(), FieldCodec.readGtidSet(input), input.readLong());
+    long position = input.readLong();
+    GtidSet gtidSet = FieldCodec.readGtidSet(input);
+    long maxCommitTimeMicros = input.readLong();
     Map<String, TransactionLocation> prepared = readPrepared(input);
     Map<String, byte[]> snapshots = new HashMap<>();
     for (int count = input.readInt(); count > 0; count--) {
@@ -66,7 +69,9 @@ final class CheckpointCodec {
     ConversionSummary conversions =
         input.isReadable()
             ? ConversionSummary.readFrom(input, internedConversions)
-            : ConversionSummary.createUnknown(prefix.position());
+            : ConversionSummary.createUnknown(position);
+    var prefix =
+        new PrefixSummary(position, gtidSet, CommitTimes.readSteps(input, maxCommitTimeMicros));
     LogState state =
         new LogState(lastId, nextSequence, genesis, catalog, prefix, 0, prepared, conversions);
     return new Checkpoint(state, creationTimeMillis, snapshots);

@@ -79,7 +79,8 @@ public interface CommittedLog {
   /**
    * Returns the position just before the first transaction whose commit time is at least {@code
    * timeMicros}, or the last position if there is no such transaction. Returns {@link #NO_POSITION}
-   * if that transaction is no longer retained.
+   * if that transaction is no longer retained. A commit time in the future does not count once a
+   * later transaction is before {@code timeMicros}.
    */
   long findPositionBeforeTime(long timeMicros);
 

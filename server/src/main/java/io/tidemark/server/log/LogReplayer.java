@@ -93,7 +93,7 @@ final class LogReplayer {
       case EntryCodec.GENESIS -> {
         genesis = FieldCodec.readGenesis(body, Catalog::fromByteArray);
         catalog = genesis.catalog();
-        prefix = new PrefixSummary(0, genesis.baseGtidSet(), 0);
+        prefix = new PrefixSummary(0, genesis.baseGtidSet(), CommitTimes.EMPTY);
       }
       case EntryCodec.CATALOG -> catalog = Catalog.fromByteArray(FieldCodec.readBytes(body));
       case EntryCodec.TRANSACTIONS -> {

@@ -29,7 +29,7 @@ record LogState(
           0,
           null,
           Catalog.EMPTY,
-          new PrefixSummary(0, GtidSet.EMPTY, 0),
+          new PrefixSummary(0, GtidSet.EMPTY, CommitTimes.EMPTY),
           0,
           Map.of(),
           ConversionSummary.EMPTY);

@@ -57,7 +57,7 @@ public final class PersistentLog implements Closeable {
     LogTail tail = new LogTail(settings.tailBytes());
     files = new CheckpointFiles(directory);
     entryReader = new EntryReader(tail, seekIndex, files, corruption::set);
-    appliedLog = new AppliedLog(tail, seekIndex, entryReader);
+    appliedLog = new AppliedLog(tail, seekIndex, entryReader, clock);
     applier = new LogApplier(appliedLog, states, settings, clock);
   }
 

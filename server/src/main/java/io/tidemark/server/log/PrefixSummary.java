@@ -4,11 +4,15 @@ import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.gtid.GtidSet;
 
 /** A log prefix's search keys, each of which grows with the position. Immutable. */
-record PrefixSummary(long position, GtidSet gtidSet, long maxCommitTimeMicros) {
+record PrefixSummary(long position, GtidSet gtidSet, CommitTimes commitTimes) {
   PrefixSummary extendBy(TransactionMetadata info) {
     return new PrefixSummary(
         position + 1,
         gtidSet.with(info.gtid()),
-        Math.max(maxCommitTimeMicros, info.commitTimeMicros()));
+        commitTimes.extendBy(position + 1, info.commitTimeMicros()));
+  }
+
+  long getMaxCommitTimeMicros() {
+    return commitTimes.getMaxMicrosFrom(0);
   }
 }
