@@ -82,8 +82,8 @@ public final class AdoptCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException, SQLException {
     NodeConfig seed = seedOptions.loadSeed();
-    MysqlEndpoint source = readSourceEndpoint();
     Path mysqlDirectory = isCheckOnly ? null : SeedOptions.prepareMysqlDirectory(seed);
+    MysqlEndpoint source = readSourceEndpoint();
     Path workDirectory =
         isCheckOnly ? Path.of(System.getProperty("java.io.tmpdir")) : seed.self().dataDirectory();
     try (Adoption adoption =

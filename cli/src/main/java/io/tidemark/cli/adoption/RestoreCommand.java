@@ -53,6 +53,7 @@ public final class RestoreCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException, SQLException {
     NodeConfig seed = seedOptions.loadSeed();
+    Path mysqlDirectory = isCheckOnly ? null : SeedOptions.prepareMysqlDirectory(seed);
     Backup backup = Backup.open(backupDirectory);
     BackupManifest manifest = backup.manifest();
     if (manifest != null) {
@@ -63,11 +64,11 @@ public final class RestoreCommand extends BaseCommand {
     } else {
       printProgress("Warning: the backup has no manifest, so its shard cannot be verified.");
     }
-    if (isCheckOnly) {
+    if (mysqlDirectory == null) {
       backup.verifyFiles();
       printResult("All files match their checksums.");
     } else {
-      restoreBackup(backup, seed);
+      restoreBackup(backup, seed, mysqlDirectory);
     }
   }
 
@@ -98,14 +99,14 @@ public final class RestoreCommand extends BaseCommand {
             });
   }
 
-  private void restoreBackup(Backup backup, NodeConfig seed)
+  private void restoreBackup(Backup backup, NodeConfig seed, Path mysqlDirectory)
       throws IOException, InterruptedException, SQLException {
     MysqlInstallation installation = MysqlLocator.SYSTEM.locateForSource(backup.readVersion());
     GtidSet executed =
         Restore.restoreBackup(
             backup,
             MysqlConfigs.createServerConfig(seed, installation),
-            SeedOptions.prepareMysqlDirectory(seed),
+            mysqlDirectory,
             copy ->
                 MysqlDataDirectory.writeState(
                     copy,

@@ -30,14 +30,19 @@ final class SeedOptions {
     return NodeConfig.load(configFile, cluster.shards().get(shard).seedNodeId());
   }
 
-  /** Creates the seed's data directory, which must be empty, and returns its MySQL directory. */
+  /**
+   * Creates the seed's data directory, which must be empty, and returns its MySQL directory. The
+   * seed does not start until that exists.
+   */
   static Path prepareMysqlDirectory(NodeConfig seed) throws IOException {
     Path directory = seed.self().dataDirectory();
     PrivateFiles.createDirectories(directory);
     if (hasData(seed)) {
       throw new CommandException(directory + " is not empty; " + EXISTING_DATA_FIX);
     }
-    return new MysqlDataDirectory(directory).getPath();
+    var mysqlDirectory = new MysqlDataDirectory(directory);
+    mysqlDirectory.markPendingImport();
+    return mysqlDirectory.getPath();
   }
 
   static boolean hasData(NodeConfig seed) throws IOException {
@@ -45,7 +50,7 @@ final class SeedOptions {
       return false;
     }
     try (Stream<Path> entries = Files.list(seed.self().dataDirectory())) {
-      return entries.findAny().isPresent();
+      return entries.anyMatch(entry -> !entry.endsWith(MysqlDataDirectory.IMPORT_MARKER_NAME));
     }
   }
 }

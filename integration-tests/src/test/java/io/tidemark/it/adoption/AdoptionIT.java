@@ -147,6 +147,22 @@ class AdoptionIT {
     assertThat(source.queryValue("@@gtid_executed")).isEqualTo(executed);
     assertThat(getNode("s0-a").dataDirectory()).doesNotExist();
 
+    source.execute(
+        "SET GLOBAL character_set_server = utf8mb3, GLOBAL character_set_filesystem = latin1");
+    assertThat(
+            runAdopt(
+                    "--check",
+                    "--accept=character_set_server",
+                    "--accept=collation_server",
+                    "--accept=character_set_filesystem")
+                .stdout())
+        .contains(
+            "add character_set_server: 'utf8mb3'",
+            "add collation_server: 'utf8mb3_general_ci'",
+            "add character_set_filesystem: 'latin1'");
+    source.execute(
+        "SET GLOBAL character_set_server = utf8mb4, GLOBAL character_set_filesystem = DEFAULT");
+
     source.execute("REVOKE BACKUP_ADMIN ON *.* FROM admin");
     assertThat(runAdopt("--check").stdout()).contains("lacks BACKUP_ADMIN");
     source.execute(
@@ -179,7 +195,8 @@ class AdoptionIT {
     CommandResult result = adoption.get();
 
     assertThat(result.stderr()).as(result.stdout()).contains("prepared XA transactions");
-    assertThat(getNode("s0-a").dataDirectory()).isEmptyDirectory();
+    assertThat(getNode("s0-a").dataDirectory().toFile().list()).containsExactly("awaiting-import");
+    assertThat(runCommand("node", "--node-id=s0-a").stderr()).contains("would start empty");
     assertThat(source.queryValue("@@read_only")).isEqualTo("0");
     source.execute("XA ROLLBACK 'x'");
   }
@@ -335,16 +352,19 @@ class AdoptionIT {
     return cluster.getConfig().getNode(nodeId);
   }
 
-  private CommandResult runAdopt(String flag) throws Exception {
-    return runCommand(
-        "adopt",
-        "--shard=0",
-        "--source-port=" + source.getEndpoint().port(),
-        "--user=admin",
-        "--accept=group_concat_max_len",
-        "--accept=reports@app.example",
-        "--password-file=" + directory.resolve("password"),
-        flag);
+  private CommandResult runAdopt(String... flags) throws Exception {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "adopt",
+                "--shard=0",
+                "--source-port=" + source.getEndpoint().port(),
+                "--user=admin",
+                "--accept=group_concat_max_len",
+                "--accept=reports@app.example",
+                "--password-file=" + directory.resolve("password")));
+    arguments.addAll(List.of(flags));
+    return runCommand(arguments.toArray());
   }
 
   private CommandResult runCommand(Object... arguments) throws Exception {

@@ -240,7 +240,9 @@ class BackupIT {
     assertThat(result.stderr()).contains(expectedMessage).doesNotContain("\tat ");
     assertThat(result.exitStatus()).isOne();
     for (NodeSpec node : target.getConfig().getNodes()) {
-      assertThat(node.dataDirectory().toFile().list()).isNullOrEmpty();
+      assertThat(
+              node.dataDirectory().toFile().list((parent, name) -> !name.equals("awaiting-import")))
+          .isNullOrEmpty();
     }
   }
 

@@ -61,8 +61,15 @@ record VariableCheck(
           "character_set_results",
           "collation_connection");
 
-  private static final Set<String> FILE_FORMAT_VARIABLES =
-      Set.of("lower_case_table_names", "innodb_page_size", "innodb_data_file_path");
+  /** A clone fails, or its result does not start, unless these are equal. */
+  private static final Set<String> CLONE_VARIABLES =
+      Set.of(
+          "lower_case_table_names",
+          "innodb_page_size",
+          "innodb_data_file_path",
+          "character_set_server",
+          "collation_server",
+          "character_set_filesystem");
 
   private static final int MAX_SHOWN_VALUE_LENGTH = 1024;
 
@@ -92,8 +99,10 @@ record VariableCheck(
       return;
     }
     String problem = setting + "the nodes would use '" + targetValue + "'";
-    if (FILE_FORMAT_VARIABLES.contains(name)) {
-      findings.addBlocker(problem, describeFix(name, sourceValue, optionNames));
+    if (CLONE_VARIABLES.contains(name)) {
+      findings.addBlocker(
+          problem + ", and a clone needs equal values",
+          describeFix(name, sourceValue, optionNames));
     } else if (isHarmless(name, sourceValue, targetValue)) {
       findings.addChange(problem);
     } else {

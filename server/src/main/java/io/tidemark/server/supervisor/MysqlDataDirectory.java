@@ -29,6 +29,12 @@ public final class MysqlDataDirectory {
   /** Data without this file counts as {@link DatabaseState.Origin#ADOPTED}. */
   public static final String STATE_FILE_NAME = "tidemark.properties";
 
+  /**
+   * In the node's data directory from the start of a restore or an adoption until the node has
+   * data.
+   */
+  public static final String IMPORT_MARKER_NAME = "awaiting-import";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MysqlDataDirectory.class);
   private static final String STATE_VERSION = "1";
   private static final long LOW_SPACE_BYTES = 1 << 30;
@@ -50,6 +56,14 @@ public final class MysqlDataDirectory {
     return path;
   }
 
+  /** Keeps the node from starting until {@link #getPath} exists. */
+  public void markPendingImport() throws IOException {
+    DurableFiles.writeAtomically(
+        path.resolveSibling(IMPORT_MARKER_NAME),
+        "`restore` or `adopt` has not succeeded yet. Delete this file to start without data.\n"
+            .getBytes(StandardCharsets.UTF_8));
+  }
+
   /** Throws if a restore or an adoption has yet to install the data, which must not start empty. */
   public void checkNoPendingImport() throws IOException {
     Optional<Path> pending = StagingDirectories.findDirectory(path.resolveSibling(""));
@@ -58,6 +72,15 @@ public final class MysqlDataDirectory {
           "`restore` or `adopt` still runs or was interrupted; in the latter case, delete "
               + pending.get()
               + " and run the command again");
+    }
+    Path marker = path.resolveSibling(IMPORT_MARKER_NAME);
+    if (Files.exists(path)) {
+      Files.deleteIfExists(marker);
+    } else if (Files.exists(marker)) {
+      throw new IOException(
+          "`restore` or `adopt` has failed, so this shard would start empty; run the command again, or delete "
+              + marker
+              + " to start without that data");
     }
   }
 
