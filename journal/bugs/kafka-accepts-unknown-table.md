@@ -1,12 +1,11 @@
 # A Kafka snapshot accepts a misspelled table
 
-**Found by** a tester in the code, and reproduced by a developer with a task outside a worker. **Open.**
+**Found by** a tester in the code, and reproduced by a developer with a task outside a worker.
 
 **Symptom.** A new task with `tables=shop.ordres` starts without `UNKNOWN_TABLE`.
 
 **Cause.** It subscribes to each shard alone, and one shard need not have every table.
 
-**Why it is open.** A call of `checkTables` while no shard has an offset was drafted, and not tested. It would also fail a new connector that names a future table, which
-80b3936 accepts, and the connector has no counterpart of `require_tables`.
+**Fix.** A task asks all shards for the tables that no stored offset covers, so a table that was dropped later fails no restart. `require.tables=false` waits for a future table.
 
-**Test.** Expected failure: `UnknownTableIT.refusesAMisspelledTableInKafka`.
+**Test.** `UnknownTableIT.refusesAMisspelledTableInKafka`.

@@ -23,7 +23,7 @@
 | Server-sent events of several shards repeat rows of a keyless snapshot | Resumed after each row | Reproduced and [fixed](server-sent-events-repeat-keyless-rows.md) |
 | A cascade's `DECIMAL` with another scale may fail a Kafka task | Read the code | Not a bug: the event has no values if the scales differ |
 | An oversized record fails a whole Kafka task | A row of 2 MB in one of two shards | Reproduced and [open](kafka-oversized-record-fails-task.md) |
-| A misspelled table in a Kafka snapshot gives no `UNKNOWN_TABLE` | Started a task | Reproduced and [open](kafka-accepts-unknown-table.md) |
+| A misspelled table in a Kafka snapshot gives no `UNKNOWN_TABLE` | Started a task | Reproduced and [fixed](kafka-accepts-unknown-table.md) |
 
 ## Seen once or only in the code, and not examined
 

@@ -72,8 +72,7 @@ final class ShardOffsets {
 
   /** Returns where the shard's subscription starts. */
   StartPosition restoreStart(OffsetStorageReader storage) {
-    var offsets =
-        storage.offsets(IntStream.range(0, shardCount).mapToObj(this::createPartition).toList());
+    var offsets = readOffsets(storage);
     List<Map<String, Object>> existing =
         offsets.values().stream().filter(Objects::nonNull).toList();
     for (Map<String, Object> offset : existing) {
@@ -96,6 +95,19 @@ final class ShardOffsets {
     return requiresWholeLog ? StartPosition.earliest() : initial;
   }
 
+  /** Returns the tables that no shard's offset covers. One that an offset covers may be dropped. */
+  List<String> findNewTables(OffsetStorageReader storage) {
+    List<String> newTables = tables;
+    for (Map<String, Object> offset : readOffsets(storage).values()) {
+      if (offset != null && !newTables.isEmpty()) {
+        newTables =
+            TableSets.subtract(
+                newTables, parseTables(offset.getOrDefault(TABLES_FIELD, tablesText)));
+      }
+    }
+    return newTables;
+  }
+
   /** Returns whether a restarted task would continue from a fixed position. */
   boolean isStartStored(OffsetStorageReader storage) {
     Map<String, Object> stored = storage.offset(getPartition());
@@ -111,6 +123,10 @@ final class ShardOffsets {
                   shard, batch.resumeToken().position(), TidemarkSourceConfig.SNAPSHOT_MODE));
     }
     requiresWholeLog = false;
+  }
+
+  private Map<Map<String, String>, Map<String, Object>> readOffsets(OffsetStorageReader storage) {
+    return storage.offsets(IntStream.range(0, shardCount).mapToObj(this::createPartition).toList());
   }
 
   private static StartPosition parsePosition(Map<String, Object> stored) {

@@ -21,6 +21,7 @@ final class TidemarkSourceConfig extends AbstractConfig {
   static final String CLIENT_CONFIG = "tidemark.client.config";
   static final String TOPIC_PREFIX = "topic.prefix";
   static final String TABLES = "tables";
+  static final String REQUIRE_TABLES = "require.tables";
   static final String SNAPSHOT_MODE = "snapshot.mode";
   static final String ADDED_TABLES_MODE = "added.tables.mode";
   static final String KEY_INCLUDE_SHARD = "key.include.shard";
@@ -77,6 +78,12 @@ final class TidemarkSourceConfig extends AbstractConfig {
               (name, value) -> parseTables((List<?>) value),
               Importance.HIGH,
               "The tables, as DATABASE.TABLE. Default: all that the API key may read.")
+          .define(
+              REQUIRE_TABLES,
+              ConfigDef.Type.BOOLEAN,
+              true,
+              Importance.LOW,
+              "Whether a task fails if no shard has a table that is new in 'tables'.")
           .define(
               SNAPSHOT_MODE,
               ConfigDef.Type.STRING,

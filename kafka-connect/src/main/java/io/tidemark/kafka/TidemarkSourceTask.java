@@ -4,14 +4,18 @@ import io.tidemark.client.ClientConfigFile;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
@@ -49,6 +53,11 @@ public final class TidemarkSourceTask extends SourceTask {
             clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
     client = connectedClient;
     OffsetStorageReader storage = context.offsetStorageReader();
+    if (config.getBoolean(TidemarkSourceConfig.REQUIRE_TABLES)) {
+      checkTables(
+          connectedClient,
+          new ShardOffsets(0, connectedClient.getShardCount(), config).findNewTables(storage));
+    }
     List<ShardSource> readers = new ArrayList<>();
     for (int shard : shards) {
       var offsets = new ShardOffsets(shard, clientConfig.get().shards().size(), config);
@@ -86,6 +95,22 @@ public final class TidemarkSourceTask extends SourceTask {
     }
     if (client != null) {
       client.close();
+    }
+  }
+
+  /** Asks all shards, because a table need not exist on those of this task. */
+  private static void checkTables(TidemarkClient client, List<String> tables) {
+    SubscriptionRequest.Builder request = SubscriptionRequest.builder();
+    tables.forEach(request::table);
+    try {
+      client.checkTables(request.build()).join();
+    } catch (CompletionException e) {
+      Throwable cause = TidemarkException.unwrapFailure(e);
+      throw new ConnectException(
+          "%s: %s. The connector's setting is %s"
+              .formatted(
+                  ErrorCode.UNKNOWN_TABLE, cause.getMessage(), TidemarkSourceConfig.REQUIRE_TABLES),
+          cause);
     }
   }
 }

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only shard 1 has {@code shop.orders}. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -120,12 +119,10 @@ class UnknownTableIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A Kafka task subscribes to each shard alone, and so checks no table",
-      withExceptions = AssertionError.class)
   void refusesAMisspelledTableInKafka() {
     startKafkaTask("shop.orders");
-    assertThatThrownBy(() -> startKafkaTask("shop.ordres")).hasStackTraceContaining("shop.ordres");
+    assertThatThrownBy(() -> startKafkaTask("shop.ordres"))
+        .hasMessageContainingAll("UNKNOWN_TABLE", "shop.ordres");
   }
 
   @Test
