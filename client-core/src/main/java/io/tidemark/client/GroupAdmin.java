@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,21 +62,33 @@ public final class GroupAdmin {
   }
 
   /**
-   * Sets a group's offsets. Running members restart from there.
+   * Sets a group's offsets. Running members restart from there. Each status has the former offset.
    *
    * @param target earliest, latest, snapshot, an ISO 8601 time with an offset, or a token or
    *     cursor, which resets only its own shard
    */
   public CompletableFuture<Report> resetOffsets(
       String group, String target, @Nullable Integer shard) {
+    return sendResets(group, target, shard, UnaryOperator.identity());
+  }
+
+  /** Returns the result or error that {@link #resetOffsets} would have, and changes nothing. */
+  public CompletableFuture<Report> previewReset(
+      String group, String target, @Nullable Integer shard) {
+    return sendResets(group, target, shard, GroupRequest::toPreview);
+  }
+
+  private CompletableFuture<Report> sendResets(
+      String group, String target, @Nullable Integer shard, UnaryOperator<GroupRequest> adapter) {
     if (!target.isEmpty() && Character.isDigit(target.charAt(0))) {
       Instant time = parseTime(target);
-      return sendRequests(shard, each -> GroupRequest.reset(each, group, time));
+      return sendRequests(shard, each -> adapter.apply(GroupRequest.reset(each, group, time)));
     }
     StartPosition position = StartPosition.parse(target);
     Token token = position.getLogToken();
     Integer selectedShard = shard == null && token != null ? Integer.valueOf(token.shard()) : shard;
-    return sendRequests(selectedShard, each -> GroupRequest.reset(each, group, position));
+    return sendRequests(
+        selectedShard, each -> adapter.apply(GroupRequest.reset(each, group, position)));
   }
 
   /**

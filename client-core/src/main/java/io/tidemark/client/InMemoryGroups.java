@@ -33,6 +33,10 @@ final class InMemoryGroups {
   }
 
   List<GroupStatus> handleRequest(GroupRequest request) {
+    if (request.action() == GroupRequest.Action.RESET
+        || request.action() == GroupRequest.Action.PREVIEW_RESET) {
+      return List.of(resetGroup(GroupRequest.checkName("group", request.group()), request));
+    }
     if (request.action() != GroupRequest.Action.LIST) {
       applyRequest(GroupRequest.checkName("group", request.group()), request);
     }
@@ -40,6 +44,18 @@ final class InMemoryGroups {
         .filter(entry -> request.group() == null || entry.getKey().equals(request.group()))
         .map(entry -> describeGroup(entry.getKey(), entry.getValue()))
         .toList();
+  }
+
+  private GroupStatus resetGroup(String name, GroupRequest request) {
+    Group former = groups.getOrDefault(name, new Group());
+    var group = new Group();
+    group.epoch = former.epoch;
+    group.offset = resolveResetOffset(request, former.offset);
+    group.tables = request.tables();
+    if (request.action() == GroupRequest.Action.RESET) {
+      groups.put(name, group);
+    }
+    return describeGroup(name, group).withFormerOffset(former.offset);
   }
 
   private void applyRequest(String name, GroupRequest request) {
@@ -62,13 +78,9 @@ final class InMemoryGroups {
         group.owner = request.action() == GroupRequest.Action.RELEASE ? null : group.owner;
       }
       case LEAVE -> group.owner = isOwner ? null : group.owner;
-      case RESET -> {
-        group.owner = null;
-        group.offset = resolveResetOffset(request, group.offset);
-        group.tables = request.tables();
-      }
+
       case DELETE -> groups.remove(name);
-      case LIST -> {}
+      case LIST, RESET, PREVIEW_RESET -> {}
     }
   }
 
@@ -79,6 +91,7 @@ final class InMemoryGroups {
 
   private @Nullable String resolveResetOffset(GroupRequest request, @Nullable String storedOffset) {
     if (request.timeMs() != null) {
+      request.checkResetTime(System.currentTimeMillis());
       return shard.findTokenBeforeTime(request.timeMs()).toString();
     }
     if (request.offset() == null) {
@@ -109,6 +122,7 @@ final class InMemoryGroups {
         lag,
         null,
         group.tables,
+        null,
         null,
         null,
         null,

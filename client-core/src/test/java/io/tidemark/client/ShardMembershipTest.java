@@ -199,6 +199,7 @@ class ShardMembershipTest {
         null,
         null,
         resetTimeMs,
+        null,
         null);
   }
 }

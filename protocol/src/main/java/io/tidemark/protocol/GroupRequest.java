@@ -33,6 +33,9 @@ public record GroupRequest(
   /** The limit on a committed offset's text. A snapshot cursor inside very long keys exceeds it. */
   public static final int MAX_OFFSET_LENGTH = 20_000;
 
+  /** How far the clock of a reset's sender may be ahead of the leader's. */
+  private static final long MAX_CLOCK_SKEW_MS = 1000;
+
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,128}");
 
   /** What the request does. */
@@ -43,6 +46,8 @@ public record GroupRequest(
     LEAVE,
     LIST,
     RESET,
+    /** Answers as {@link #RESET} would, and changes nothing. */
+    PREVIEW_RESET,
     DELETE
   }
 
@@ -94,6 +99,22 @@ public record GroupRequest(
   /** Removes the offset of a group that has no members. */
   public static GroupRequest delete(int shard, String group) {
     return new GroupRequest(Action.DELETE, shard, group, null, 0, null, null, null);
+  }
+
+  /** Returns this reset as one that changes nothing. */
+  public GroupRequest toPreview() {
+    return new GroupRequest(
+        Action.PREVIEW_RESET, shard, group, member, epoch, offset, timeMs, tables);
+  }
+
+  /** Throws {@link ErrorCode#INVALID_REQUEST} for a reset to a time after {@code nowMs}. */
+  public void checkResetTime(long nowMs) {
+    if (timeMs != null && timeMs > nowMs + MAX_CLOCK_SKEW_MS) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST,
+          "the time %s is in the future: the clock of shard %d shows %s; to skip all events, reset to latest"
+              .formatted(Instant.ofEpochMilli(timeMs), shard, Instant.ofEpochMilli(nowMs)));
+    }
   }
 
   /** Returns this request with {@code names} as its tables; an empty list means all. */

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param history the first history of the shard's log
  * @param resetTimeMs when the offset was last reset; null if no reset is recorded
  * @param leaderTimeMs the clock of the shard's leader at this answer; null if it is not reported
+ * @param formerOffset in the response to a reset, the offset that it replaces; otherwise null
  */
 public record GroupStatus(
     String group,
@@ -34,7 +36,28 @@ public record GroupStatus(
     @Nullable Long creationTimeMs,
     @Nullable History history,
     @Nullable Long resetTimeMs,
-    @Nullable Long leaderTimeMs) {
+    @Nullable Long leaderTimeMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerOffset) {
+  /** Returns this status as the response to a reset that replaces {@code replacedOffset}. */
+  public GroupStatus withFormerOffset(@Nullable String replacedOffset) {
+    return new GroupStatus(
+        group,
+        shard,
+        owner,
+        epoch,
+        offset,
+        releaseRequested,
+        memberCount,
+        lagTransactions,
+        lagMs,
+        tables,
+        creationTimeMs,
+        history,
+        resetTimeMs,
+        leaderTimeMs,
+        replacedOffset);
+  }
+
   /**
    * What distinguishes a new group from one that a new log does not know yet. Immutable.
    *

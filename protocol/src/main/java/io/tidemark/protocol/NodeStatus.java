@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,5 +38,35 @@ public record NodeStatus(
   /** Copies the list, which a node of an earlier release omits. */
   public NodeStatus {
     quarantinedTables = quarantinedTables == null ? List.of() : List.copyOf(quarantinedTables);
+  }
+
+  /**
+   * Returns this status for a caller that may know only the tables that {@code isAllowed} accepts.
+   * It has no {@code detail}, whose free text can name any table.
+   */
+  public NodeStatus redactTables(Predicate<String> isAllowed) {
+    return new NodeStatus(
+        id,
+        shard,
+        role,
+        pid,
+        mysqlPid,
+        mysqlUuid,
+        dataDirectory,
+        mysqlAddress,
+        httpUrl,
+        durablePosition,
+        primaryVisiblePosition,
+        visiblePosition,
+        term,
+        "",
+        quarantinedTables.stream().filter(isAllowed).toList(),
+        needsClone,
+        quarantineReleaseCount,
+        comparison == null
+            ? null
+            : new ComparisonStatus(
+                comparison.comparedAt(),
+                comparison.undecidedTables().stream().filter(isAllowed).toList()));
   }
 }

@@ -116,9 +116,30 @@ public final class GroupsCommand {
     @Option(names = "--shard", paramLabel = "S", description = "Default: the token's, or all.")
     private @Nullable Integer shard;
 
+    @Option(names = "--dry-run", description = "Print the former and new offsets, and change none.")
+    private boolean isDryRun;
+
     @Override
     CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
-      return admin.resetOffsets(group, target, shard);
+      // One shard's refusal must precede the change of another, whose former offset it would hide.
+      CompletableFuture<GroupAdmin.Report> preview = admin.previewReset(group, target, shard);
+      return isDryRun
+          ? preview
+          : preview.thenCompose(unused -> admin.resetOffsets(group, target, shard));
+    }
+
+    @Override
+    String formatGroups(List<GroupStatus> groups) {
+      var table = new TextTable("GROUP", "SHARD", "LAG_TRANSACTIONS", "FORMER_OFFSET", "OFFSET");
+      for (GroupStatus status : groups) {
+        table.addRow(
+            status.group(),
+            status.shard(),
+            status.lagTransactions(),
+            status.formerOffset(),
+            status.offset());
+      }
+      return table + (isDryRun ? "\nDry run: no offset was changed." : "");
     }
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.client.GroupConsumer;
 import io.tidemark.client.GroupOptions;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.GroupRequest;
@@ -149,6 +150,37 @@ class ConsumerGroupIT {
     cluster.runCommand("groups", "delete", "replay").assertSuccess();
     assertThat(cluster.runCommand("groups", "list").assertSuccess().stdout())
         .doesNotContain("replay");
+  }
+
+  @Test
+  void resetRefusesAFutureTimeAndReportsFormerOffsets() throws Exception {
+    List<String> offsets =
+        postRequest("reset", Map.of("group", "careful", "to", "latest")).findValuesAsText("offset");
+    writeVersions(400_000, 400_002);
+
+    CommandResult refusal =
+        cluster.runCommand("groups", "reset", "careful", "--to", Instant.now().plusSeconds(3600));
+    assertThat(refusal.exitStatus()).isOne();
+    assertThat(refusal.stderr()).contains("is in the future");
+    JsonNode preview =
+        postRequest("reset", Map.of("group", "careful", "to", "latest", "dry_run", true));
+    assertThat(preview.findValuesAsText("former_offset")).hasSize(2).isEqualTo(offsets);
+    assertThat(preview.findValuesAsText("offset")).hasSize(2).doesNotContainAnyElementsOf(offsets);
+    assertThat(
+            cluster
+                .runCommand("groups", "reset", "careful", "--to=earliest", "--dry-run")
+                .assertSuccess()
+                .stdout())
+        .contains(offsets)
+        .contains("earliest", "Dry run");
+    assertThat(
+            cluster
+                .runCommand("groups", "reset", "careful", "--to=latest")
+                .assertSuccess()
+                .stdout())
+        .contains(offsets)
+        .contains(preview.findValuesAsText("offset"));
+    assertThat(cluster.runCommand("groups", "list", "careful").stdout()).doesNotContain(offsets);
   }
 
   @Test

@@ -15,11 +15,12 @@ import io.tidemark.it.support.Gateways;
 import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.json.Json;
-import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.protocol.row.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -96,13 +97,31 @@ class SnapshotIsolationIT {
   }
 
   @Test
-  void listedOffsetHasNoKeyOfAForbiddenTable() throws Exception {
+  void listedOffsetHasNoNameOrKeyOfAForbiddenTable() throws Exception {
     String cursor = readFirstCursor(0, "shop.orders");
     cluster.runCommand("groups", "reset", "billing", "--to", cursor).assertSuccess();
 
     assertThat(listOffset(createKey("permitted", "shop.orders"))).isEqualTo(cursor);
     String offset = listOffset(createKey("forbidden", "shop.audit"));
-    assertThat(ScanState.fromCursor(SnapshotCursor.parse(offset)).current().lastKey()).isNull();
+    assertThat(offset)
+        .isEqualTo(
+            StartPosition.snapshotAfter(SnapshotCursor.parse(cursor).getLogToken()).toString());
+  }
+
+  @Test
+  void groupOfAnotherKeyRevealsNoTableName() throws Exception {
+    cluster.runCommand("groups", "set-tables", "payroll", "--table=shop.orders").assertSuccess();
+    try (TidemarkClient client = TidemarkClient.connect(createKey("auditor", "shop.audit"))) {
+      assertThat(new GroupAdmin(client, TestCluster.TIMEOUT).listGroups(0).get().toString())
+          .contains("payroll")
+          .doesNotContain("shop.orders");
+      var heartbeat =
+          GroupRequest.heartbeat(0, "payroll", "m")
+              .withTables(List.of(TableName.parse("shop.audit")));
+      assertThatThrownBy(() -> client.sendGroupRequest(heartbeat, TestCluster.TIMEOUT).get())
+          .hasMessageContaining("set-tables")
+          .hasMessageNotContaining("shop.orders");
+    }
   }
 
   @Test

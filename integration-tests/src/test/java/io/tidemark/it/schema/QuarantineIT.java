@@ -42,6 +42,8 @@ class QuarantineIT {
   private static TestCluster cluster;
   private static RepairCluster copies;
   private static TidemarkClient client;
+  private static String notesKey;
+  private static String ordersKey;
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -50,6 +52,8 @@ class QuarantineIT {
     copies = new RepairCluster(cluster);
     cluster.executeSql(0, "CREATE DATABASE shop");
     client = cluster.connectClient();
+    notesKey = createKey("notes");
+    ordersKey = createKey("orders");
   }
 
   @AfterAll
@@ -425,7 +429,31 @@ class QuarantineIT {
       assertThat(cluster.getStatus(replica.id()).quarantinedTables())
           .contains("shop.orders")
           .doesNotContain("shop.notes");
+      assertStatusesNameOnlyAllowedTables(replica.id());
     }
+  }
+
+  private static void assertStatusesNameOnlyAllowedTables(String nodeId) throws Exception {
+    for (String path :
+        List.of("/v1/status", "/v1/console/node", "/v1/console/cluster", "/metrics")) {
+      assertThat(fetchWithKey(nodeId, path, notesKey)).contains("shard").doesNotContain("orders");
+    }
+    assertThat(fetchWithKey(nodeId, "/v1/status", ordersKey)).contains("shop.orders");
+  }
+
+  private static String fetchWithKey(String nodeId, String path, String key) throws Exception {
+    return cluster
+        .sendHttpRequest(
+            cluster.newHttpRequest(nodeId, path).setHeader("Authorization", "Bearer " + key))
+        .body();
+  }
+
+  private static String createKey(String name) throws Exception {
+    return cluster
+        .runCommand("keys", "create", name, "--table=shop." + name)
+        .assertSuccess()
+        .stdout()
+        .strip();
   }
 
   private static List<Integer> readSnapshotTotals() throws InterruptedException {

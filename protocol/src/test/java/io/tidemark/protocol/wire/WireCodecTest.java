@@ -137,7 +137,8 @@ class WireCodecTest {
             4L,
             new GroupStatus.History(5, true, true),
             6L,
-            7L);
+            7L,
+            null);
     values.add(new Message.GroupResult(id, List.of(status)));
     values.add(new Message.Schema(SCHEMA));
     values.add(new Message.Failure(id, ErrorCode.OVERLOADED, text));

@@ -6,6 +6,7 @@ import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.role.NodeControl;
+import io.tidemark.server.security.Principal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -22,12 +23,18 @@ final class ConsoleRoutes {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-  record ClusterOverview(long sequence, List<NodeOverview> nodes) {}
+  record ClusterOverview(long sequence, List<NodeOverview> nodes) {
+    ClusterOverview redactFor(Principal principal) {
+      return new ClusterOverview(
+          sequence, nodes.stream().map(node -> node.redactFor(principal)).toList());
+    }
+  }
 
   private final NodeControl control;
   private final MeterRegistry registry;
   private final OverviewCollector collector;
-  private CompletableFuture<ApiResponse> latestOverview = new CompletableFuture<>();
+  private CompletableFuture<ClusterOverview> latestOverview = new CompletableFuture<>();
+  private CompletableFuture<ApiResponse> latestResponse = new CompletableFuture<>();
   private long latestStartNs;
   private long overviewCount;
 
@@ -48,26 +55,33 @@ final class ConsoleRoutes {
         OverviewCollector.NODE_PATH,
         Access.API_KEY,
         request ->
-            ApiResponse.ofJson(NodeOverview.capture(control.getStatus(), registry)).toFuture());
+            ApiResponse.ofJson(
+                    NodeOverview.capture(control.getStatus(), registry)
+                        .redactFor(request.getPrincipal()))
+                .toFuture());
     router.addRoute(
-        HttpMethod.GET, "/v1/console/cluster", Access.API_KEY, request -> getClusterOverview());
+        HttpMethod.GET,
+        "/v1/console/cluster",
+        Access.API_KEY,
+        request -> getClusterOverview(request.getPrincipal()));
   }
 
   /**
    * Shares one collection among concurrent callers, so the load does not grow with their number.
    */
-  private synchronized CompletableFuture<ApiResponse> getClusterOverview() {
+  private synchronized CompletableFuture<ApiResponse> getClusterOverview(Principal principal) {
     long nowNs = System.nanoTime();
     if (overviewCount == 0 || (latestOverview.isDone() && nowNs - latestStartNs > MAX_AGE_NS)) {
       long sequence = ++overviewCount;
 
       latestStartNs = nowNs;
       latestOverview =
-          collector
-              .collectOverviews()
-              .thenApply(nodes -> ApiResponse.ofJson(new ClusterOverview(sequence, nodes)));
+          collector.collectOverviews().thenApply(nodes -> new ClusterOverview(sequence, nodes));
+      latestResponse = latestOverview.thenApply(ApiResponse::ofJson);
     }
-    return latestOverview;
+    return principal.canReadAllTables()
+        ? latestResponse
+        : latestOverview.thenApply(overview -> ApiResponse.ofJson(overview.redactFor(principal)));
   }
 
   private static void addFile(HttpRouter router, String path, String fileName, String mediaType)

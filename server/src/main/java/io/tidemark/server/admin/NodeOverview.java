@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.security.Principal;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
@@ -45,5 +46,9 @@ record NodeOverview(NodeStatus status, @Nullable Metrics metrics) {
                 .sum(),
             latency.count(),
             buckets));
+  }
+
+  NodeOverview redactFor(Principal principal) {
+    return new NodeOverview(principal.redactStatus(status), metrics);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.server.admin;
 
+import io.tidemark.server.security.Principal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -25,5 +26,10 @@ record PrimaryChange(long timeMs, long term, @Nullable String from, String to, S
       changesByTerm.merge(change.term(), change, BinaryOperator.minBy(MOST_ACCURATE_FIRST));
     }
     return List.copyOf(changesByTerm.descendingMap().values());
+  }
+
+  /** A reason is free text, which can name any table. */
+  PrimaryChange redactFor(Principal principal) {
+    return principal.canReadAllTables() ? this : new PrimaryChange(timeMs, term, from, to, "");
   }
 }

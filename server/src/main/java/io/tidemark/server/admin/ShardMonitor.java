@@ -69,11 +69,15 @@ public final class ShardMonitor implements AutoCloseable {
   private CompletableFuture<ApiResponse> getFailovers(ApiRequest request) {
     request.checkParameterNames(List.of("shard"));
     String shard = request.getParameter("shard");
-    return shard == null
-        ? ApiResponse.ofJson(failovers.getChanges()).toFuture()
-        : collector
-            .collectFailovers(ApiRequest.parseValue("shard", () -> Integer.valueOf(shard)))
-            .thenApply(ApiResponse::ofJson);
+    CompletableFuture<List<PrimaryChange>> result =
+        shard == null
+            ? CompletableFuture.completedFuture(failovers.getChanges())
+            : collector.collectFailovers(
+                ApiRequest.parseValue("shard", () -> Integer.valueOf(shard)));
+    return result.thenApply(
+        changes ->
+            ApiResponse.ofJson(
+                changes.stream().map(change -> change.redactFor(request.getPrincipal())).toList()));
   }
 
   @Override

@@ -37,6 +37,19 @@ record GroupRecord(
         group, keyName, null, epoch, offset, tables, creationTimeMs, creationPosition, resetTimeMs);
   }
 
+  GroupRecord withOffset(@Nullable String newOffset) {
+    return new GroupRecord(
+        group,
+        keyName,
+        owner,
+        epoch,
+        newOffset,
+        tables,
+        creationTimeMs,
+        creationPosition,
+        resetTimeMs);
+  }
+
   static @Nullable Token parseToken(@Nullable String offset) {
     return offset == null ? null : StartPosition.parse(offset).getLogToken();
   }

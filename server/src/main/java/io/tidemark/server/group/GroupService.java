@@ -119,26 +119,37 @@ public final class GroupService implements AutoCloseable {
       return diskTasks.submitTask(principal, () -> listGroups(coordinator, principal));
     }
     String group = GroupRequest.checkName("group", request.group());
-    boolean needsLatestPosition =
-        store.getGroup(group).epoch() == 0 || request.action() == GroupRequest.Action.RESET;
+    boolean needsLatestPosition = store.getGroup(group).epoch() == 0 || isReset(request.action());
     CompletableFuture<?> ready =
         needsLatestPosition
             ? positions.waitForLogEnd(timer)
             : CompletableFuture.completedFuture(null);
     return ready
         .thenCompose(
-            unused -> {
-              checkAccess(principal, store.getGroup(group), request.action());
-              return changeGroup(coordinator, principal, group, request);
-            })
-        .thenApply(
-            unused ->
-                List.of(
-                    describeGroup(
-                        coordinator,
-                        principal,
-                        coordinator.confirmOwner(group, request.member()),
-                        null)));
+            unused -> answerForGroup(coordinator, principal, store.getGroup(group), request))
+        .thenApply(List::of);
+  }
+
+  private CompletableFuture<GroupStatus> answerForGroup(
+      GroupCoordinator coordinator, Principal principal, GroupRecord former, GroupRequest request) {
+    checkAccess(principal, former, request.action());
+    CompletableFuture<GroupRecord> result =
+        request.action() == GroupRequest.Action.PREVIEW_RESET
+            ? diskTasks.submitTask(
+                principal, () -> former.withOffset(offsets.resolveResetOffset(request, former)))
+            : changeGroup(coordinator, principal, former.group(), request)
+                .thenApply(unused -> coordinator.confirmOwner(former.group(), request.member()));
+    return result.thenApply(
+        group -> {
+          GroupStatus status = describeGroup(coordinator, principal, group, null);
+          return isReset(request.action())
+              ? status.withFormerOffset(OffsetRedaction.redactOffset(former.offset(), principal))
+              : status;
+        });
+  }
+
+  private static boolean isReset(GroupRequest.Action action) {
+    return action == GroupRequest.Action.RESET || action == GroupRequest.Action.PREVIEW_RESET;
   }
 
   private CompletableFuture<?> changeGroup(
@@ -148,6 +159,16 @@ public final class GroupService implements AutoCloseable {
             && store.getGroup(group).keyName() == null;
     String keyName = principal.isAdmin() && !isFirstMember ? null : principal.getName();
     List<String> tables = getTables(request);
+    GroupRecord former = store.getGroup(group);
+    if (request.action() == GroupRequest.Action.HEARTBEAT
+        && tables != null
+        && !tables.equals(former.tables())
+        && hasHiddenTables(principal, former)) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST,
+          "the offsets of group '%s' are for tables that API key '%s' does not allow; change them with 'tidemark groups set-tables', or reset the group"
+              .formatted(group, principal));
+    }
     return switch (request.action()) {
       case HEARTBEAT ->
           coordinator
@@ -177,7 +198,8 @@ public final class GroupService implements AutoCloseable {
                 offset -> coordinator.resetGroup(group, offset.orElse(null), tables, keyName));
       }
       case DELETE -> coordinator.deleteGroup(group);
-      case LIST -> throw new IllegalArgumentException("LIST changes no group");
+      case LIST, PREVIEW_RESET ->
+          throw new IllegalArgumentException(request.action() + " changes no group");
     };
   }
 
@@ -221,6 +243,10 @@ public final class GroupService implements AutoCloseable {
     }
   }
 
+  private static boolean hasHiddenTables(Principal principal, GroupRecord group) {
+    return group.tables() != null && !group.tables().stream().allMatch(principal::canReadNamed);
+  }
+
   private static String getMember(GroupRequest request) {
     return GroupRequest.checkName("member", request.member());
   }
@@ -234,8 +260,7 @@ public final class GroupService implements AutoCloseable {
 
   private void checkAccess(Principal principal, GroupRecord group, GroupRequest.Action action) {
     boolean isReserved = group.epoch() != 0 && group.keyName() == null && !principal.isAdmin();
-    boolean isManagement =
-        action == GroupRequest.Action.RESET || action == GroupRequest.Action.DELETE;
+    boolean isManagement = isReset(action) || action == GroupRequest.Action.DELETE;
     if (!canAccess(principal, group) || (isReserved && isManagement)) {
       throw TidemarkException.of(
           ErrorCode.PERMISSION_DENIED, "group '" + group.group() + "' belongs to another API key");
@@ -273,11 +298,12 @@ public final class GroupService implements AutoCloseable {
         coordinator.countMembers(group.group()),
         offsets.computeLagTransactions(group),
         lagMs,
-        group.tables(),
+        hasHiddenTables(principal, group) ? null : group.tables(),
         group.epoch() == 0 ? null : group.creationTimeMs(),
         offsets.describeHistory(),
         group.resetTimeMs(),
-        System.currentTimeMillis());
+        System.currentTimeMillis(),
+        null);
   }
 
   private synchronized GroupCoordinator getCoordinator(long term) {

@@ -80,6 +80,7 @@ record OffsetResolver(int shard, CommittedLog log, VisiblePositions positions) {
    */
   @Nullable String resolveResetOffset(GroupRequest request, GroupRecord group) {
     if (request.timeMs() != null) {
+      request.checkResetTime(System.currentTimeMillis());
       long position = log.findPositionBeforeTime(MILLISECONDS.toMicros(request.timeMs()));
       return createRetainedToken(position).toString();
     }

@@ -104,9 +104,14 @@ public final class GroupEndpoints {
   }
 
   private CompletableFuture<ApiResponse> resetOffsets(ApiRequest request) {
-    JsonBody body = request.parseBody(List.of("group", "to", "shard"));
-    return createAdmin(request, CHANGE_TIMEOUT)
-        .resetOffsets(getName(body, "group"), body.getString("to"), body.findInteger("shard"))
+    JsonBody body = request.parseBody(List.of("group", "to", "shard", "dry_run"));
+    GroupAdmin admin = createAdmin(request, CHANGE_TIMEOUT);
+    String group = getName(body, "group");
+    String target = body.getString("to");
+    Integer shard = body.findInteger("shard");
+    return (body.getFlag("dry_run")
+            ? admin.previewReset(group, target, shard)
+            : admin.resetOffsets(group, target, shard))
         .thenApply(ApiResponse::ofJson);
   }
 

@@ -67,6 +67,14 @@ public final class JsonBody {
     return value;
   }
 
+  /** Returns the boolean field {@code name}, or false if it is absent. */
+  public boolean getFlag(String name) {
+    if (root.hasNonNull(name) && !root.path(name).isBoolean()) {
+      throw createInvalidError("field '" + name + "' must be true or false");
+    }
+    return root.path(name).booleanValue();
+  }
+
   /** Returns the non-negative integer field {@code name}, or null if it is absent. */
   public @Nullable Integer findInteger(String name) {
     Long value = findNumber(name, Integer.MAX_VALUE);

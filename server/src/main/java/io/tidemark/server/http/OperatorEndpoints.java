@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /** Handles the node's status and operator commands. Thread-safe. */
 record OperatorEndpoints(NodeControl control) {
   void addRoutes(HttpRouter router) {
-    router.addRoute(HttpMethod.GET, "/v1/status", Access.API_KEY, request -> getStatus());
+    router.addRoute(HttpMethod.GET, "/v1/status", Access.API_KEY, this::getStatus);
     router.addRoute(HttpMethod.POST, "/v1/admin/switchover", Access.ADMIN_KEY, this::switchOver);
     addCommandRoute(router, "/v1/admin/force-recover", NodeControl::forceRecover);
     addCommandRoute(router, "/v1/admin/force-promote", NodeControl::forcePromote);
@@ -25,12 +25,12 @@ record OperatorEndpoints(NodeControl control) {
         request -> {
           request.parseBody(List.of());
           command.accept(control);
-          return getStatus();
+          return getStatus(request);
         });
   }
 
-  private CompletableFuture<ApiResponse> getStatus() {
-    return ApiResponse.ofJson(control.getStatus()).toFuture();
+  private CompletableFuture<ApiResponse> getStatus(ApiRequest request) {
+    return ApiResponse.ofJson(request.getPrincipal().redactStatus(control.getStatus())).toFuture();
   }
 
   private CompletableFuture<ApiResponse> switchOver(ApiRequest request) {

@@ -1,6 +1,7 @@
 package io.tidemark.server.security;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
 import java.util.HashSet;
@@ -76,6 +77,20 @@ public final class Principal {
   /** Returns whether reads and events of {@code table} are allowed. */
   public boolean canRead(TableName table) {
     return canReadAllTables || tables.contains(table) || databases.contains(table.database());
+  }
+
+  /** Like {@link #canRead}, for any text; false unless it is a table name or all are allowed. */
+  public boolean canReadNamed(String tableName) {
+    try {
+      return canReadAllTables || canRead(TableName.parse(tableName));
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  /** Returns {@code status} without the names of tables that this key does not allow. */
+  public NodeStatus redactStatus(NodeStatus status) {
+    return canReadAllTables ? status : status.redactTables(this::canReadNamed);
   }
 
   /** Returns whether at least one table of {@code database} is allowed. */

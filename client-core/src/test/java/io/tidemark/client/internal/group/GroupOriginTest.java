@@ -117,7 +117,8 @@ class GroupOriginTest {
             creationTimeMs,
             history,
             null,
-            leaderTimeMs);
+            leaderTimeMs,
+            null);
     origin.recordStatus(status, 0, 20_000_000);
   }
 }
