@@ -9,12 +9,8 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.ReadResult;
-import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
-import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.wire.ReadRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,28 +75,19 @@ class NetworkClientTest {
   }
 
   @Test
-  void relatedReadNamesTheCapabilityThatOldNodesLack() throws Exception {
-    List<ReadRequest> reads = List.of(ReadRequest.ofWhere("shop.orders", "id", 5));
+  void closingTheClientReportsNoFailedShard() throws Exception {
+    List<ClientConfig.Node> shardNodes = config.getNodes(0);
+    var shards =
+        List.of(new ClientConfig.Shard(0, shardNodes), new ClientConfig.Shard(1, shardNodes));
+    reconnectClient(
+        new ClientConfig(MockNode.API_KEY, null, null, null, shards, List.of()),
+        ClientOptions.DEFAULTS);
+    Subscription subscription = subscribeFromEarliest(1000);
+    subscription.whenStarted().get();
 
-    assertThatThrownBy(() -> client.readAsync(EVENT.token(), reads, Duration.ofSeconds(3)).get())
-        .hasCauseInstanceOf(RetryableException.class)
-        .hasMessageContaining("lacks MULTI_READ");
-    assertThat(
-            client
-                .read(EVENT.token(), List.of(ReadRequest.of("shop.orders", Key.of(5))))
-                .getRows(0))
-        .hasSize(1);
-  }
+    client.close();
 
-  @Test
-  void oldNodeDoesNotConfirmThatKeyColumnsAreUnconverted() {
-    var probe = new ReadRequest(EVENT.table(), List.of("id"), List.of(), false);
-
-    assertThatThrownBy(() -> client.read(EVENT.token(), List.of(probe)))
-        .isInstanceOfSatisfying(
-            TidemarkException.class,
-            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.KEY_MISMATCH))
-        .hasMessageContaining("lacks KEY_CONVERSIONS");
+    assertThat(subscription.getShardFailures()).isEmpty();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param term the Raft term
  * @param detail the current step of the role state machine or the cause of a failure; may be empty
  * @param quarantinedTables the tables of this copy that await a comparison or a repair
+ * @param needsClone whether only a clone of the primary can make this copy equal
  * @param quarantineReleaseCount changes whenever rows of this copy leave quarantine
  * @param comparison the state of the shard's comparisons, on its primary only
  */
@@ -30,10 +32,41 @@ public record NodeStatus(
     @Nullable Long term,
     String detail,
     List<String> quarantinedTables,
+    boolean needsClone,
     @Nullable Long quarantineReleaseCount,
     @Nullable ComparisonStatus comparison) {
   /** Copies the list, which a node of an earlier release omits. */
   public NodeStatus {
     quarantinedTables = quarantinedTables == null ? List.of() : List.copyOf(quarantinedTables);
+  }
+
+  /**
+   * Returns this status for a caller that may know only the tables that {@code isAllowed} accepts.
+   * It has no {@code detail}, whose free text can name any table.
+   */
+  public NodeStatus redactTables(Predicate<String> isAllowed) {
+    return new NodeStatus(
+        id,
+        shard,
+        role,
+        pid,
+        mysqlPid,
+        mysqlUuid,
+        dataDirectory,
+        mysqlAddress,
+        httpUrl,
+        durablePosition,
+        primaryVisiblePosition,
+        visiblePosition,
+        term,
+        "",
+        quarantinedTables.stream().filter(isAllowed).toList(),
+        needsClone,
+        quarantineReleaseCount,
+        comparison == null
+            ? null
+            : new ComparisonStatus(
+                comparison.comparedAt(),
+                comparison.undecidedTables().stream().filter(isAllowed).toList()));
   }
 }

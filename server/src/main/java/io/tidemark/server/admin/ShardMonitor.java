@@ -10,8 +10,6 @@ import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.http.ApiRequest;
 import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
-import io.tidemark.server.role.RoleThread;
-import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,15 +37,11 @@ public final class ShardMonitor implements AutoCloseable {
   }
 
   /** Starts the periodic sampling. */
-  public void start(
-      Consensus consensus, RoleThread roles, ServingState servingState, Watermarks watermarks) {
+  public void start(Consensus consensus, Watermarks watermarks) {
     timer.scheduleWithFixedDelay(
         () ->
             failovers.recordState(
-                consensus.getState(),
-                consensus.getPeers(),
-                servingState.getRole(),
-                roles.getDemotion()),
+                consensus.getState(), consensus.getMembers(), consensus.getLocalState().getState()),
         0,
         FailoverHistory.POLL_INTERVAL.toNanos(),
         TimeUnit.NANOSECONDS);
@@ -75,11 +69,15 @@ public final class ShardMonitor implements AutoCloseable {
   private CompletableFuture<ApiResponse> getFailovers(ApiRequest request) {
     request.checkParameterNames(List.of("shard"));
     String shard = request.getParameter("shard");
-    return shard == null
-        ? ApiResponse.ofJson(failovers.getChanges()).toFuture()
-        : collector
-            .collectFailovers(ApiRequest.parseValue("shard", () -> Integer.valueOf(shard)))
-            .thenApply(ApiResponse::ofJson);
+    CompletableFuture<List<PrimaryChange>> result =
+        shard == null
+            ? CompletableFuture.completedFuture(failovers.getChanges())
+            : collector.collectFailovers(
+                ApiRequest.parseValue("shard", () -> Integer.valueOf(shard)));
+    return result.thenApply(
+        changes ->
+            ApiResponse.ofJson(
+                changes.stream().map(change -> change.redactFor(request.getPrincipal())).toList()));
   }
 
   @Override
