@@ -1,4 +1,5 @@
 package io.tidemark.server.fetch;
+import io.tidemark.server.log.Lineage;
 import java.util.List;
 import java.util.Objects;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ public final class LogFetcher {
   private final Duration timeout;
   private int sourceIndex;
   private int leaderIndex;
+ private long knownForkTerm;
 
   /**
    * Creates a fetcher.
@@ -126,9 +128,12 @@ public final class LogFetcher {
       try {
         var result = new Result(nodeId, transport.fetchEntries(nodeId, request));
         FetchResponse.Header header = result.response().header();
+        boolean hasMissedFork = hasMissedFork(header);
         if (request.requiresLeader()) {
           leaderIndex = index;
           return result;
+        } else if (hasMissedFork) {
+          failures.put(nodeId, "it has missed the fork of term " + knownForkTerm);
         } else if (header.status() == Status.EXPIRED) {
           expirations.add(result);
         } else if (isLagging(request, result.response())) {
@@ -151,6 +156,16 @@ public final class LogFetcher {
       throw refusals.get(0);
     }
     return null;
+  }
+
+  /** Such a source would send discarded entries again after the reader has rewound. */
+  private boolean hasMissedFork(FetchResponse.Header header) {
+    if (header.status() == Status.OTHER_LOG) {
+      return false;
+    }
+    long forkTerm = new Lineage(header.genesisId(), header.forks()).getLastForkTerm();
+    knownForkTerm = Math.max(knownForkTerm, forkTerm);
+    return forkTerm < knownForkTerm;
   }
 
   /** A source that is cut off from its leader would otherwise hold a reader at its own end. */
