@@ -1,7 +1,7 @@
 package io.tidemark.cli;
-import io.tidemark.cli.adoption.ArchiveCommand;
 
 import io.tidemark.cli.adoption.AdoptCommand;
+import io.tidemark.cli.adoption.ArchiveCommand;
 import io.tidemark.cli.adoption.BackupCommand;
 import io.tidemark.cli.adoption.RestoreCommand;
 import io.tidemark.cli.bench.BenchCommand;
@@ -81,7 +81,7 @@ public final class Main {
           AdoptCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
- ArchiveCommand.class,
+          ArchiveCommand.class,
           KeysCommand.class,
           AccountsCommand.class,
           CertificatesCommand.class,

@@ -1,35 +1,37 @@
 package io.tidemark.it.adoption;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tidemark.server.log.store.SegmentStore;
-import io.tidemark.server.archive.UnitMetadata;
-import io.tidemark.server.log.store.LogFiles;
-import org.junit.jupiter.api.Timeout;
-import java.util.TreeMap;
-import io.tidemark.server.config.NodeSpec;
+
 import io.tidemark.it.support.CommandResult;
-import io.tidemark.server.archive.UnitReader;
-import java.nio.file.Files;
-import io.tidemark.server.log.store.StoredEntry;
-import java.util.Objects;
-import java.util.ArrayList;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.NoSuchFileException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
-import java.util.Collections;
-import java.nio.file.Path;
+import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.server.archive.ArchiveIndex;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.Arrays;
-import io.tidemark.it.support.TestCluster;
-import java.util.concurrent.FutureTask;
-import java.util.NavigableMap;
+import io.tidemark.server.archive.UnitMetadata;
+import io.tidemark.server.archive.UnitReader;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.log.store.LogFiles;
+import io.tidemark.server.log.store.SegmentStore;
+import io.tidemark.server.log.store.StoredEntry;
 import java.io.IOException;
-import java.util.List;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code archive} against real nodes, and compares the result with their segment files. */
 @Timeout(600)
@@ -43,8 +45,16 @@ class ArchiveIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.builder().clientTls().setting("consensus.segment_bytes", "1MiB").setting("consensus.retention_bytes", "16MiB").start();
-    cluster.executeSql(0, "CREATE DATABASE shop", "CREATE TABLE shop.orders (id SERIAL PRIMARY KEY, note LONGTEXT)");
+    cluster =
+        TestCluster.builder()
+            .clientTls()
+            .setting("consensus.segment_bytes", "1MiB")
+            .setting("consensus.retention_bytes", "16MiB")
+            .start();
+    cluster.executeSql(
+        0,
+        "CREATE DATABASE shop",
+        "CREATE TABLE shop.orders (id SERIAL PRIMARY KEY, note LONGTEXT)");
   }
 
   @AfterAll
@@ -74,9 +84,15 @@ class ArchiveIT {
     cluster.executeSql(0, INSERT.formatted(3_000_000));
     long position = cluster.waitForPrimary(0).durablePosition();
 
-    assertThat(runArchive("--once").assertSuccess().stdout()).contains("through position " + position).doesNotContain("Gap", "Fork");
+    assertThat(runArchive("--once").assertSuccess().stdout())
+        .contains("through position " + position)
+        .doesNotContain("Gap", "Fork");
     assertThat(runArchive("--once").assertSuccess().stdout()).contains("Wrote 0 units");
-    assertThat(ArchiveIndex.load(getArchive(), 0).getUnits().stream().map(unit -> unit.lastId().term()).distinct()).hasSizeGreaterThan(2);
+    assertThat(
+            ArchiveIndex.load(getArchive(), 0).getUnits().stream()
+                .map(unit -> unit.lastId().term())
+                .distinct())
+        .hasSizeGreaterThan(2);
     assertEqualsNodeLogs();
   }
 
@@ -104,15 +120,23 @@ class ArchiveIT {
     cluster.executeSql(0, "XA START 'x'", INSERT.formatted(10), "XA END 'x'", "XA PREPARE 'x'");
     long preparePosition = cluster.waitForPrimary(0).durablePosition();
     for (NodeSpec node : cluster.getConfig().getNodes()) {
-      cluster.waitUntil(node.id() + " has deleted the prepare's segment",
-          () -> cluster.readMetric(node.id(), "tidemark_log_first_position") > preparePosition || writeLargeOrder());
+      cluster.waitUntil(
+          node.id() + " has deleted the prepare's segment",
+          () ->
+              cluster.readMetric(node.id(), "tidemark_log_first_position") > preparePosition
+                  || writeLargeOrder());
     }
 
     assertThat(runArchive("--once").assertSuccess().stdout()).contains("Gap: ");
 
     cluster.executeSql(0, "XA COMMIT 'x'");
-    assertThat(ArchiveIndex.load(getArchive(), 0).getUnits().stream().map(UnitMetadata::checkpoint).filter(Objects::nonNull).flatMap(checkpoint -> checkpoint.files().stream()))
-        .extracting(UnitMetadata.FileEntry::name).contains(LogFiles.formatFileName(preparePosition, ".prepared"));
+    assertThat(
+            ArchiveIndex.load(getArchive(), 0).getUnits().stream()
+                .map(UnitMetadata::checkpoint)
+                .filter(Objects::nonNull)
+                .flatMap(checkpoint -> checkpoint.files().stream()))
+        .extracting(UnitMetadata.FileEntry::name)
+        .contains(LogFiles.formatFileName(preparePosition, ".prepared"));
     runArchive("--check").assertSuccess();
     assertEqualsNodeLogs();
   }
@@ -120,10 +144,15 @@ class ArchiveIT {
   @Test
   void requiresTheAdminKeyAndValidRequests() throws Exception {
     String body = "{\"shard\": 0, \"previous_id\": {\"term\": 0, \"index\": %d}}";
-    assertThat(cluster.postJson("s0-a", ENTRIES_PATH, body.formatted(0)).statusCode()).isEqualTo(403);
+    assertThat(cluster.postJson("s0-a", ENTRIES_PATH, body.formatted(0)).statusCode())
+        .isEqualTo(403);
     assertThat(cluster.postJson("s0-a", "/v1/admin/log/file", "{}").statusCode()).isEqualTo(403);
     for (String invalidBody : List.of(body.formatted(-1), "{}", "null", "[")) {
-      var request = cluster.newHttpRequest("s0-a", ENTRIES_PATH).setHeader("Authorization", "Bearer " + cluster.getClientConfig().adminKey()).POST(HttpRequest.BodyPublishers.ofString(invalidBody));
+      var request =
+          cluster
+              .newHttpRequest("s0-a", ENTRIES_PATH)
+              .setHeader("Authorization", "Bearer " + cluster.getClientConfig().adminKey())
+              .POST(HttpRequest.BodyPublishers.ofString(invalidBody));
       assertThat(cluster.sendHttpRequest(request).statusCode()).as(invalidBody).isEqualTo(400);
     }
   }
@@ -158,7 +187,8 @@ class ArchiveIT {
       if (span.unit().checkpoint() != null) {
         archived.clear();
       }
-      UnitReader.readEntries(getArchive(), span.unit(), entry -> archived.put(entry.index(), entry));
+      UnitReader.readEntries(
+          getArchive(), span.unit(), entry -> archived.put(entry.index(), entry));
       archived.tailMap(span.lastIndex(), false).clear();
     }
     cluster.executeSql(0, INSERT.formatted(1));

@@ -105,7 +105,8 @@ public final class AdminClient {
   /** Returns {@link #fetchStatuses()} for one node. */
   public NodeStatus fetchStatus(String nodeId) {
     try {
-      JsonNode body = parseJson(sendRequest(nodeId, "/v1/status", null, config.apiKey(), STATUS_TIMEOUT));
+      JsonNode body =
+          parseJson(sendRequest(nodeId, "/v1/status", null, config.apiKey(), STATUS_TIMEOUT));
       NodeStatus status = parseStatus(body);
       return nodeId.equals(status.id())
           ? status
@@ -154,12 +155,14 @@ public final class AdminClient {
     return sendAdminRequest(nodeId, path, body, OPERATION_TIMEOUT);
   }
 
-  JsonNode sendAdminRequest(String nodeId, String path, @Nullable Object body, Duration timeout) throws IOException {
+  JsonNode sendAdminRequest(String nodeId, String path, @Nullable Object body, Duration timeout)
+      throws IOException {
     return parseJson(fetchAdminBytes(nodeId, path, body, timeout));
   }
 
   /** Like {@link #sendAdminRequest(String, String, Object)}, for a response of any media type. */
-  public byte[] fetchAdminBytes(String nodeId, String path, @Nullable Object body, Duration timeout) throws IOException {
+  public byte[] fetchAdminBytes(String nodeId, String path, @Nullable Object body, Duration timeout)
+      throws IOException {
     if (config.adminKey() == null) {
       throw TidemarkException.of(
           ErrorCode.PERMISSION_DENIED, "the client configuration has no admin_key");

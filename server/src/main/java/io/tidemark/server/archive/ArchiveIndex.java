@@ -1,17 +1,21 @@
 package io.tidemark.server.archive;
-import java.util.stream.Stream;
+
 import io.tidemark.server.log.store.EntryId;
-import java.util.List;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.io.IOException;
-import java.util.regex.Pattern;
 import java.util.Collections;
-import java.nio.file.Files;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** The units of one shard's archive, and which of their entries survive its forks. Not thread-safe. */
+/**
+ * The units of one shard's archive, and which of their entries survive its forks. Not thread-safe.
+ */
 public final class ArchiveIndex {
-  private static final Pattern UNIT_NAME = Pattern.compile("\\d{10}-.*" + Pattern.quote(UnitMetadata.SUFFIX));
+  private static final Pattern UNIT_NAME =
+      Pattern.compile("\\d{10}-.*" + Pattern.quote(UnitMetadata.SUFFIX));
 
   /** The part of {@code unit} through {@code lastIndex}, which no fork has discarded. Immutable. */
   public record Span(UnitMetadata unit, long lastIndex) {}
@@ -30,7 +34,11 @@ public final class ArchiveIndex {
   public static ArchiveIndex load(Path directory, int shard) throws IOException {
     var index = new ArchiveIndex(directory, shard);
     try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.filter(each -> UNIT_NAME.matcher(String.valueOf(each.getFileName())).matches()).sorted().toList()) {
+      for (Path file :
+          files
+              .filter(each -> UNIT_NAME.matcher(String.valueOf(each.getFileName())).matches())
+              .sorted()
+              .toList()) {
         index.addUnit(UnitReader.readMetadata(file));
       }
     }
@@ -72,14 +80,19 @@ public final class ArchiveIndex {
   void addUnit(UnitMetadata unit) throws IOException {
     Path file = directory.resolve(unit.formatFileName());
     if (unit.shard() != shard) {
-      throw new IOException("%s belongs to shard %d, not to shard %d; use one directory per shard".formatted(file, unit.shard(), shard));
+      throw new IOException(
+          "%s belongs to shard %d, not to shard %d; use one directory per shard"
+              .formatted(file, unit.shard(), shard));
     }
     if (!units.isEmpty() && unit.genesisId() != getGenesisId()) {
       throw new IOException(file + " belongs to another log than the units before it");
     }
     long previousIndex = unit.previousId().index();
-    if (unit.sequence() != units.size() + 1 || !findIdAtOrBefore(previousIndex).equals(unit.previousId())) {
-      throw new IOException("%s does not follow unit %d: a unit is missing, or two archives were mixed".formatted(file, units.size()));
+    if (unit.sequence() != units.size() + 1
+        || !findIdAtOrBefore(previousIndex).equals(unit.previousId())) {
+      throw new IOException(
+          "%s does not follow unit %d: a unit is missing, or two archives were mixed"
+              .formatted(file, units.size()));
     }
     while (!spans.isEmpty() && spans.get(spans.size() - 1).lastIndex() > previousIndex) {
       UnitMetadata truncated = spans.remove(spans.size() - 1).unit();

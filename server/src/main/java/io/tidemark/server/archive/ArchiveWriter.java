@@ -1,23 +1,24 @@
 package io.tidemark.server.archive;
+
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.fetch.FetchRequest;
+import io.tidemark.server.fetch.FetchResponse;
+import io.tidemark.server.log.CommittedEntries;
+import io.tidemark.server.log.Lineage;
+import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.Records;
+import io.tidemark.server.log.store.StoredEntry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import io.tidemark.mysql.control.DurableFiles;
-import java.nio.channels.FileChannel;
-import io.tidemark.server.log.Lineage;
-import java.io.Closeable;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.server.log.store.StoredEntry;
-import java.nio.file.StandardOpenOption;
-import io.tidemark.server.log.store.EntryId;
-import io.tidemark.server.log.CommittedEntries;
 import java.util.Set;
-import java.io.IOException;
-import io.tidemark.server.config.PrivateFiles;
-import io.tidemark.server.fetch.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends to an archive's directory, which it locks. Entries become durable in units, each of one
@@ -46,7 +47,8 @@ public final class ArchiveWriter implements Closeable {
   private EntryId lastId;
   private Lineage lineage;
 
-  private ArchiveWriter(Path directory, int shard, long unitBytes, FileChannel lockFile, ArchiveIndex index) {
+  private ArchiveWriter(
+      Path directory, int shard, long unitBytes, FileChannel lockFile, ArchiveIndex index) {
     this.directory = directory;
     this.shard = shard;
     this.unitBytes = unitBytes;
@@ -61,7 +63,11 @@ public final class ArchiveWriter implements Closeable {
   public static ArchiveWriter open(Path directory, int shard, long unitBytes) throws IOException {
     PrivateFiles.createDirectories(directory);
     DurableFiles.sync(PrivateFiles.getDirectory(directory));
-    FileChannel lockFile = FileChannel.open(directory.resolve(LOCK_FILE_NAME), Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), PrivateFiles.OWNER_ONLY);
+    FileChannel lockFile =
+        FileChannel.open(
+            directory.resolve(LOCK_FILE_NAME),
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+            PrivateFiles.OWNER_ONLY);
     try {
       if (lockFile.tryLock() == null) {
         throw new IOException("another process is writing the archive " + directory);
@@ -112,7 +118,8 @@ public final class ArchiveWriter implements Closeable {
   }
 
   /** Continues at the base of {@code header}, and returns false if its files were unavailable. */
-  boolean appendCheckpoint(FetchResponse.Header header, FileSource source) throws IOException, InterruptedException {
+  boolean appendCheckpoint(FetchResponse.Header header, FileSource source)
+      throws IOException, InterruptedException {
     finishUnit();
     CommittedEntries.Base base = Objects.requireNonNull(header.base());
     List<UnitMetadata.FileEntry> files = new ArrayList<>();
@@ -166,9 +173,21 @@ public final class ArchiveWriter implements Closeable {
     lineage = new Lineage(header.genesisId(), header.forks());
   }
 
-  private void publishUnit(UnitWriter writer, UnitMetadata.@Nullable CheckpointContent checkpoint) throws IOException {
+  private void publishUnit(UnitWriter writer, UnitMetadata.@Nullable CheckpointContent checkpoint)
+      throws IOException {
     long sequence = index.getUnits().size() + 1L;
-    index.addUnit(writer.finishUnit(new UnitMetadata(sequence, shard, lineage.genesisId(), lineage.forks(), unitPreviousId, lastId, checkpoint, 0, 0)));
+    index.addUnit(
+        writer.finishUnit(
+            new UnitMetadata(
+                sequence,
+                shard,
+                lineage.genesisId(),
+                lineage.forks(),
+                unitPreviousId,
+                lastId,
+                checkpoint,
+                0,
+                0)));
     unitPreviousId = lastId;
   }
 }

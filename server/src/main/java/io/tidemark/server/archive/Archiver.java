@@ -1,14 +1,15 @@
 package io.tidemark.server.archive;
-import io.tidemark.server.fetch.FetchRequest;
-import io.tidemark.protocol.RetryableException;
-import io.tidemark.server.log.store.EntryId;
-import io.tidemark.server.fetch.FileRequest;
-import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.log.CommittedEntries;
+
 import io.tidemark.protocol.ErrorCode;
-import java.io.IOException;
-import io.tidemark.server.fetch.LogFetcher;
+import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.fetch.FetchRequest;
 import io.tidemark.server.fetch.FetchResponse;
+import io.tidemark.server.fetch.FileRequest;
+import io.tidemark.server.fetch.LogFetcher;
+import io.tidemark.server.log.CommittedEntries;
+import io.tidemark.server.log.store.EntryId;
+import java.io.IOException;
 
 /** Copies a shard's committed log into an archive. It starts no thread. Not thread-safe. */
 public final class Archiver {
@@ -49,37 +50,52 @@ public final class Archiver {
     try {
       FetchResponse.Header header = fetchChecked(probe.toLeaderRequest()).response().header();
       if (header.status() == FetchResponse.Status.BEHIND) {
-        throw new IOException("the directory holds entry %s, but the leader's log ends at %s; the shard was returned to an earlier state, so use a new directory".formatted(probe.previousId(), header.commit().id()));
+        throw new IOException(
+            "the directory holds entry %s, but the leader's log ends at %s; the shard was returned to an earlier state, so use a new directory"
+                .formatted(probe.previousId(), header.commit().id()));
       }
       return header.commit();
     } catch (RetryableException noLeader) {
       // The remaining node can hold the only copy of the newest entries.
       EntryId survivingId = fetchChecked(probe).response().header().commit().id();
       copyThrough(survivingId);
-      throw TidemarkException.of(ErrorCode.UNAVAILABLE,
-          "the archive has the entries through %d, and may lack later ones: %s".formatted(writer.getLastId().index(), noLeader.getMessage()), noLeader);
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE,
+          "the archive has the entries through %d, and may lack later ones: %s"
+              .formatted(writer.getLastId().index(), noLeader.getMessage()),
+          noLeader);
     }
   }
 
   /** Entry ids are ordered by term first, so this also ends if a fork discards {@code endId}. */
   private void copyThrough(EntryId endId) throws IOException, InterruptedException {
     while (!writer.getLastId().isAtLeast(endId)) {
-      FetchRequest request = writer.createRequest(FetchRequest.MAX_BYTES).withWait(WAIT_MS, Long.MAX_VALUE);
+      FetchRequest request =
+          writer.createRequest(FetchRequest.MAX_BYTES).withWait(WAIT_MS, Long.MAX_VALUE);
       LogFetcher.Result result = fetchChecked(request);
       switch (result.response().header().status()) {
         case OK -> writer.appendEntries(result.response());
         case EXPIRED -> copyCheckpoint(request.shard(), result);
         case MISMATCH -> rewindToCommonEntry();
-        case BEHIND, OTHER_LOG -> throw new IllegalStateException("unexpected " + result.response().header());
+        case BEHIND, OTHER_LOG ->
+            throw new IllegalStateException("unexpected " + result.response().header());
       }
     }
   }
 
-  private void copyCheckpoint(int shard, LogFetcher.Result result) throws IOException, InterruptedException {
-    boolean isCopied = writer.appendCheckpoint(result.response().header(), (fileName, offset) -> fetcher.fetchFile(result.nodeId(), new FileRequest(shard, fileName, offset)));
+  private void copyCheckpoint(int shard, LogFetcher.Result result)
+      throws IOException, InterruptedException {
+    boolean isCopied =
+        writer.appendCheckpoint(
+            result.response().header(),
+            (fileName, offset) ->
+                fetcher.fetchFile(result.nodeId(), new FileRequest(shard, fileName, offset)));
     failedCheckpointCount = isCopied ? 0 : failedCheckpointCount + 1;
     if (failedCheckpointCount == MAX_CHECKPOINT_ATTEMPTS) {
-      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "node %s did not send its checkpoint in %d attempts".formatted(result.nodeId(), MAX_CHECKPOINT_ATTEMPTS));
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE,
+          "node %s did not send its checkpoint in %d attempts"
+              .formatted(result.nodeId(), MAX_CHECKPOINT_ATTEMPTS));
     }
   }
 
@@ -101,11 +117,14 @@ public final class Archiver {
     writer.rewindTo(index.findIdAtOrBefore(commonIndex));
   }
 
-  private LogFetcher.Result fetchChecked(FetchRequest request) throws IOException, InterruptedException {
+  private LogFetcher.Result fetchChecked(FetchRequest request)
+      throws IOException, InterruptedException {
     LogFetcher.Result result = fetcher.fetchEntries(request);
     FetchResponse.Header header = result.response().header();
     if (header.status() == FetchResponse.Status.OTHER_LOG) {
-      throw new IOException("the directory holds the log %016x, but shard %d has the log %016x, as in another cluster or after a restore; use a new directory".formatted(request.genesisId(), request.shard(), header.genesisId()));
+      throw new IOException(
+          "the directory holds the log %016x, but shard %d has the log %016x, as in another cluster or after a restore; use a new directory"
+              .formatted(request.genesisId(), request.shard(), header.genesisId()));
     }
     return result;
   }

@@ -1,8 +1,9 @@
 package io.tidemark.server.archive;
-import java.util.Locale;
+
+import io.tidemark.server.log.Lineage;
 import io.tidemark.server.log.store.EntryId;
 import java.util.List;
-import io.tidemark.server.log.Lineage;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param compressedBytes the size of the compressed content
  * @param checksum the CRC-32C of the compressed content
  */
-public record UnitMetadata(long sequence, int shard, long genesisId, List<Lineage.Fork> forks, EntryId previousId, EntryId lastId, @Nullable CheckpointContent checkpoint, long compressedBytes, long checksum) {
+public record UnitMetadata(
+    long sequence,
+    int shard,
+    long genesisId,
+    List<Lineage.Fork> forks,
+    EntryId previousId,
+    EntryId lastId,
+    @Nullable CheckpointContent checkpoint,
+    long compressedBytes,
+    long checksum) {
   static final String SUFFIX = ".unit";
 
   /** A checkpoint that replaces the log through {@code position}, as concatenated files. */
@@ -31,7 +41,14 @@ public record UnitMetadata(long sequence, int shard, long genesisId, List<Lineag
     for (Lineage.Fork fork : forks) {
       historyId = fork.term() <= lastId.term() ? fork.historyId() : historyId;
     }
-    return String.format(Locale.ROOT, "%010d-%016x-%d-%d%s", sequence, historyId, lastId.term(), computeFirstIndex(), SUFFIX);
+    return String.format(
+        Locale.ROOT,
+        "%010d-%016x-%d-%d%s",
+        sequence,
+        historyId,
+        lastId.term(),
+        computeFirstIndex(),
+        SUFFIX);
   }
 
   /** Returns the first index whose id the unit records; for a checkpoint, that is its own. */

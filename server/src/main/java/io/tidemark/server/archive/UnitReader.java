@@ -1,18 +1,19 @@
 package io.tidemark.server.archive;
-import io.tidemark.server.log.store.StoredEntry;
-import io.tidemark.server.log.store.Records;
-import io.tidemark.server.log.store.EntryId;
-import java.io.OutputStream;
-import java.util.function.Consumer;
-import java.nio.file.Path;
-import java.io.InputStream;
-import java.io.BufferedInputStream;
-import io.tidemark.server.log.store.LogFiles;
-import java.io.IOException;
-import io.tidemark.protocol.json.Json;
-import java.nio.file.Files;
+
 import com.github.luben.zstd.ZstdInputStream;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.LogFiles;
+import io.tidemark.server.log.store.Records;
+import io.tidemark.server.log.store.StoredEntry;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** Reads and verifies the files that {@link UnitWriter} writes. Stateless. */
@@ -30,12 +31,17 @@ public final class UnitReader {
       input.seek(envelopeEnd);
       int envelopeBytes = Integer.reverseBytes(input.readInt());
       long trailerOffset = input.length() - UnitWriter.TRAILER_OVERHEAD_BYTES - envelopeBytes;
-      checkIntact(envelopeBytes > 0 && envelopeBytes <= MAX_METADATA_BYTES && trailerOffset > 0, file);
+      checkIntact(
+          envelopeBytes > 0 && envelopeBytes <= MAX_METADATA_BYTES && trailerOffset > 0, file);
       input.seek(trailerOffset);
-      checkIntact(Integer.reverseBytes(input.readInt()) == UnitWriter.SKIPPABLE_FRAME_MAGIC && Integer.reverseBytes(input.readInt()) == envelopeBytes + Integer.BYTES, file);
+      checkIntact(
+          Integer.reverseBytes(input.readInt()) == UnitWriter.SKIPPABLE_FRAME_MAGIC
+              && Integer.reverseBytes(input.readInt()) == envelopeBytes + Integer.BYTES,
+          file);
       byte[] envelope = new byte[envelopeBytes];
       input.readFully(envelope);
-      UnitMetadata metadata = Json.MAPPER.readValue(LogFiles.unwrapContent(file, envelope), UnitMetadata.class);
+      UnitMetadata metadata =
+          Json.MAPPER.readValue(LogFiles.unwrapContent(file, envelope), UnitMetadata.class);
       checkIntact(metadata.compressedBytes() == trailerOffset, file);
       if (!file.endsWith(metadata.formatFileName())) {
         throw new IOException(file + " was renamed from " + metadata.formatFileName());
@@ -48,16 +54,20 @@ public final class UnitReader {
    * Verifies the whole unit in {@code directory}, and passes its entries to {@code consumer}. A
    * checkpoint has none.
    */
-  public static void readEntries(Path directory, UnitMetadata unit, Consumer<StoredEntry> consumer) throws IOException {
+  public static void readEntries(Path directory, UnitMetadata unit, Consumer<StoredEntry> consumer)
+      throws IOException {
     Path file = directory.resolve(unit.formatFileName());
     try (InputStream content = openContent(directory, unit)) {
       if (unit.checkpoint() != null) {
-        long expectedBytes = unit.checkpoint().files().stream().mapToLong(UnitMetadata.FileEntry::sizeBytes).sum();
+        long expectedBytes =
+            unit.checkpoint().files().stream().mapToLong(UnitMetadata.FileEntry::sizeBytes).sum();
         checkIntact(content.transferTo(OutputStream.nullOutputStream()) == expectedBytes, file);
         return;
       }
       EntryId lastId = unit.previousId();
-      for (StoredEntry entry = Records.readRecord(content, lastId); entry != null; entry = Records.readRecord(content, lastId)) {
+      for (StoredEntry entry = Records.readRecord(content, lastId);
+          entry != null;
+          entry = Records.readRecord(content, lastId)) {
         consumer.accept(entry);
         lastId = entry.getId();
       }
@@ -71,8 +81,11 @@ public final class UnitReader {
     var checksum = new CRC32C();
     try (InputStream input = Files.newInputStream(file)) {
       byte[] buffer = new byte[BUFFER_BYTES];
-      for (long remainingBytes = unit.compressedBytes(); remainingBytes > 0; remainingBytes -= BUFFER_BYTES) {
-        checksum.update(buffer, 0, input.readNBytes(buffer, 0, (int) Math.min(remainingBytes, BUFFER_BYTES)));
+      for (long remainingBytes = unit.compressedBytes();
+          remainingBytes > 0;
+          remainingBytes -= BUFFER_BYTES) {
+        checksum.update(
+            buffer, 0, input.readNBytes(buffer, 0, (int) Math.min(remainingBytes, BUFFER_BYTES)));
       }
     }
     checkIntact(checksum.getValue() == unit.checksum(), file);

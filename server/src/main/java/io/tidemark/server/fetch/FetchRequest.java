@@ -1,4 +1,5 @@
 package io.tidemark.server.fetch;
+
 import io.tidemark.server.log.store.EntryId;
 
 /**
@@ -11,7 +12,14 @@ import io.tidemark.server.log.store.EntryId;
  * @param primaryVisible the reader's value of that watermark
  * @param requiresLeader whether the response must cover all that was committed before the request
  */
-public record FetchRequest(int shard, long genesisId, EntryId previousId, int maxBytes, int waitMs, long primaryVisible, boolean requiresLeader) {
+public record FetchRequest(
+    int shard,
+    long genesisId,
+    EntryId previousId,
+    int maxBytes,
+    int waitMs,
+    long primaryVisible,
+    boolean requiresLeader) {
   /** The source's limit on {@code maxBytes}. */
   public static final int MAX_BYTES = 2 << 20;
 
@@ -20,11 +28,16 @@ public record FetchRequest(int shard, long genesisId, EntryId previousId, int ma
 
   /** Rejects invalid values with {@link IllegalArgumentException}. */
   public FetchRequest {
-    if (previousId == null || previousId.term() < 0 || previousId.index() < 0 || (previousId.term() == 0) != (previousId.index() == 0)) {
+    if (previousId == null
+        || previousId.term() < 0
+        || previousId.index() < 0
+        || (previousId.term() == 0) != (previousId.index() == 0)) {
       throw new IllegalArgumentException("previous_id=" + previousId + " is not an entry id");
     }
     if (maxBytes < 0 || waitMs < 0 || waitMs > MAX_WAIT_MS) {
-      throw new IllegalArgumentException("max_bytes=%d must not be negative, and wait_ms=%d must be from 0 to %d".formatted(maxBytes, waitMs, MAX_WAIT_MS));
+      throw new IllegalArgumentException(
+          "max_bytes=%d must not be negative, and wait_ms=%d must be from 0 to %d"
+              .formatted(maxBytes, waitMs, MAX_WAIT_MS));
     }
   }
 
@@ -35,7 +48,8 @@ public record FetchRequest(int shard, long genesisId, EntryId previousId, int ma
 
   /** Returns this request as a long poll by a reader that knows {@code knownPrimaryVisible}. */
   public FetchRequest withWait(int newWaitMs, long knownPrimaryVisible) {
-    return new FetchRequest(shard, genesisId, previousId, maxBytes, newWaitMs, knownPrimaryVisible, requiresLeader);
+    return new FetchRequest(
+        shard, genesisId, previousId, maxBytes, newWaitMs, knownPrimaryVisible, requiresLeader);
   }
 
   /** Returns this request as one that only a leader answers, after a quorum has confirmed it. */

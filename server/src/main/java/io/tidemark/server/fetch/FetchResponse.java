@@ -1,18 +1,19 @@
 package io.tidemark.server.fetch;
-import io.tidemark.server.log.store.StoredEntry;
-import io.tidemark.server.log.store.Records;
-import io.tidemark.server.log.store.EntryId;
-import java.util.List;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
+
+import io.tidemark.protocol.json.Json;
 import io.tidemark.server.log.CommittedEntries;
-import java.util.ArrayList;
+import io.tidemark.server.log.Lineage;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.LogFiles;
+import io.tidemark.server.log.store.Records;
+import io.tidemark.server.log.store.StoredEntry;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
-import io.tidemark.server.log.store.LogFiles;
 import java.io.IOException;
-import io.tidemark.protocol.json.Json;
-import io.tidemark.server.log.Lineage;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,14 @@ public record FetchResponse(Header header, List<StoredEntry> entries) {
    * @param isCurrent whether the source has recently had all that its leader had committed
    * @param base where a reader can start instead; only with {@link Status#EXPIRED}
    */
-  public record Header(Status status, long genesisId, List<Lineage.Fork> forks, CommittedEntries.End commit, long primaryVisible, boolean isCurrent, CommittedEntries.@Nullable Base base) {}
+  public record Header(
+      Status status,
+      long genesisId,
+      List<Lineage.Fork> forks,
+      CommittedEntries.End commit,
+      long primaryVisible,
+      boolean isCurrent,
+      CommittedEntries.@Nullable Base base) {}
 
   /** Returns the header's length, the header as JSON in an envelope, and the entries' records. */
   byte[] toBytes() {
@@ -56,9 +64,12 @@ public record FetchResponse(Header header, List<StoredEntry> entries) {
   static FetchResponse fromBytes(byte[] bytes, EntryId previousId) throws IOException {
     var input = new DataInputStream(new ByteArrayInputStream(bytes));
     byte[] envelope = input.readNBytes(Math.max(0, input.readInt()));
-    Header header = Json.MAPPER.readValue(LogFiles.unwrapContent(Path.of("response"), envelope), Header.class);
+    Header header =
+        Json.MAPPER.readValue(LogFiles.unwrapContent(Path.of("response"), envelope), Header.class);
     List<StoredEntry> entries = new ArrayList<>();
-    for (StoredEntry entry = Records.readRecord(input, previousId); entry != null; entry = Records.readRecord(input, entry.getId())) {
+    for (StoredEntry entry = Records.readRecord(input, previousId);
+        entry != null;
+        entry = Records.readRecord(input, entry.getId())) {
       entries.add(entry);
     }
     return new FetchResponse(header, entries);

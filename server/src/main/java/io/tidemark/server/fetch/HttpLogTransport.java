@@ -1,9 +1,10 @@
 package io.tidemark.server.fetch;
-import java.time.Duration;
+
+import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.log.store.LogFiles;
 import java.io.IOException;
-import io.tidemark.server.admin.AdminClient;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** Sends the requests of the log fetch to the nodes' HTTP listeners. Thread-safe. */
 public record HttpLogTransport(AdminClient client) implements LogTransport {

@@ -1,20 +1,21 @@
 package io.tidemark.server.fetch;
-import java.util.concurrent.Semaphore;
-import java.util.function.LongSupplier;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ConcurrentHashMap;
-import io.tidemark.protocol.TidemarkException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.log.store.LogFiles;
 import java.io.IOException;
-import java.util.function.Supplier;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Counter;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Serves a {@link LogSource} on threads of its own. It parks long polls, and bounds the number of
@@ -49,28 +50,45 @@ public final class LogFetchService implements AutoCloseable {
    * @param bytesPerSecond the rate of all readers together while they are behind
    * @param executor reads the disk; {@link #close} shuts it down
    */
-  public LogFetchService(LogSource source, Supplier<CompletableFuture<Void>> leadershipCheck, long bytesPerSecond, ScheduledExecutorService executor, LongSupplier clockNs, MeterRegistry registry) {
+  public LogFetchService(
+      LogSource source,
+      Supplier<CompletableFuture<Void>> leadershipCheck,
+      long bytesPerSecond,
+      ScheduledExecutorService executor,
+      LongSupplier clockNs,
+      MeterRegistry registry) {
     this.source = source;
     this.leadershipCheck = leadershipCheck;
     this.bytesPerSecond = bytesPerSecond;
     this.executor = executor;
     this.clockNs = clockNs;
     nextSendTimeNs = clockNs.getAsLong();
-    sentBytes = Counter.builder("tidemark.log.fetch.bytes").description("Bytes of the log sent to archives").register(registry);
-    executor.scheduleWithFixedDelay(this::checkLongPolls, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    sentBytes =
+        Counter.builder("tidemark.log.fetch.bytes")
+            .description("Bytes of the log sent to archives")
+            .register(registry);
+    executor.scheduleWithFixedDelay(
+        this::checkLongPolls, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Yields an encoded {@link FetchResponse}, or a {@link TidemarkException}. */
   CompletableFuture<byte[]> fetchEntries(FetchRequest request) {
     return runWithPermit(
-        () -> waitForNews(request)
-                .thenCompose(unused -> request.requiresLeader() ? leadershipCheck.get() : CompletableFuture.completedFuture(null))
+        () ->
+            waitForNews(request)
+                .thenCompose(
+                    unused ->
+                        request.requiresLeader()
+                            ? leadershipCheck.get()
+                            : CompletableFuture.completedFuture(null))
                 .thenComposeAsync(unused -> sendEntries(request), executor));
   }
 
   /** Yields a part of a file in an envelope, or a {@link TidemarkException}. */
   CompletableFuture<byte[]> fetchFile(FileRequest request) {
-    return runWithPermit(() -> CompletableFuture.completedFuture(request).thenComposeAsync(this::sendFile, executor));
+    return runWithPermit(
+        () ->
+            CompletableFuture.completedFuture(request).thenComposeAsync(this::sendFile, executor));
   }
 
   /** Wakes the long polls. It only queues a task, so that a Raft thread can call it. */
@@ -84,14 +102,23 @@ public final class LogFetchService implements AutoCloseable {
   public void close() {
     // No interrupt: it would close the log's file channels.
     executor.shutdown();
-    longPolls.forEach(poll -> poll.wakeUp().completeExceptionally(TidemarkException.of(ErrorCode.UNAVAILABLE, "the node is stopping")));
+    longPolls.forEach(
+        poll ->
+            poll.wakeUp()
+                .completeExceptionally(
+                    TidemarkException.of(ErrorCode.UNAVAILABLE, "the node is stopping")));
   }
 
   private CompletableFuture<byte[]> runWithPermit(Supplier<CompletableFuture<byte[]>> action) {
     if (!permits.tryAcquire()) {
-      return CompletableFuture.failedFuture(TidemarkException.of(ErrorCode.OVERLOADED, "this node already serves " + MAX_READER_COUNT + " readers of its log"));
+      return CompletableFuture.failedFuture(
+          TidemarkException.of(
+              ErrorCode.OVERLOADED,
+              "this node already serves " + MAX_READER_COUNT + " readers of its log"));
     }
-    return CompletableFuture.completedFuture(action).thenCompose(Supplier::get).whenComplete((response, failure) -> permits.release());
+    return CompletableFuture.completedFuture(action)
+        .thenCompose(Supplier::get)
+        .whenComplete((response, failure) -> permits.release());
   }
 
   private CompletableFuture<Void> waitForNews(FetchRequest request) {
@@ -125,7 +152,9 @@ public final class LogFetchService implements AutoCloseable {
       throw createReadError(e);
     }
     int entryCount = response.entries().size();
-    boolean isCatchingUp = entryCount > 0 && request.previousId().index() + entryCount < response.header().commit().id().index();
+    boolean isCatchingUp =
+        entryCount > 0
+            && request.previousId().index() + entryCount < response.header().commit().id().index();
     return sendBytes(response.toBytes(), isCatchingUp);
   }
 
@@ -154,13 +183,16 @@ public final class LogFetchService implements AutoCloseable {
     long nowNs = clockNs.getAsLong();
     long delayNs = Math.max(0, nextSendTimeNs - nowNs);
     if (delayNs > MAX_PACING_DELAY_NS) {
-      throw TidemarkException.of(ErrorCode.OVERLOADED, "the readers of this node's log exceed storage.clone_bytes_per_second=" + bytesPerSecond);
+      throw TidemarkException.of(
+          ErrorCode.OVERLOADED,
+          "the readers of this node's log exceed storage.clone_bytes_per_second=" + bytesPerSecond);
     }
     nextSendTimeNs = nowNs + delayNs + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
     return delayNs;
   }
 
   private static TidemarkException createReadError(IOException cause) {
-    return TidemarkException.of(ErrorCode.UNAVAILABLE, "cannot read this node's log: " + cause, cause);
+    return TidemarkException.of(
+        ErrorCode.UNAVAILABLE, "cannot read this node's log: " + cause, cause);
   }
 }

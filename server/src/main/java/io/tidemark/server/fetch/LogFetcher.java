@@ -1,20 +1,21 @@
 package io.tidemark.server.fetch;
-import io.tidemark.server.log.Lineage;
-import java.util.List;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.time.Duration;
+
 import io.tidemark.protocol.ErrorCode;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.server.log.store.EntryId;
 import io.tidemark.protocol.TidemarkException;
-import java.util.Map;
-import java.util.Comparator;
-import java.util.concurrent.TimeUnit;
-import java.io.IOException;
-import java.util.Collections;
 import io.tidemark.server.fetch.FetchResponse.Status;
+import io.tidemark.server.log.Lineage;
+import io.tidemark.server.log.store.EntryId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one source of a shard's log, and moves to the next when it fails or cannot help. It takes
@@ -52,7 +53,7 @@ public final class LogFetcher {
   private final Duration timeout;
   private int sourceIndex;
   private int leaderIndex;
- private long knownForkTerm;
+  private long knownForkTerm;
 
   /**
    * Creates a fetcher.
@@ -69,9 +70,10 @@ public final class LogFetcher {
   }
 
   /**
-   * Returns a leader's response if the request asks for that, and otherwise one whose status is not {@code BEHIND}. {@code EXPIRED} costs the reader entries,
-   * so it is returned only once all sources have said so or the timeout has passed, and from the
-   * source that retains most. A reader without entries does not wait for a source that is down.
+   * Returns a leader's response if the request asks for that, and otherwise one whose status is not
+   * {@code BEHIND}. {@code EXPIRED} costs the reader entries, so it is returned only once all
+   * sources have said so or the timeout has passed, and from the source that retains most. A reader
+   * without entries does not wait for a source that is down.
    *
    * @throws TidemarkException {@code UNAVAILABLE} after the timeout, or a refusal of the key
    */
@@ -85,14 +87,21 @@ public final class LogFetcher {
         return result;
       }
       boolean isLate = clock.getTimeNs() - deadlineNs >= 0;
-      if (!expirations.isEmpty() && (failures.isEmpty() || isLate || request.previousId().equals(EntryId.NONE))) {
+      if (!expirations.isEmpty()
+          && (failures.isEmpty() || isLate || request.previousId().equals(EntryId.NONE))) {
         result = Collections.min(expirations, Comparator.comparing(LogFetcher::getBaseId));
         sourceIndex = nodeIds.indexOf(result.nodeId());
         return result;
       }
       if (isLate) {
-        throw TidemarkException.of(ErrorCode.UNAVAILABLE,
-            "no %s of shard %d served its log within %d ms: %s".formatted(request.requiresLeader() ? "leader" : "node", request.shard(), timeout.toMillis(), failures));
+        throw TidemarkException.of(
+            ErrorCode.UNAVAILABLE,
+            "no %s of shard %d served its log within %d ms: %s"
+                .formatted(
+                    request.requiresLeader() ? "leader" : "node",
+                    request.shard(),
+                    timeout.toMillis(),
+                    failures));
       }
       clock.sleep(RETRY_DELAY);
     }
@@ -102,14 +111,16 @@ public final class LogFetcher {
    * Returns the next part of a file of {@code nodeId}'s base, or null if that node cannot send it.
    * No other node has the same base, so the caller then fetches entries again.
    */
-  public byte @Nullable [] fetchFile(String nodeId, FileRequest request) throws InterruptedException {
+  public byte @Nullable [] fetchFile(String nodeId, FileRequest request)
+      throws InterruptedException {
     long deadlineNs = clock.getTimeNs() + timeout.toNanos();
     while (true) {
       boolean isOverloaded;
       try {
         return transport.fetchFile(nodeId, request);
       } catch (IOException | TidemarkException e) {
-        isOverloaded = e instanceof TidemarkException error && error.getCode() == ErrorCode.OVERLOADED;
+        isOverloaded =
+            e instanceof TidemarkException error && error.getCode() == ErrorCode.OVERLOADED;
       }
       clock.sleep(RETRY_DELAY);
       if (!isOverloaded || clock.getTimeNs() - deadlineNs >= 0) {
@@ -119,7 +130,8 @@ public final class LogFetcher {
   }
 
   /** Returns the first final response, and collects the others. */
-  private @Nullable Result askEachSource(FetchRequest request, Map<String, String> failures, List<Result> expirations) {
+  private @Nullable Result askEachSource(
+      FetchRequest request, Map<String, String> failures, List<Result> expirations) {
     int firstIndex = request.requiresLeader() ? leaderIndex : sourceIndex;
     List<TidemarkException> refusals = new ArrayList<>();
     for (int count = 0; count < nodeIds.size(); count++) {

@@ -1,18 +1,19 @@
 package io.tidemark.server.fetch;
-import io.tidemark.server.log.store.StoredEntry;
-import java.util.function.LongSupplier;
-import io.tidemark.server.log.store.EntryId;
-import java.util.List;
-import io.tidemark.protocol.TidemarkException;
-import java.util.function.BooleanSupplier;
-import io.tidemark.server.log.CommittedEntries;
-import io.tidemark.server.log.PositionExpiredException;
+
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.consensus.ConsensusState;
-import java.io.IOException;
-import io.tidemark.server.log.Lineage;
-import java.util.function.Supplier;
 import io.tidemark.server.fetch.FetchResponse.Status;
+import io.tidemark.server.log.CommittedEntries;
+import io.tidemark.server.log.Lineage;
+import io.tidemark.server.log.PositionExpiredException;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.StoredEntry;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Answers fetches from one node's committed log, without waiting for entries. It starts no thread.
@@ -21,7 +22,12 @@ import io.tidemark.server.fetch.FetchResponse.Status;
  * @param states supplies the node's Raft state
  * @param isCurrent whether the node has recently had all that its leader had committed
  */
-public record LogSource(int shard, CommittedEntries log, Supplier<ConsensusState> states, BooleanSupplier isCurrent, LongSupplier primaryVisible) {
+public record LogSource(
+    int shard,
+    CommittedEntries log,
+    Supplier<ConsensusState> states,
+    BooleanSupplier isCurrent,
+    LongSupplier primaryVisible) {
   /** Returns the response to {@code request} now. It may read from disk. */
   public FetchResponse readEntries(FetchRequest request) throws IOException {
     checkServing(request.shard());
@@ -34,14 +40,29 @@ public record LogSource(int shard, CommittedEntries log, Supplier<ConsensusState
     Status status;
     List<StoredEntry> entries = List.of();
     try {
-      status = isNewReader || request.genesisId() == lineage.genesisId() ? checkEntry(previousId, end.id()) : Status.OTHER_LOG;
+      status =
+          isNewReader || request.genesisId() == lineage.genesisId()
+              ? checkEntry(previousId, end.id())
+              : Status.OTHER_LOG;
       if (status == Status.OK && request.maxBytes() > 0) {
-        entries = log.readEntries(previousId.index() + 1, end.id().index(), Math.min(request.maxBytes(), FetchRequest.MAX_BYTES));
+        entries =
+            log.readEntries(
+                previousId.index() + 1,
+                end.id().index(),
+                Math.min(request.maxBytes(), FetchRequest.MAX_BYTES));
       }
     } catch (PositionExpiredException e) {
       status = Status.EXPIRED;
     }
-    var header = new FetchResponse.Header(status, lineage.genesisId(), lineage.forks(), end, Math.min(visiblePosition, end.position()), isCurrent.getAsBoolean(), status == Status.EXPIRED ? log.getBase() : null);
+    var header =
+        new FetchResponse.Header(
+            status,
+            lineage.genesisId(),
+            lineage.forks(),
+            end,
+            Math.min(visiblePosition, end.position()),
+            isCurrent.getAsBoolean(),
+            status == Status.EXPIRED ? log.getBase() : null);
     return new FetchResponse(header, entries);
   }
 
@@ -53,17 +74,21 @@ public record LogSource(int shard, CommittedEntries log, Supplier<ConsensusState
 
   /** Returns whether the response to {@code request} would tell its sender nothing new. */
   boolean isAtTail(FetchRequest request) {
-    return log.getEnd().id().equals(request.previousId()) && primaryVisible.getAsLong() <= request.primaryVisible() && isCurrent.getAsBoolean();
+    return log.getEnd().id().equals(request.previousId())
+        && primaryVisible.getAsLong() <= request.primaryVisible()
+        && isCurrent.getAsBoolean();
   }
 
   /** Until it has caught up with a leader, a node can hold entries that a fork has discarded. */
   private void checkServing(int requestedShard) {
     if (requestedShard != shard) {
-      throw TidemarkException.of(ErrorCode.UNKNOWN_SHARD, "this node holds shard " + shard + ", not " + requestedShard);
+      throw TidemarkException.of(
+          ErrorCode.UNKNOWN_SHARD, "this node holds shard " + shard + ", not " + requestedShard);
     }
     ConsensusState state = states.get();
     if (state.isRecovering() || !(state.isCaughtUp() || state.isLeader())) {
-      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node has not caught up with a leader of shard " + shard);
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE, "this node has not caught up with a leader of shard " + shard);
     }
   }
 
@@ -79,7 +104,10 @@ public record LogSource(int shard, CommittedEntries log, Supplier<ConsensusState
     if (id.index() < baseId.index()) {
       return id.term() > baseId.term() ? Status.MISMATCH : Status.EXPIRED;
     }
-    long term = id.index() == baseId.index() ? baseId.term() : log.readEntries(id.index(), id.index(), 0).get(0).term();
+    long term =
+        id.index() == baseId.index()
+            ? baseId.term()
+            : log.readEntries(id.index(), id.index(), 0).get(0).term();
     return id.term() == term ? Status.OK : Status.MISMATCH;
   }
 }

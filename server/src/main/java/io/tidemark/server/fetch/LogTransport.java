@@ -1,4 +1,5 @@
 package io.tidemark.server.fetch;
+
 import java.io.IOException;
 
 /**

@@ -1,13 +1,14 @@
 package io.tidemark.server.log;
-import io.tidemark.server.log.store.StoredEntry;
-import io.tidemark.server.log.store.Records;
+
 import io.tidemark.server.log.store.EntryId;
-import java.util.List;
+import io.tidemark.server.log.store.Records;
+import io.tidemark.server.log.store.StoredEntry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.io.InputStream;
-import java.io.IOException;
-import java.nio.file.Files;
+import java.util.List;
 
 /**
  * The committed log as Raft entries, for readers that keep a copy of it. It pins nothing, so
@@ -33,7 +34,8 @@ public final class CommittedEntries {
   private final EntryReader entryReader;
   private final CheckpointFiles files;
 
-  CommittedEntries(AppliedLog log, SeekIndex seekIndex, EntryReader entryReader, CheckpointFiles files) {
+  CommittedEntries(
+      AppliedLog log, SeekIndex seekIndex, EntryReader entryReader, CheckpointFiles files) {
     this.log = log;
     this.seekIndex = seekIndex;
     this.entryReader = entryReader;
@@ -51,8 +53,12 @@ public final class CommittedEntries {
 
   public Base getBase() {
     LogState base = seekIndex.getBase();
-    return new Base(base.lastId(), base.getPosition(),
-        files.listSnapshotFiles(base).stream().map(file -> String.valueOf(file.getFileName())).toList());
+    return new Base(
+        base.lastId(),
+        base.getPosition(),
+        files.listSnapshotFiles(base).stream()
+            .map(file -> String.valueOf(file.getFileName()))
+            .toList());
   }
 
   /** Returns the histories through at least an earlier result of {@link #getEnd}. */
@@ -66,7 +72,8 @@ public final class CommittedEntries {
    *
    * @throws PositionExpiredException if one of them is no longer retained
    */
-  public List<StoredEntry> readEntries(long firstIndex, long lastIndex, int maxBytes) throws IOException {
+  public List<StoredEntry> readEntries(long firstIndex, long lastIndex, int maxBytes)
+      throws IOException {
     if (lastIndex > log.getState().getIndex()) {
       throw new IllegalArgumentException("lastIndex=" + lastIndex + " is not committed");
     }
@@ -85,8 +92,8 @@ public final class CommittedEntries {
   }
 
   /**
-   * Returns up to {@code maxBytes} of a file of a {@link Base}, and none at its end. A read at offset
-   * 0 first verifies the whole file.
+   * Returns up to {@code maxBytes} of a file of a {@link Base}, and none at its end. A read at
+   * offset 0 first verifies the whole file.
    */
   public byte[] readBaseFile(String fileName, long offset, int maxBytes) throws IOException {
     Path file = files.resolveSnapshotFile(fileName);

@@ -201,7 +201,7 @@ public final class PersistentLog implements Closeable {
   /** Returns the snapshot at the base, so that its receiver can also get all retained entries. */
   public CheckpointManifest getBaseSnapshot() {
     CommittedEntries.Base base = getCommittedEntries().getBase();
- return new CheckpointManifest(base.id(), base.fileNames());
+    return new CheckpointManifest(base.id(), base.fileNames());
   }
 
   /** Returns the path of a file of a {@link CheckpointManifest}, and throws for any other name. */

@@ -1,5 +1,4 @@
 package io.tidemark.server.node;
-import io.tidemark.server.fetch.LogFetchRoutes;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -16,10 +15,10 @@ import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ServedShard;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
-import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.raft.RaftConsensus;
 import io.tidemark.server.delivery.EventPipeline;
+import io.tidemark.server.fetch.LogFetchRoutes;
 import io.tidemark.server.flow.FlowController;
 import io.tidemark.server.group.GroupService;
 import io.tidemark.server.group.GroupStore;
@@ -104,7 +103,8 @@ public final class Node implements AutoCloseable {
     tls.writeCopies(CertificateFiles.forMysql(config));
     ConsensusConfig consensusConfig =
         ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
-    RaftConsensus consensus = addComponent(
+    RaftConsensus consensus =
+        addComponent(
             RaftConsensus.start(
                 consensusConfig,
                 tls,
@@ -172,7 +172,8 @@ public final class Node implements AutoCloseable {
     monitor.start(consensus, watermarks);
   }
 
-  private void startListeners( RaftConsensus consensus, MysqlEndpoint mysql, NodeControl control, RepairService repairs)
+  private void startListeners(
+      RaftConsensus consensus, MysqlEndpoint mysql, NodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
     CommittedLog log = consensus.getLog();
@@ -236,7 +237,15 @@ public final class Node implements AutoCloseable {
     admin.start(consensus, control, mysql, httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
     monitor.addTo(httpServer.getRouter());
-    addComponent(new LogFetchRoutes(self.shard(), consensus, consensus.getCommittedEntries(), watermarks, settings.storage().cloneBytesPerSecond(), registry)).addTo(httpServer.getRouter());
+    addComponent(
+            new LogFetchRoutes(
+                self.shard(),
+                consensus,
+                consensus.getCommittedEntries(),
+                watermarks,
+                settings.storage().cloneBytesPerSecond(),
+                registry))
+        .addTo(httpServer.getRouter());
     httpServer.start();
   }
 

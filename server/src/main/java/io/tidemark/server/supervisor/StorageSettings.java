@@ -13,5 +13,6 @@ public record StorageSettings(
     @Setting(
             defaultValue = "100MiB",
             min = "1MiB",
-            description = "The rate at which a clone or a backup copies data, and a node sends its log to archives")
+            description =
+                "The rate at which a clone or a backup copies data, and a node sends its log to archives")
         long cloneBytesPerSecond) {}

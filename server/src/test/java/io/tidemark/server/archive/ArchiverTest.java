@@ -1,36 +1,38 @@
 package io.tidemark.server.archive;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterEach;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.mysql.catalog.Catalog;
-import io.tidemark.server.log.store.EntryId;
-import org.junit.jupiter.api.Timeout;
+import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.server.fetch.FetchRequest;
+import io.tidemark.server.fetch.FetchResponse;
+import io.tidemark.server.fetch.FileRequest;
+import io.tidemark.server.fetch.LogTransport;
+import io.tidemark.server.fetch.TestShardLog;
 import io.tidemark.server.log.Genesis;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.BeforeEach;
+import io.tidemark.server.log.Lineage;
+import io.tidemark.server.log.TestTransactions;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.Records;
+import io.tidemark.server.log.store.StoredEntry;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
-import java.util.ArrayList;
-import io.tidemark.server.log.store.StoredEntry;
-import java.util.SplittableRandom;
-import io.tidemark.mysql.gtid.GtidSet;
-import java.util.Objects;
-import io.tidemark.server.log.TestTransactions;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.tidemark.server.log.store.Records;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.nio.file.Path;
-import io.tidemark.server.log.Lineage;
-import io.tidemark.server.fetch.TestShardLog;
-import io.tidemark.server.fetch.LogTransport;
-import io.tidemark.server.fetch.FileRequest;
-import io.tidemark.server.fetch.FetchRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
-import io.tidemark.server.fetch.FetchResponse;
-import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ArchiverTest {
@@ -61,7 +63,8 @@ class ArchiverTest {
     ArchiveIndex index = copyLog(shard);
 
     assertThat(index.getUnits()).hasSize(4).startsWith(first.toArray(UnitMetadata[]::new));
-    assertThat(index.getUnits().get(3).formatFileName()).isEqualTo("0000000004-000000000000002a-2-23.unit");
+    assertThat(index.getUnits().get(3).formatFileName())
+        .isEqualTo("0000000004-000000000000002a-2-23.unit");
     assertHoldsWholeLog(index);
   }
 
@@ -78,7 +81,8 @@ class ArchiverTest {
     UnitMetadata forked = index.getUnits().get(first.size());
     assertThat(forked.previousId()).isEqualTo(new EntryId(1, 13));
     assertThat(forked.forks()).extracting(Lineage.Fork::position).containsExactly(11L);
-    assertThat(forked.formatFileName()).contains(Long.toHexString(forked.forks().get(0).historyId()));
+    assertThat(forked.formatFileName())
+        .contains(Long.toHexString(forked.forks().get(0).historyId()));
   }
 
   @Test
@@ -98,7 +102,8 @@ class ArchiverTest {
     List<UnitMetadata.FileEntry> files = Objects.requireNonNull(gap.checkpoint()).files();
     try (InputStream content = UnitReader.openContent(getArchive(), gap)) {
       assertThat(content.readNBytes((int) files.get(0).sizeBytes())).isEqualTo(prepare);
-      assertThat(content.readAllBytes()).isEqualTo(shard.getNode("a").readFile(files.get(1).name()));
+      assertThat(content.readAllBytes())
+          .isEqualTo(shard.getNode("a").readFile(files.get(1).name()));
     }
     assertThat(index.getLastId()).isEqualTo(shard.getLastId());
   }
@@ -122,7 +127,8 @@ class ArchiverTest {
       other.appendTransactions(30, 1000);
       assertThatThrownBy(() -> copyLog(other)).hasMessageContaining("use a new directory");
     }
-    assertThatThrownBy(() -> ArchiveWriter.open(getArchive(), 1, UNIT_BYTES)).hasMessageContaining("belongs to shard 0");
+    assertThatThrownBy(() -> ArchiveWriter.open(getArchive(), 1, UNIT_BYTES))
+        .hasMessageContaining("belongs to shard 0");
     assertThat(ArchiveIndex.load(getArchive(), 0).getUnits()).isEqualTo(units);
     Files.delete(getArchive().resolve(units.get(1).formatFileName()));
     assertThatThrownBy(() -> copyLog(shard)).hasMessageContaining("a unit is missing");
@@ -164,7 +170,15 @@ class ArchiverTest {
     @Override
     public FetchResponse fetchEntries(String nodeId, FetchRequest request) throws IOException {
       disturbRequest(nodeId);
-      var smallRequest = new FetchRequest(0, request.genesisId(), request.previousId(), Math.min(request.maxBytes(), 20_000), 0, 0, request.requiresLeader());
+      var smallRequest =
+          new FetchRequest(
+              0,
+              request.genesisId(),
+              request.previousId(),
+              Math.min(request.maxBytes(), 20_000),
+              0,
+              0,
+              request.requiresLeader());
       return shard.fetchEntries(nodeId, smallRequest);
     }
 
@@ -205,7 +219,9 @@ class ArchiverTest {
         // Node a can be cut off, and go on serving the discarded entries.
         hasStaleNode = random.nextBoolean();
         forkCount++;
-        shard.forkLog(Math.max(2, shard.entries.size() - random.nextInt(120)), TestShardLog.NODE_IDS.subList(hasStaleNode ? 1 : 0, 3));
+        shard.forkLog(
+            Math.max(2, shard.entries.size() - random.nextInt(120)),
+            TestShardLog.NODE_IDS.subList(hasStaleNode ? 1 : 0, 3));
         shard.getNode("a").isCurrent = !hasStaleNode;
       }
     }
@@ -220,7 +236,9 @@ class ArchiverTest {
     }
     UnitMetadata first = spans.get(firstIndex).unit();
     int startIndex = first.checkpoint() == null ? 0 : (int) first.lastId().index();
-    assertEqualEntries(readEntries(spans.subList(firstIndex, spans.size())), shard.entries.subList(startIndex, (int) index.getLastId().index()));
+    assertEqualEntries(
+        readEntries(spans.subList(firstIndex, spans.size())),
+        shard.entries.subList(startIndex, (int) index.getLastId().index()));
   }
 
   private void assertHoldsWholeLog(ArchiveIndex index) throws IOException {
@@ -228,8 +246,14 @@ class ArchiverTest {
   }
 
   private static void assertEqualEntries(List<StoredEntry> actual, List<StoredEntry> expected) {
-    assertThat(actual).extracting(StoredEntry::getId).isEqualTo(expected.stream().map(StoredEntry::getId).toList());
-    assertThat(Arrays.mismatch(Records.encodeRecords(new byte[0], actual), Records.encodeRecords(new byte[0], expected))).isEqualTo(-1);
+    assertThat(actual)
+        .extracting(StoredEntry::getId)
+        .isEqualTo(expected.stream().map(StoredEntry::getId).toList());
+    assertThat(
+            Arrays.mismatch(
+                Records.encodeRecords(new byte[0], actual),
+                Records.encodeRecords(new byte[0], expected)))
+        .isEqualTo(-1);
   }
 
   private List<StoredEntry> readEntries(List<ArchiveIndex.Span> spans) throws IOException {

@@ -1,19 +1,20 @@
 package io.tidemark.server.archive;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.server.log.Lineage;
-import io.tidemark.server.fetch.TestShardLog;
-import java.util.Arrays;
-import java.nio.file.Files;
-import io.tidemark.server.log.store.StoredEntry;
-import java.util.Objects;
 import io.tidemark.server.log.TestTransactions;
-import java.util.ArrayList;
-import org.junit.jupiter.api.io.TempDir;
+import io.tidemark.server.log.store.StoredEntry;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Reads an archive of format 1, which every later release must read. Never regenerate it. */
 class UnitFormatTest {
@@ -23,14 +24,23 @@ class UnitFormatTest {
   void readsTheGoldenArchive() throws IOException {
     ArchiveIndex index = ArchiveIndex.load(GOLDEN_ARCHIVE, 0);
 
-    assertThat(index.getSpans()).extracting(span -> span.unit().formatFileName() + " " + span.lastIndex()).containsExactly("0000000001-000000000000002a-1-1.unit 4", "0000000002-800000000000002a-100002-5.unit 6", "0000000003-800000000000002a-100002-348.unit 348", "0000000004-800000000000002a-100002-349.unit 357");
+    assertThat(index.getSpans())
+        .extracting(span -> span.unit().formatFileName() + " " + span.lastIndex())
+        .containsExactly(
+            "0000000001-000000000000002a-1-1.unit 4",
+            "0000000002-800000000000002a-100002-5.unit 6",
+            "0000000003-800000000000002a-100002-348.unit 348",
+            "0000000004-800000000000002a-100002-349.unit 357");
     List<StoredEntry> entries = new ArrayList<>();
     for (UnitMetadata unit : index.getUnits()) {
       UnitReader.readEntries(GOLDEN_ARCHIVE, unit, entries::add);
     }
     assertThat(entries).hasSize(17);
-    assertThat(entries.get(2).payload()).endsWith(TestTransactions.createTransaction(1, 40).bytes());
-    assertThat(index.getUnits().get(1).forks()).extracting(Lineage.Fork::position).containsExactly(2L);
+    assertThat(entries.get(2).payload())
+        .endsWith(TestTransactions.createTransaction(1, 40).bytes());
+    assertThat(index.getUnits().get(1).forks())
+        .extracting(Lineage.Fork::position)
+        .containsExactly(2L);
     assertThat(Objects.requireNonNull(index.getUnits().get(2).checkpoint()).files()).hasSize(2);
   }
 
@@ -43,7 +53,9 @@ class UnitFormatTest {
       changed[offset] ^= 4;
       for (byte[] damaged : List.of(changed, Arrays.copyOf(bytes, offset))) {
         Path file = Files.write(directory.resolve(name), damaged);
-        assertThatThrownBy(() -> UnitReader.readEntries(directory, UnitReader.readMetadata(file), entry -> {})).hasMessageContaining(name + " is damaged");
+        assertThatThrownBy(
+                () -> UnitReader.readEntries(directory, UnitReader.readMetadata(file), entry -> {}))
+            .hasMessageContaining(name + " is damaged");
       }
     }
   }

@@ -1,24 +1,26 @@
 package io.tidemark.server.fetch;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tidemark.server.log.CommittedEntries;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import io.tidemark.protocol.task.GuardedScheduler;
-import io.tidemark.server.log.store.EntryId;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Timeout;
-import io.tidemark.server.log.store.SegmentStore;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
-import io.tidemark.protocol.ErrorCode;
-import java.util.Objects;
-import io.tidemark.server.log.TestTransactions;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.fetch.FetchResponse.Status;
+import io.tidemark.server.log.CommittedEntries;
+import io.tidemark.server.log.TestTransactions;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.SegmentStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Tests a source, and the fetcher's choice among sources. */
 @Timeout(60)
@@ -48,7 +50,8 @@ class LogFetchTest {
     FetchResponse response = shard.fetchEntries("a", createRequest(EntryId.NONE));
 
     assertThat(response.entries()).usingRecursiveComparison().isEqualTo(shard.entries);
-    assertThat(response.header().commit()).isEqualTo(new CommittedEntries.End(shard.getLastId(), 30));
+    assertThat(response.header().commit())
+        .isEqualTo(new CommittedEntries.End(shard.getLastId(), 30));
     assertThat(response.header().primaryVisible()).isEqualTo(30);
     assertThat(getStatus(1, 33)).as("the uncommitted entry").isEqualTo(Status.BEHIND);
   }
@@ -71,7 +74,9 @@ class LogFetchTest {
     shard.appendTransactions(5, 1000);
     shard.catchUpNodes();
     shard.getNode("a").applyRetention();
-    CommittedEntries.Base base = Objects.requireNonNull(shard.fetchEntries("a", createRequest(EntryId.NONE)).header().base());
+    CommittedEntries.Base base =
+        Objects.requireNonNull(
+            shard.fetchEntries("a", createRequest(EntryId.NONE)).header().base());
 
     assertThat(getStatus(1, base.id().index() - 1)).isEqualTo(Status.EXPIRED);
     assertThat(getStatus(1, base.id().index())).isEqualTo(Status.OK);
@@ -88,13 +93,16 @@ class LogFetchTest {
 
   @Test
   void refusesOtherFilesShardsAndDamagedResponses() throws IOException {
-    assertThatThrownBy(() -> shard.fetchFile("a", new FileRequest(0, "../vote", 0))).hasMessageContaining("is not the name");
-    assertThatThrownBy(() -> shard.fetchEntries("a", FetchRequest.of(1, 0, EntryId.NONE, 1))).hasFieldOrPropertyWithValue("code", ErrorCode.UNKNOWN_SHARD);
+    assertThatThrownBy(() -> shard.fetchFile("a", new FileRequest(0, "../vote", 0)))
+        .hasMessageContaining("is not the name");
+    assertThatThrownBy(() -> shard.fetchEntries("a", FetchRequest.of(1, 0, EntryId.NONE, 1)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNKNOWN_SHARD);
     byte[] bytes = shard.fetchEntries("a", createRequest(EntryId.NONE)).toBytes();
     for (int offset = 0; offset < bytes.length; offset++) {
       byte[] damaged = bytes.clone();
       damaged[offset] ^= 1;
-      assertThatThrownBy(() -> FetchResponse.fromBytes(damaged, EntryId.NONE)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> FetchResponse.fromBytes(damaged, EntryId.NONE))
+          .isInstanceOf(IOException.class);
     }
   }
 
@@ -108,7 +116,8 @@ class LogFetchTest {
     shard.getNode("b").isCurrent = false;
     assertThat(fetcher.fetchEntries(request).nodeId()).isEqualTo("c");
     shard.getNode("c").isReachable = false;
-    assertThatThrownBy(() -> fetcher.fetchEntries(request)).hasMessageContainingAll("not caught up", "its log ends at", "connection refused");
+    assertThatThrownBy(() -> fetcher.fetchEntries(request))
+        .hasMessageContainingAll("not caught up", "its log ends at", "connection refused");
   }
 
   @Test
@@ -119,9 +128,16 @@ class LogFetchTest {
     shard.getNode("a").applyRetention();
     shard.getNode("c").applyRetention();
     shard.getNode("b").isReachable = false;
-    assertThat(TestShardLog.createFetcher(shard, () -> {}).fetchEntries(request).response().header().status()).isEqualTo(Status.EXPIRED);
+    assertThat(
+            TestShardLog.createFetcher(shard, () -> {})
+                .fetchEntries(request)
+                .response()
+                .header()
+                .status())
+        .isEqualTo(Status.EXPIRED);
 
-    LogFetcher fetcher = TestShardLog.createFetcher(shard, () -> shard.getNode("b").isReachable = true);
+    LogFetcher fetcher =
+        TestShardLog.createFetcher(shard, () -> shard.getNode("b").isReachable = true);
     assertThat(fetcher.fetchEntries(request).response().entries()).hasSize(200);
   }
 
@@ -130,8 +146,12 @@ class LogFetchTest {
     try (LogFetchService service = createService(Long.MAX_VALUE)) {
       EntryId tailId = shard.getLastId();
       FetchRequest request = createRequest(tailId).withWait(FetchRequest.MAX_WAIT_MS, 0);
-      var polls = Stream.generate(() -> service.fetchEntries(request)).limit(LogFetchService.MAX_READER_COUNT).toList();
-      assertThatThrownBy(() -> service.fetchEntries(request).get()).hasMessageContaining("8 readers");
+      var polls =
+          Stream.generate(() -> service.fetchEntries(request))
+              .limit(LogFetchService.MAX_READER_COUNT)
+              .toList();
+      assertThatThrownBy(() -> service.fetchEntries(request).get())
+          .hasMessageContaining("8 readers");
       assertThat(polls).noneMatch(CompletableFuture::isDone);
 
       shard.appendTransactions(1, 100);
@@ -141,10 +161,13 @@ class LogFetchTest {
         assertThat(FetchResponse.fromBytes(poll.get(), tailId).entries()).hasSize(1);
       }
 
-      var poll = service.fetchEntries(createRequest(shard.getLastId()).withWait(FetchRequest.MAX_WAIT_MS, 0));
+      var poll =
+          service.fetchEntries(
+              createRequest(shard.getLastId()).withWait(FetchRequest.MAX_WAIT_MS, 0));
       shard.getNode("a").primaryVisible = 1;
       service.handleProgress();
-      assertThat(FetchResponse.fromBytes(poll.get(), shard.getLastId()).header().primaryVisible()).isOne();
+      assertThat(FetchResponse.fromBytes(poll.get(), shard.getLastId()).header().primaryVisible())
+          .isOne();
     }
   }
 
@@ -156,14 +179,22 @@ class LogFetchTest {
       var catchUpRequest = FetchRequest.of(0, GENESIS_ID, new EntryId(1, 2), 1);
       service.fetchEntries(catchUpRequest).get();
 
-      assertThatThrownBy(() -> service.fetchEntries(catchUpRequest).get()).hasMessageContaining("clone_bytes_per_second=100");
-      assertThat(service.fetchEntries(createRequest(new EntryId(1, 4))).get()).hasSizeGreaterThan(1000);
+      assertThatThrownBy(() -> service.fetchEntries(catchUpRequest).get())
+          .hasMessageContaining("clone_bytes_per_second=100");
+      assertThat(service.fetchEntries(createRequest(new EntryId(1, 4))).get())
+          .hasSizeGreaterThan(1000);
     }
   }
 
   /** Returns a service whose clock stands still, so that no long poll times out. */
   private LogFetchService createService(long bytesPerSecond) {
-    return new LogFetchService(shard.getNode("a").getSource(), () -> CompletableFuture.completedFuture(null), bytesPerSecond, new GuardedScheduler("log-fetch", 1), () -> 0, new SimpleMeterRegistry());
+    return new LogFetchService(
+        shard.getNode("a").getSource(),
+        () -> CompletableFuture.completedFuture(null),
+        bytesPerSecond,
+        new GuardedScheduler("log-fetch", 1),
+        () -> 0,
+        new SimpleMeterRegistry());
   }
 
   private Status getStatus(long term, long index) throws IOException {

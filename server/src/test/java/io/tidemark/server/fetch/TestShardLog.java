@@ -1,30 +1,31 @@
 package io.tidemark.server.fetch;
-import io.tidemark.server.log.store.SegmentStore;
-import io.tidemark.server.log.PersistentLog;
-import io.tidemark.server.log.ForkStore;
-import java.io.Closeable;
-import io.tidemark.server.log.store.EntryId;
-import io.tidemark.server.log.Genesis;
-import java.util.TreeMap;
-import java.util.Map;
-import io.tidemark.protocol.ErrorCode;
-import java.time.Duration;
-import java.nio.file.Files;
-import io.tidemark.server.log.store.StoredEntry;
-import io.tidemark.server.log.TestTransactions;
-import java.util.Objects;
-import java.util.ArrayList;
+
 import io.tidemark.mysql.binlog.BinlogTransaction;
-import java.time.InstantSource;
-import io.tidemark.protocol.TidemarkException;
-import java.nio.file.Path;
 import io.tidemark.mysql.binlog.TransactionKind;
-import io.tidemark.server.log.EntryCodec;
-import io.tidemark.server.log.LogSettings;
-import java.time.Instant;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.log.EntryCodec;
+import io.tidemark.server.log.ForkStore;
+import io.tidemark.server.log.Genesis;
+import io.tidemark.server.log.LogSettings;
+import io.tidemark.server.log.PersistentLog;
+import io.tidemark.server.log.TestTransactions;
+import io.tidemark.server.log.store.EntryId;
+import io.tidemark.server.log.store.SegmentStore;
+import io.tidemark.server.log.store.StoredEntry;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * A shard's committed entries, and nodes with real logs that a test advances one by one. It is also
@@ -33,7 +34,8 @@ import java.util.List;
 public final class TestShardLog implements LogTransport, Closeable {
   public static final List<String> NODE_IDS = List.of("a", "b", "c");
 
-  private static final LogSettings SETTINGS = new LogSettings(1 << 14, 1 << 16, Duration.ofDays(1), 1 << 13);
+  private static final LogSettings SETTINGS =
+      new LogSettings(1 << 14, 1 << 16, Duration.ofDays(1), 1 << 13);
   private static final long EPOCH_TERMS = 100_000;
 
   /** The surviving log; the entry of index 1 comes first. */
@@ -57,7 +59,12 @@ public final class TestShardLog implements LogTransport, Closeable {
     private final SegmentStore store;
 
     private TestNode() throws IOException {
-      log = new PersistentLog(directory.resolve("node-" + directoryCount++), SETTINGS, Map.of(), InstantSource.fixed(Instant.EPOCH));
+      log =
+          new PersistentLog(
+              directory.resolve("node-" + directoryCount++),
+              SETTINGS,
+              Map.of(),
+              InstantSource.fixed(Instant.EPOCH));
       store = log.open();
     }
 
@@ -73,7 +80,8 @@ public final class TestShardLog implements LogTransport, Closeable {
     /** Stores an entry of a deposed leader, which is never committed. */
     public void storeUncommittedEntry() throws IOException {
       EntryId lastId = store.getLastId();
-      store.appendEntries(List.of(new StoredEntry(lastId.term(), lastId.index() + 1, new byte[] {-1})));
+      store.appendEntries(
+          List.of(new StoredEntry(lastId.term(), lastId.index() + 1, new byte[] {-1})));
     }
 
     public void applyRetention() throws IOException {
@@ -86,7 +94,12 @@ public final class TestShardLog implements LogTransport, Closeable {
     }
 
     LogSource getSource() {
-      return new LogSource(0, log.getCommittedEntries(), () -> new ConsensusState(term, null, isLeader, isRecovering, true, null), () -> isCurrent, () -> primaryVisible);
+      return new LogSource(
+          0,
+          log.getCommittedEntries(),
+          () -> new ConsensusState(term, null, isLeader, isRecovering, true, null),
+          () -> isCurrent,
+          () -> primaryVisible);
     }
   }
 
@@ -123,7 +136,9 @@ public final class TestShardLog implements LogTransport, Closeable {
   /** Appends an XA prepare that is never resolved, and returns its events. */
   public byte[] appendPrepare(int sizeBytes) {
     transactionNumber++;
-    BinlogTransaction prepare = TestTransactions.createTransaction(transactionNumber, sizeBytes, TransactionKind.XA_PREPARE, "x" + transactionNumber);
+    BinlogTransaction prepare =
+        TestTransactions.createTransaction(
+            transactionNumber, sizeBytes, TransactionKind.XA_PREPARE, "x" + transactionNumber);
     appendTransaction(prepare);
     return prepare.bytes();
   }
@@ -133,7 +148,11 @@ public final class TestShardLog implements LogTransport, Closeable {
     entries.subList(keptIndex, entries.size()).clear();
     term += EPOCH_TERMS;
     startTerm();
-    entries.add(new StoredEntry(term, entries.size() + 1, EntryCodec.encodeCommand(ForkStore.STATE_NAME, ForkStore.encodeCommand(term, 0))));
+    entries.add(
+        new StoredEntry(
+            term,
+            entries.size() + 1,
+            EntryCodec.encodeCommand(ForkStore.STATE_NAME, ForkStore.encodeCommand(term, 0))));
     for (String nodeId : nodeIds) {
       replaceNode(nodeId);
     }
@@ -154,7 +173,8 @@ public final class TestShardLog implements LogTransport, Closeable {
       }
       node.catchUp();
     }
-    return FetchResponse.fromBytes(node.getSource().readEntries(request).toBytes(), request.previousId());
+    return FetchResponse.fromBytes(
+        node.getSource().readEntries(request).toBytes(), request.previousId());
   }
 
   @Override

@@ -1,5 +1,4 @@
 package io.tidemark.server.consensus.raft;
-import io.tidemark.server.log.CommittedEntries;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -15,6 +14,7 @@ import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.transport.PeerTransport;
+import io.tidemark.server.log.CommittedEntries;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.ForkStore;
@@ -125,7 +125,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return context.log().getCommittedEntries();
   }
 
-  @Override public void addListener(Runnable listener) {
+  @Override
+  public void addListener(Runnable listener) {
     context.tracker().addListener(listener);
   }
 

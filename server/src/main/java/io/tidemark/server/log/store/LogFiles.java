@@ -1,5 +1,4 @@
 package io.tidemark.server.log.store;
-import java.util.Arrays;
 
 import io.tidemark.mysql.control.DurableFiles;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;

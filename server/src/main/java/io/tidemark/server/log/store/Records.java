@@ -1,9 +1,10 @@
 package io.tidemark.server.log.store;
-import java.io.InputStream;
-import java.util.List;
+
 import java.io.IOException;
-import java.util.Arrays;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between consecutive entries and the checksummed records of a segment. Stateless. */
@@ -28,7 +29,8 @@ public final class Records {
    *
    * @throws IOException if the next record is damaged, or cannot follow {@code previousId}
    */
-  public static @Nullable StoredEntry readRecord(InputStream input, EntryId previousId) throws IOException {
+  public static @Nullable StoredEntry readRecord(InputStream input, EntryId previousId)
+      throws IOException {
     byte[] header = input.readNBytes(RecordCodec.HEADER_BYTES);
     if (header.length == 0) {
       return null;
@@ -39,7 +41,8 @@ public final class Records {
     if (recordBytes >= 0) {
       byte[] record = Arrays.copyOf(header, recordBytes);
       int payloadBytes = input.readNBytes(record, header.length, recordBytes - header.length);
-      entry = RecordCodec.readRecord(ByteBuffer.wrap(record, 0, header.length + payloadBytes), index);
+      entry =
+          RecordCodec.readRecord(ByteBuffer.wrap(record, 0, header.length + payloadBytes), index);
     }
     if (entry == null || entry.term() < previousId.term()) {
       throw new IOException("the record of entry " + index + " is damaged");
