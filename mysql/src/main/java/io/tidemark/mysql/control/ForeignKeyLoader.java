@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Loads all foreign keys into InnoDB's dictionary cache, which does not evict them. InnoDB caches a
  * table before it loads the table's children. Another session that writes the table in between runs
- * no cascade and no check, and leaves orphans. See journal/decisions/differential-test.md. Stateless.
+ * no cascade and no check, and leaves orphans. See journal/decisions/differential-test.md.
+ * Stateless.
  */
 final class ForeignKeyLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ForeignKeyLoader.class);

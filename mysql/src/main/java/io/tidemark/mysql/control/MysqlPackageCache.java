@@ -21,7 +21,10 @@ import org.slf4j.LoggerFactory;
  * @param installer {@code micromamba}, {@code mamba} or {@code conda}, or null if there is none
  */
 record MysqlPackageCache(Path directory, @Nullable Path installer) {
-  /** The newest package that neither loses rows nor crashes. See journal/decisions/mysql-versions.md. */
+  /**
+   * The newest package that neither loses rows nor crashes. See
+   * journal/decisions/mysql-versions.md.
+   */
   static final MysqlVersion DEFAULT_VERSION = new MysqlVersion(9, 3, 0);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MysqlPackageCache.class);

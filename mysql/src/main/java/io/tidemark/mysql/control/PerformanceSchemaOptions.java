@@ -7,7 +7,10 @@ import java.util.Map;
  * Stateless.
  */
 final class PerformanceSchemaOptions {
-  /** Without instruments, these tables stay empty. See journal/decisions/accepting-every-statement.md. */
+  /**
+   * Without instruments, these tables stay empty. See
+   * journal/decisions/accepting-every-statement.md.
+   */
   private static final String UNUSED_SIZES =
       """
       accounts_size digests_size error_size events_stages_history_long_size

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes events as lines of JSON with the field names of Debezium's envelope. Its constant parts
- * are encoded in advance; see journal/decisions/catch-up.md. It never flushes or closes the target stream.
- * Not thread-safe.
+ * are encoded in advance; see journal/decisions/catch-up.md. It never flushes or closes the target
+ * stream. Not thread-safe.
  */
 public final class EventJsonWriter implements Closeable {
   static final byte[] BEFORE = encodeFragment(",'before':");

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A byte range that holds a sequence of encoded values. Immutable if its array is not modified. */
 public abstract sealed class EncodedValues permits Row, Key {
-  private final byte[] array;
+  /** Null if {@link #loadArray} supplies it. */
+  private final byte @Nullable [] array;
+
   private final int offset;
   private final int length;
 
@@ -20,9 +22,21 @@ public abstract sealed class EncodedValues permits Row, Key {
     this.length = length;
   }
 
+  /** Creates values that are the whole result of {@link #loadArray}. */
+  EncodedValues(int length) {
+    this.array = null;
+    this.offset = 0;
+    this.length = length;
+  }
+
+  /** Returns the same array at every call, for values that were created without one. */
+  byte[] loadArray() {
+    throw new IllegalStateException("the values have an array");
+  }
+
   /** Returns the backing array, which the caller must not modify. */
   public final byte[] getArray() {
-    return array;
+    return array != null ? array : loadArray();
   }
 
   /** Returns the offset of the first encoded byte in {@link #getArray}. */
@@ -37,12 +51,12 @@ public abstract sealed class EncodedValues permits Row, Key {
 
   /** Returns a copy of the encoded bytes. */
   public final byte[] toByteArray() {
-    return Arrays.copyOfRange(array, offset, offset + length);
+    return Arrays.copyOfRange(getArray(), offset, offset + length);
   }
 
   /** Returns a cursor before the first value. */
   public final ValueReader openReader() {
-    return new ValueReader(array, offset, length);
+    return new ValueReader(getArray(), offset, length);
   }
 
   /** Returns all values, with the Java types of {@link ValueReader#getObject}. */
@@ -57,11 +71,16 @@ public abstract sealed class EncodedValues permits Row, Key {
 
   final boolean hasEqualBytes(EncodedValues other) {
     return Arrays.equals(
-        array, offset, offset + length, other.array, other.offset, other.offset + other.length);
+        getArray(),
+        offset,
+        offset + length,
+        other.getArray(),
+        other.offset,
+        other.offset + other.length);
   }
 
   final int hashBytes() {
-    return hashBytes(array, offset, length);
+    return hashBytes(getArray(), offset, length);
   }
 
   /** FNV-1a: the usual multiplier 31 collides heavily on the varints of consecutive integers. */

@@ -16,6 +16,9 @@ public final class Key extends EncodedValues {
 
   private final List<String> columnNames;
 
+  /** A hint that no other method depends on. A thread that sees none reads the whole row. */
+  @Nullable RowOrigin origin;
+
   private Key(byte[] array, int offset, int length, List<String> columnNames) {
     super(array, offset, length);
     this.columnNames = columnNames;

@@ -10,6 +10,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Row extends EncodedValues {
   private final TableSchema schema;
+  private final @Nullable RowDelta delta;
   private volatile @Nullable ColumnOffsets columnOffsets;
 
   private Row(TableSchema schema, byte[] array, int offset, int length) {
     super(array, offset, length);
     this.schema = schema;
+    this.delta = null;
+  }
+
+  Row(TableSchema schema, RowDelta delta, int length) {
+    super(length);
+    this.schema = schema;
+    this.delta = delta;
   }
 
   /** Returns the row of {@code values}, each converted to the type of its column. */
@@ -55,6 +64,16 @@ public final class Row extends EncodedValues {
   /** Returns the schema that the table had when this row was written or read. */
   public TableSchema getSchema() {
     return schema;
+  }
+
+  @Override
+  byte[] loadArray() {
+    return Objects.requireNonNull(delta).getRowBytes();
+  }
+
+  /** Returns an equal row that retains at most an eighth more memory than its own bytes. */
+  public Row detach() {
+    return getArray().length - getLength() <= getLength() / 8 ? this : wrap(schema, toByteArray());
   }
 
   /** Returns a copy of the primary key values, or null if the table has no primary key. */
@@ -89,6 +108,14 @@ public final class Row extends EncodedValues {
         values.getArray(),
         values.getOffset(),
         values.getOffset() + values.getLength());
+  }
+
+  /** Returns where the bytes of {@code key} start in this row's, or -1 if they are not adjacent. */
+  public int findKeyOffset(Key key) {
+    List<Integer> keyIndexes = schema.getPrimaryKeyIndexes();
+    return !keyIndexes.isEmpty() && hasValuesAt(keyIndexes.get(0), key)
+        ? scanToColumn(keyIndexes.get(0)).getValueOffset() - getOffset()
+        : -1;
   }
 
   /** Scans, because the offsets of {@link #seekColumn} would stay in memory with every row. */

@@ -244,7 +244,8 @@ public final class RowWriter {
     buffer[length++] = kind.tag;
   }
 
-  private void writeVarint(long value) {
+  void writeVarint(long value) {
+    ensureCapacity(MAX_HEADER_BYTES - 1);
     long remainingBits = value;
     while ((remainingBits & ~0x7FL) != 0) {
       buffer[length++] = (byte) (remainingBits | 0x80);

@@ -145,6 +145,10 @@ public final class ValueReader {
     return valueOffset;
   }
 
+  int getValueEndOffset() {
+    return position;
+  }
+
   /** Appends the current value to {@code writer}. */
   public void copyValue(RowWriter writer) {
     writer.writeEncoded(array, valueOffset, position - valueOffset);

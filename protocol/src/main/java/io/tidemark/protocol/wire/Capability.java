@@ -26,4 +26,10 @@ public enum Capability {
 
   /** The server accepts {@link Message.QuotaKey}. */
   QUOTA_KEYS,
+  /** The client accepts events in the form of {@link CompactEventCodec}. */
+  COMPACT_EVENTS,
+  /**
+   * The server accepts READ_BATCH and HELD_MULTI_READ frames, and the client RESULT_BATCH frames.
+   */
+  COMPACT_READS,
 }

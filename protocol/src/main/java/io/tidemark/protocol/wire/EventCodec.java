@@ -10,6 +10,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.RowOrigin;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
@@ -34,7 +35,20 @@ public final class EventCodec {
   private static final int BATCH_HAS_SNAPSHOT = 1;
   private static final int BATCH_HAS_PARENT_TABLES = 2;
 
+  /** About what the compact form omits of an event's header. */
+  private static final int COMPACT_EVENT_CREDIT_BYTES = 48;
+
   private EventCodec() {}
+
+  /**
+   * Returns the credit that an EVENTS frame consumes. A compact event counts as more than its
+   * bytes, because credit also bounds the client's objects and read-backs.
+   *
+   * @param isCompact whether both sides have {@link Capability#COMPACT_EVENTS}
+   */
+  public static int countCreditBytes(int frameBytes, int eventCount, boolean isCompact) {
+    return frameBytes + (isCompact ? COMPACT_EVENT_CREDIT_BYTES * eventCount : 0);
+  }
 
   /** Writes the header of an EVENTS frame, as in {@link EventBatch}, and returns its index. */
   public static int beginBatch(
@@ -129,8 +143,13 @@ public final class EventCodec {
         snapshot = new SnapshotProgress(cursor, frame.readLong(), frame.readLong());
       }
       List<ChangeEvent> events = new ArrayList<>();
+      var compact = new CompactEventCodec(resumeToken.historyId(), resumeToken.shard(), schemas);
       while (frame.isReadable()) {
-        ChangeEvent event = readEvent(frame, resumeToken.historyId(), resumeToken.shard(), schemas);
+        ChangeEvent event =
+            CompactEventCodec.isCompact(frame)
+                ? compact.readEvent(frame)
+                : readEvent(frame, resumeToken.historyId(), resumeToken.shard(), schemas);
+        attachOrigin(event);
         events.add(
             event.isDeterminedCascade() && parentTables.hasNext()
                 ? event.withParentTable(parentTables.next())
@@ -161,6 +180,20 @@ public final class EventCodec {
     Row after = (flags & HAS_AFTER) == 0 ? null : Fields.sliceRow(input, schema, input.readInt());
     return new ChangeEvent(
         token, operation, schema.getTable(), schema, key, before, after, ddl, transaction);
+  }
+
+  /** A snapshot row has no origin, because its token is not that of the change that wrote it. */
+  private static void attachOrigin(ChangeEvent event) {
+    Key key = event.key();
+    Row row = event.after();
+    Operation operation = event.operation();
+    if (key != null
+        && row != null
+        && (operation == Operation.CREATE || operation == Operation.UPDATE)) {
+      Token token = event.token();
+      RowOrigin.attachOrigin(
+          key, row, token.historyId(), token.shard(), token.position(), token.index());
+    }
   }
 
   private static List<TableName> readTables(ByteBuf input) {

@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.ByteReader;
+import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
@@ -36,6 +38,30 @@ final class Fields {
     byte[] bytes = new byte[checkLength(input, input.readInt())];
     input.readBytes(bytes);
     return bytes;
+  }
+
+  static ByteBuf writeVarint(ByteBuf output, long value) {
+    long remainingBits = value;
+    for (; (remainingBits & ~0x7fL) != 0; remainingBits >>>= 7) {
+      output.writeByte((int) remainingBits | 0x80);
+    }
+    return output.writeByte((int) remainingBits);
+  }
+
+  static void writeSignedVarint(ByteBuf output, long value) {
+    writeVarint(output, (value << 1) ^ (value >> 63));
+  }
+
+  /** Writes a varint length and the bytes. */
+  static void writeValues(ByteBuf output, EncodedValues values) {
+    writeVarint(output, values.getLength())
+        .writeBytes(values.getArray(), values.getOffset(), values.getLength());
+  }
+
+  /** Points {@code reader} at the readable bytes of a heap buffer, and returns it. */
+  static ByteReader openReadableBytes(ByteReader reader, ByteBuf input) {
+    return reader.setRange(
+        input.array(), input.arrayOffset() + input.readerIndex(), input.readableBytes());
   }
 
   static void writeString(ByteBuf output, String text) {

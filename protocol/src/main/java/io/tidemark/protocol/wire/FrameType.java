@@ -15,6 +15,8 @@ public final class FrameType {
   public static final byte MULTI_READ = 0x0b;
   public static final byte FOLLOW_EFFECTS = 0x0d;
   public static final byte QUOTA_KEY = 0x0e;
+  public static final byte READ_BATCH = 0x10;
+  public static final byte HELD_MULTI_READ = 0x11;
 
   /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;
@@ -29,6 +31,7 @@ public final class FrameType {
   public static final byte GROUP_RESULT = 0x48;
   public static final byte MULTI_READ_RESULT = 0x49;
   public static final byte EFFECTS = 0x4b;
+  public static final byte RESULT_BATCH = 0x50;
 
   private FrameType() {}
 }

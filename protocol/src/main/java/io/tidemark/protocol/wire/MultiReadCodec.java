@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes and decodes MULTI_READ frames and their results. A request has the layout of a READ, with
- * the table id and the keys repeated for each read. Stateless and thread-safe.
+ * the table id and the keys repeated for each read. In a HELD_MULTI_READ, the versions of the held
+ * rows precede the first table id. Stateless and thread-safe.
  */
 public final class MultiReadCodec {
   /** The size of the fields that precede the rows of each read in a result. */
@@ -25,8 +26,22 @@ public final class MultiReadCodec {
 
   private static final int RESULT_HEADER_BYTES = Frames.HEADER_BYTES + 2 * Long.BYTES;
 
-  /** A decoded request, whose keys are not validated. Immutable. */
-  public record MultiRead(Token token, int timeoutMs, List<ReadRequest> requests) {}
+  /**
+   * A decoded request, whose keys are not validated. Immutable.
+   *
+   * @param heldVersions for each key of {@code requests} in order, the version that the client
+   *     holds or null. It can end early
+   */
+  public record MultiRead(
+      Token token,
+      int timeoutMs,
+      List<ReadRequest> requests,
+      List<HeldRow.@Nullable Version> heldVersions) {
+    /** Creates a request of a client that holds no row. */
+    public MultiRead(Token token, int timeoutMs, List<ReadRequest> requests) {
+      this(token, timeoutMs, requests, List.of());
+    }
+  }
 
   private MultiReadCodec() {}
 
@@ -44,12 +59,23 @@ public final class MultiReadCodec {
    * Appends a frame for requests that have passed {@link #checkRequests}, with one table id each.
    */
   public static void writeRequest(ByteBuf output, int id, MultiRead read, int[] tableIds) {
-    int frameIndex = Frames.beginFrame(output, FrameType.MULTI_READ, id);
+    boolean hasVersions = !read.heldVersions().isEmpty();
+    int frameIndex =
+        Frames.beginFrame(
+            output, hasVersions ? FrameType.HELD_MULTI_READ : FrameType.MULTI_READ, id);
     ReadRequestCodec.writeTarget(output, read.token(), read.timeoutMs());
+    if (hasVersions) {
+      writeVersions(output, read.heldVersions());
+    }
     for (int index = 0; index < tableIds.length; index++) {
       ReadRequestCodec.writeKeys(output, tableIds[index], read.requests().get(index).keys());
     }
-    Frames.endFrame(output, frameIndex);
+    if (hasVersions && output.writerIndex() - frameIndex > Frames.MAX_REQUEST_BYTES) {
+      var withoutVersions = new MultiRead(read.token(), read.timeoutMs(), read.requests());
+      writeRequest(output.writerIndex(frameIndex), id, withoutVersions, tableIds);
+    } else {
+      Frames.endFrame(output, frameIndex);
+    }
   }
 
   /**
@@ -59,15 +85,20 @@ public final class MultiReadCodec {
    */
   public static MultiRead readRequest(ByteBuf frame, IntFunction<Message.DefineTable> definitions) {
     try {
+      boolean hasVersions = Frames.getType(frame, frame.readerIndex()) == FrameType.HELD_MULTI_READ;
       frame.skipBytes(Frames.HEADER_BYTES);
       Token token = Token.endOf(frame.readLong(), frame.readUnsignedShort(), frame.readLong());
       int timeoutMs = frame.readInt();
+      List<HeldRow.@Nullable Version> heldVersions = hasVersions ? readVersions(frame) : List.of();
       List<ReadRequest> requests = new ArrayList<>();
       do {
         requests.add(readKeys(frame, definitions.apply(frame.readUnsignedShort())));
         ReadRequest.checkReadCount(requests.size());
       } while (frame.isReadable());
-      return new MultiRead(token, timeoutMs, requests);
+      if (heldVersions.size() > ReadRequest.countKeys(requests)) {
+        throw Fields.createMalformedError(heldVersions.size() + " held versions exceed the keys");
+      }
+      return new MultiRead(token, timeoutMs, requests, heldVersions);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw Fields.createMalformedError(e);
     }
@@ -93,22 +124,59 @@ public final class MultiReadCodec {
     output.writeLong(schemaFingerprint).writeBoolean(cacheable).writeInt(rowCount);
   }
 
-  /** Decodes one result. The rows share the array of {@code frame}, an unpooled heap buffer. */
+  /**
+   * Decodes the result of {@code requests}, for whose keys the client has {@code heldRows}. The
+   * other rows share the array of {@code frame}, an unpooled heap buffer.
+   */
   public static MultiReadResult readResult(
-      ByteBuf frame, SchemaLookup schemas, int shard, String nodeId) {
+      ByteBuf frame,
+      SchemaLookup schemas,
+      int shard,
+      String nodeId,
+      List<ReadRequest> requests,
+      List<@Nullable HeldRow> heldRows) {
     try {
       frame.skipBytes(Frames.HEADER_BYTES);
       Token token = Token.endOf(frame.readLong(), shard, frame.readLong());
       List<ReadResult> results = new ArrayList<>();
+      int keyIndex = 0;
       do {
+        int keyCount =
+            results.size() < requests.size() ? requests.get(results.size()).keys().size() : 0;
+        List<@Nullable HeldRow> heldByRead =
+            heldRows.isEmpty() ? heldRows : heldRows.subList(keyIndex, keyIndex + keyCount);
+        keyIndex += keyCount;
         TableSchema schema = schemas.getSchema(frame.readLong());
         boolean cacheable = frame.readBoolean();
-        results.add(new ReadResult(readRows(frame, schema), schema, token, nodeId, cacheable));
+        results.add(
+            new ReadResult(readRows(frame, schema, heldByRead), schema, token, nodeId, cacheable));
       } while (frame.isReadable());
       return new MultiReadResult(Collections.unmodifiableList(results), token, nodeId);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw Fields.createMalformedError(e);
     }
+  }
+
+  private static void writeVersions(ByteBuf output, List<HeldRow.@Nullable Version> versions) {
+    output.writeInt(versions.size());
+    for (HeldRow.Version version : versions) {
+      output.writeBoolean(version != null);
+      if (version != null) {
+        output.writeLong(version.schemaFingerprint()).writeLong(version.position());
+        output.writeInt(version.eventIndex());
+      }
+    }
+  }
+
+  private static List<HeldRow.@Nullable Version> readVersions(ByteBuf frame) {
+    HeldRow.@Nullable Version[] versions =
+        new HeldRow.Version[Fields.checkLength(frame, frame.readInt())];
+    for (int index = 0; index < versions.length; index++) {
+      if (frame.readBoolean()) {
+        versions[index] = new HeldRow.Version(frame.readLong(), frame.readLong(), frame.readInt());
+      }
+    }
+    return Arrays.asList(versions);
   }
 
   private static ReadRequest readKeys(ByteBuf frame, Message.DefineTable definition) {
@@ -122,10 +190,11 @@ public final class MultiReadCodec {
         definition.table(), definition.keyColumns(), List.of(keys), definition.isWhere());
   }
 
-  private static List<@Nullable Row> readRows(ByteBuf frame, TableSchema schema) {
+  private static List<@Nullable Row> readRows(
+      ByteBuf frame, TableSchema schema, List<@Nullable HeldRow> heldRows) {
     @Nullable Row[] rows = new Row[Fields.checkLength(frame, frame.readInt())];
     for (int index = 0; index < rows.length; index++) {
-      rows[index] = ReadResultCodec.readRow(frame, schema);
+      rows[index] = ReadResultCodec.readRow(frame, schema, heldRows, index);
     }
     return Collections.unmodifiableList(Arrays.asList(rows));
   }

@@ -25,7 +25,7 @@ public final class ReadRequestCodec {
   private static final int TIMEOUT_OFFSET = POSITION_OFFSET + Long.BYTES;
   static final int TABLE_ID_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
   private static final int KEY_COUNT_OFFSET = TABLE_ID_OFFSET + Short.BYTES;
-  private static final int MAX_UNSIGNED_SHORT = 0xffff;
+  static final int MAX_UNSIGNED_SHORT = 0xffff;
 
   /** The offset of the first key's header from the start of the frame. */
   public static final int FIRST_KEY_OFFSET = KEY_COUNT_OFFSET + Short.BYTES;

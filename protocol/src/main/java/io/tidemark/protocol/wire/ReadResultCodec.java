@@ -22,6 +22,7 @@ public final class ReadResultCodec {
   public static final int ROW_HEADER_BYTES = Integer.BYTES;
 
   private static final int ABSENT_ROW_LENGTH = -1;
+  private static final int UNCHANGED_ROW_LENGTH = -2;
   private static final int CACHEABLE_FLAG = 1;
 
   private ReadResultCodec() {}
@@ -67,42 +68,57 @@ public final class ReadResultCodec {
     output.writeInt(length).writeBytes(array, offset, length);
   }
 
+  /** Appends the marker of a row that the request says the client holds. */
+  public static void writeUnchangedRow(ByteBuf output) {
+    output.writeInt(UNCHANGED_ROW_LENGTH);
+  }
+
   /**
    * Decodes one complete frame. The rows share the array of {@code frame}, which must be an
    * unpooled heap buffer.
    *
    * @param requestToken supplies the shard and history of the result's token
+   * @param heldRows those of the request
    */
   public static ReadResult readResult(
-      ByteBuf frame, SchemaLookup schemas, Token requestToken, String nodeId) {
+      ByteBuf frame,
+      SchemaLookup schemas,
+      Token requestToken,
+      String nodeId,
+      List<@Nullable HeldRow> heldRows) {
     try {
       frame.skipBytes(Frames.HEADER_BYTES);
       Token token = Token.endOf(requestToken.historyId(), requestToken.shard(), frame.readLong());
       TableSchema schema = schemas.getSchema(frame.readLong());
       boolean cacheable = (frame.readByte() & CACHEABLE_FLAG) != 0;
-      return new ReadResult(readRows(frame, schema), schema, token, nodeId, cacheable);
+      return new ReadResult(readRows(frame, schema, heldRows), schema, token, nodeId, cacheable);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw Fields.createMalformedError(e);
     }
   }
 
-  private static List<@Nullable Row> readRows(ByteBuf frame, TableSchema schema) {
+  private static List<@Nullable Row> readRows(
+      ByteBuf frame, TableSchema schema, List<@Nullable HeldRow> heldRows) {
     if (!frame.isReadable()) {
       return Collections.emptyList();
     }
-    List<@Nullable Row> firstRow = Collections.singletonList(readRow(frame, schema));
+    List<@Nullable Row> firstRow = Collections.singletonList(readRow(frame, schema, heldRows, 0));
     if (!frame.isReadable()) {
       return firstRow;
     }
     List<@Nullable Row> rows = new ArrayList<>(firstRow);
     while (frame.isReadable()) {
-      rows.add(readRow(frame, schema));
+      rows.add(readRow(frame, schema, heldRows, rows.size()));
     }
     return Collections.unmodifiableList(rows);
   }
 
-  static @Nullable Row readRow(ByteBuf frame, TableSchema schema) {
+  static @Nullable Row readRow(
+      ByteBuf frame, TableSchema schema, List<@Nullable HeldRow> heldRows, int keyIndex) {
     int length = frame.readInt();
+    if (length == UNCHANGED_ROW_LENGTH) {
+      return HeldRow.copyUnchangedRow(heldRows, keyIndex, schema);
+    }
     return length == ABSENT_ROW_LENGTH ? null : Fields.sliceRow(frame, schema, length);
   }
 }

@@ -37,7 +37,12 @@ class MultiReadCodecTest {
                               TABLE, random.longs(random.nextInt(4)).mapToObj(Key::of).toList())
                           : ReadRequest.ofWhere("shop.items", "order_id", random.nextLong()))
               .toList();
-      var read = new MultiReadCodec.MultiRead(Token.endOf(7, 3, round), round, requests);
+      List<HeldRow.Version> versions =
+          random
+              .longs(random.nextInt(ReadRequest.countKeys(requests) + 1))
+              .mapToObj(bits -> bits < 0 ? null : new HeldRow.Version(-bits, bits, (int) bits))
+              .toList();
+      var read = new MultiReadCodec.MultiRead(Token.endOf(7, 3, round), round, requests, versions);
       ByteBuf frame = Unpooled.buffer();
       MultiReadCodec.writeRequest(frame, 9, read, tableIds);
       assertThat(decodeRequest(frame.copy())).isEqualTo(read);
@@ -58,6 +63,24 @@ class MultiReadCodecTest {
 
     assertThatThrownBy(() -> MultiReadCodec.checkRequests(Collections.nCopies(18, request)))
         .hasMessageContaining("exceeds a limit");
+  }
+
+  @Test
+  void heldVersionsAreOmittedIfTheyWouldExceedTheFrameLimit() {
+    List<ReadRequest> requests =
+        List.of(ReadRequest.of(TABLE, Collections.nCopies(60_000, Key.of(1))));
+    MultiReadCodec.checkRequests(requests);
+    var versions = Collections.nCopies(60_000, new HeldRow.Version(1, 2, 3));
+    ByteBuf frame = Unpooled.buffer();
+
+    MultiReadCodec.writeRequest(
+        frame,
+        9,
+        new MultiReadCodec.MultiRead(Token.endOf(7, 3, 2), 0, requests, versions),
+        new int[1]);
+
+    assertThat(decodeRequest(frame))
+        .isEqualTo(new MultiReadCodec.MultiRead(Token.endOf(7, 3, 2), 0, requests));
   }
 
   private static MultiReadCodec.MultiRead decodeRequest(ByteBuf frame) {

@@ -63,7 +63,7 @@ class WireCodecTest {
     for (int round = 0; round < Integer.getInteger("fuzz.rounds", 3000); round++) {
       for (Object value : createValues(random)) {
         try {
-          assertThat(decodeFrame(mutateFrame(encodeFrame(value), random))).isNotNull();
+          assertThat(decodeFrame(RandomEvents.mutateFrame(encodeFrame(value), random))).isNotNull();
         } catch (TidemarkException e) {
           assertThat(e.getCode()).isIn(ErrorCode.INVALID_REQUEST, ErrorCode.INVALID_TOKEN);
           rejectedCount++;
@@ -84,19 +84,6 @@ class WireCodecTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST);
     assertThatThrownBy(() -> ReadRequestCodec.checkKeys(List.of(Key.of("x".repeat(70_000)))))
         .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_TOO_LARGE);
-  }
-
-  private static byte[] mutateFrame(byte[] frame, Random random) {
-    int length =
-        random.nextInt(4) == 0
-            ? random.nextInt(Frames.HEADER_BYTES, frame.length + 8)
-            : frame.length;
-    byte[] mutated = Arrays.copyOf(frame, length);
-    for (int count = random.nextInt(4); count > 0; count--) {
-      int[] values = {0, 0x7f, 0x80, 0xff, random.nextInt()};
-      mutated[random.nextInt(length)] = (byte) values[random.nextInt(values.length)];
-    }
-    return mutated;
   }
 
   private static List<Object> createValues(Random random) {
@@ -197,7 +184,8 @@ class WireCodecTest {
     ByteBuf frame = Unpooled.wrappedBuffer(bytes);
     return switch (Frames.getType(frame, 0)) {
       case FrameType.EVENTS -> EventCodec.readBatch(frame, SCHEMAS);
-      case FrameType.READ_RESULT -> ReadResultCodec.readResult(frame, SCHEMAS, TOKEN, "node");
+      case FrameType.READ_RESULT ->
+          ReadResultCodec.readResult(frame, SCHEMAS, TOKEN, "node", List.of());
       case FrameType.READ -> {
         ReadRequestCodec.checkFrame(bytes, 0, bytes.length);
         yield new ReadRequest(

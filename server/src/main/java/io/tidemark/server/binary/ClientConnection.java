@@ -57,7 +57,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   private final long openTimeNs = System.nanoTime();
   private @Nullable ClientSession session;
   private @Nullable Object limitOwner;
-  private Capabilities clientCapabilities = Capabilities.NONE;
   private boolean hasUnflushedOutput;
   private boolean isPaused;
   private boolean isClosed;
@@ -70,7 +69,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     resources = group.resources;
     input = new InputBuffer(channel.alloc(), resources.buffers);
     output = new OutputQueue(channel, resources, group.sendBuffer);
-    writer = new FrameWriter(output, this::getClientCapabilities);
+    writer = new FrameWriter(output, resources);
   }
 
   @Override
@@ -124,7 +123,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   }
 
   Capabilities getClientCapabilities() {
-    return clientCapabilities;
+    return writer.getCapabilities();
   }
 
   boolean isClosed() {
@@ -153,7 +152,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     channel.close();
   }
 
-  /** Writes one EVENTS frame and returns its length. */
+  /** Writes one EVENTS frame and returns the credit that it consumes. */
   int sendDelivery(int subscriptionId, Delivery delivery) {
     markUnflushed();
     resources.sentEvents.increment(delivery.getEventCount());
@@ -161,18 +160,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   }
 
   /** Writes a result, or throws {@code OVERLOADED} if there is no memory to hold it. */
-  void sendRows(int requestId, EncodedRows rows) {
+  void sendRows(int requestId, EncodedRows rows, HeldRows heldRows) {
     if (!isClosed) {
       admitResult(rows.countBytes());
-      writer.writeRows(requestId, rows);
+      writer.writeRows(requestId, rows, heldRows);
     }
   }
 
   /** Like {@link #sendRows}, for the results of a MULTI_READ. */
-  void sendResults(int requestId, long historyId, List<RowSet> results) {
+  void sendResults(int requestId, long historyId, List<RowSet> results, List<HeldRows> heldRows) {
     if (!isClosed) {
       admitResult(RowSet.countBytes(results));
-      writer.writeResults(requestId, historyId, results);
+      writer.writeResults(requestId, historyId, results, heldRows);
     }
   }
 
@@ -206,7 +205,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     if (cause instanceof TidemarkException error) {
       sendMessage(
           new Message.Failure(
-              id, clientCapabilities.mapErrorCode(error.getCode()), error.getMessage()));
+              id, getClientCapabilities().mapErrorCode(error.getCode()), error.getMessage()));
     } else {
       LOGGER.error("Request {} from {} failed", id, channel.remoteAddress(), failure);
       sendMessage(
@@ -225,6 +224,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     if (!hasUnflushedOutput || isClosed) {
       return;
     }
+    writer.publishMetrics();
     output.flush();
     hasUnflushedOutput = false;
     if (isPaused && !output.isCongested()) {
@@ -299,12 +299,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
       }
       return false;
     }
-    if (session != null && Frames.getType(buffer, frameIndex) == FrameType.READ) {
+    byte type = Frames.getType(buffer, frameIndex);
+    if (session != null && type == FrameType.READ_BATCH) {
+      input.consumeBytes(session.reads.handleReadBatch(buffer, frameBytes) ? frameBytes : 0);
+      return true;
+    }
+    if (session != null && type == FrameType.READ) {
       input.consumeBytes(session.reads.handleReads(buffer, frameBytes));
       return true;
     }
     input.consumeBytes(frameBytes);
-    if (session != null && Frames.getType(buffer, frameIndex) == FrameType.MULTI_READ) {
+    if (session != null && (type == FrameType.MULTI_READ || type == FrameType.HELD_MULTI_READ)) {
       session.reads.handleMultiRead(buffer.slice(frameIndex, frameBytes));
       return true;
     }
@@ -312,7 +317,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     if (session == null) {
       authenticateClient(message);
     } else if (message instanceof Message.Announce announce) {
-      clientCapabilities = announce.capabilities();
+      writer.setCapabilities(announce.capabilities());
     } else {
       session.handleMessage(message);
     }

@@ -29,7 +29,7 @@ final class ConnectionGroup {
   final ListenerContext context;
   final ListenerResources resources;
   final DeliveryScheduler scheduler;
-  final ReadFrames readFrames = new ReadFrames(ReadFrames.BATCH_BYTES);
+  final ReadFrames readFrames = new ReadFrames(ReadFrames.CAPACITY_BYTES);
   final SharedResults sharedResults = new SharedResults();
   final SharedMisses<ConnectionReads.Recipient> sharedMisses = new SharedMisses<>();
   final ReusableBuffer receiveBuffer = new ReusableBuffer();

@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the READ and MULTI_READ frames of one connection. Confined to its event loop. */
+/** Answers the reads of one connection. Confined to its event loop. */
 final class ConnectionReads {
   private static final int MAX_IDENTIFIER_LENGTH = 64;
 
@@ -35,6 +35,7 @@ final class ConnectionReads {
     private final int waitTimeoutMs;
     private final ShardReader reader;
     private final long currentHistoryId;
+    private final List<HeldRows> heldRows;
 
     WaitingRead(
         int id,
@@ -53,6 +54,7 @@ final class ConnectionReads {
       this.waitTimeoutMs = read.timeoutMs();
       this.reader = reader;
       this.currentHistoryId = currentHistoryId;
+      this.heldRows = HeldRows.listByRequest(read, currentHistoryId);
     }
 
     @Override
@@ -60,7 +62,7 @@ final class ConnectionReads {
       try {
         reader.checkNoForkSince(currentHistoryId);
         if (frameType == FrameType.MULTI_READ) {
-          connection.sendResults(id, currentHistoryId, results);
+          connection.sendResults(id, currentHistoryId, results, heldRows);
           return;
         }
         RowSet rows = results.get(0);
@@ -70,7 +72,7 @@ final class ConnectionReads {
               new Message.WaitResult(
                   Frames.CONNECTION_ID, reader.createToken(rows.position()), ""));
         }
-        connection.sendRows(id, rows);
+        connection.sendRows(id, rows, heldRows.get(0));
       } catch (TidemarkException e) {
         onFailure(e);
       }
@@ -94,6 +96,7 @@ final class ConnectionReads {
     private final SharedMisses.Miss<Recipient> miss;
     private final ShardReader reader;
     private final long historyId;
+    private final List<HeldRows> heldRows;
 
     SharedRead(
         MultiReadCodec.MultiRead read, SharedMisses.Miss<Recipient> miss, ShardReader reader) {
@@ -105,13 +108,14 @@ final class ConnectionReads {
       this.miss = miss;
       this.reader = reader;
       this.historyId = read.token().historyId();
+      this.heldRows = HeldRows.listByRequest(read, historyId);
     }
 
     @Override
     protected void onRows(List<RowSet> results) {
       List<Recipient> recipients = group.sharedMisses.removeMiss(miss);
       SharedResults.Result encoded =
-          recipients.size() > 1 ? SharedResults.encodeResults(results) : null;
+          recipients.size() > 1 ? SharedResults.encodeResults(results, heldRows) : null;
       answerRecipients(recipients, recipient -> sendResults(recipient, results, encoded));
     }
 
@@ -137,7 +141,10 @@ final class ConnectionReads {
       try {
         reader.checkNoForkSince(historyId);
         if (encoded == null) {
-          recipient.reads().connection.sendResults(recipient.requestId(), historyId, results);
+          recipient
+              .reads()
+              .connection
+              .sendResults(recipient.requestId(), historyId, results, heldRows);
         } else {
           recipient.reads().connection.sendResults(recipient.requestId(), historyId, encoded);
         }
@@ -151,6 +158,9 @@ final class ConnectionReads {
   private final ConnectionGroup group;
   private final Principal principal;
   private final IntObjectMap<Message.DefineTable> tablesById = new IntObjectHashMap<>();
+
+  /** The progress in the READ_BATCH frame at which congestion has stopped the connection. */
+  private int answeredBatchReadCount;
 
   ConnectionReads(ClientConnection connection, ConnectionGroup group, Principal principal) {
     this.connection = connection;
@@ -183,17 +193,42 @@ final class ConnectionReads {
    * cache lookup. Returns their total length. Throws only if a frame is malformed.
    */
   int handleReads(ByteBuf input, int firstFrameBytes) {
-    ReadFrames frames =
-        firstFrameBytes <= ReadFrames.BATCH_BYTES
-            ? group.readFrames
-            : new ReadFrames(firstFrameBytes);
+    ReadFrames frames = selectFrames(firstFrameBytes);
     try {
-      frames.loadBatch(input);
-      answerBatch(frames);
-      return frames.getConsumedBytes();
+      frames.loadReadFrames(input, firstFrameBytes);
+      answerRun(frames.run);
+      return frames.countConsumedBytes();
     } finally {
-      frames.lookup.clear();
+      frames.run.clear();
     }
+  }
+
+  /**
+   * Answers the complete READ_BATCH frame at the reader index. Returns false if the output has
+   * become congested, in which case the next call continues with the same frame. Throws only if the
+   * frame is malformed.
+   */
+  boolean handleReadBatch(ByteBuf input, int frameBytes) {
+    ReadFrames frames = selectFrames(frameBytes);
+    try {
+      frames.openBatch(input, frameBytes, answeredBatchReadCount);
+      while (frames.hasRemainingReads()) {
+        if (!frames.run.isConsumed() || connection.checkCongestion()) {
+          return false;
+        }
+        frames.loadBatchRun();
+        answerRun(frames.run);
+        answeredBatchReadCount += frames.run.getConsumedCount();
+      }
+      answeredBatchReadCount = 0;
+      return true;
+    } finally {
+      frames.run.clear();
+    }
+  }
+
+  private ReadFrames selectFrames(int frameBytes) {
+    return frameBytes <= ReadFrames.CAPACITY_BYTES ? group.readFrames : new ReadFrames(frameBytes);
   }
 
   /** Answers one complete MULTI_READ frame, or fails only that request. */
@@ -263,65 +298,66 @@ final class ConnectionReads {
       int id, MultiReadCodec.MultiRead read, ShardReader reader) {
     List<RowSet> results = reader.tryRead(read.token().position(), read.requests());
     if (results != null) {
-      connection.sendResults(id, read.token().historyId(), results);
+      long historyId = read.token().historyId();
+      connection.sendResults(id, historyId, results, HeldRows.listByRequest(read, historyId));
     }
     return results;
   }
 
-  /** Consumes at least one frame, and stops early if the output is congested. */
-  private void answerBatch(ReadFrames frames) {
+  /** Consumes at least one read, and stops early if the output is congested. */
+  private void answerRun(ReadRun run) {
     ShardReader reader = null;
     ReadDispatcher dispatcher;
     long currentHistoryId;
     Message.DefineTable definition;
     try {
-      dispatcher = group.getDispatcher(frames.getShard());
+      dispatcher = group.getDispatcher(run.getShard());
       reader = dispatcher.getReader();
-      definition = getDefinition(frames.getTableId());
+      definition = getDefinition(run.getTableId());
       if (definition.isWhere()) {
         throw TidemarkException.of(
             ErrorCode.INVALID_REQUEST,
             "table id " + definition.tableId() + " needs a MULTI_READ frame");
       }
-      currentHistoryId = reader.checkShard(frames.getShard());
+      currentHistoryId = reader.checkShard(run.getShard());
     } catch (TidemarkException e) {
       do {
-        failRead(frames.getId(), reader, e);
-      } while (frames.consumeFrame() && !connection.checkCongestion());
+        failRead(run.getId(), reader, e);
+      } while (run.consumeRead() && !connection.checkCongestion());
       return;
     }
-    frames.lookup.setKeyColumns(definition.keyColumns());
-    try (ReadBatch batch = new ReadBatch(reader, definition.table(), frames.lookup)) {
+    run.lookup.setKeyColumns(definition.keyColumns());
+    try (ReadBatch batch = new ReadBatch(reader, definition.table(), run.lookup)) {
       do {
-        answerRead(frames, batch, definition, dispatcher, currentHistoryId);
-      } while (frames.consumeFrame() && !connection.checkCongestion());
+        answerRead(run, batch, definition, dispatcher, currentHistoryId);
+      } while (run.consumeRead() && !connection.checkCongestion());
     }
   }
 
   private void answerRead(
-      ReadFrames frames,
+      ReadRun run,
       ReadBatch batch,
       Message.DefineTable definition,
       ReadDispatcher dispatcher,
       long currentHistoryId) {
     ShardReader reader = dispatcher.getReader();
     try {
-      int keyCount = frames.getKeyCount();
+      int keyCount = run.getKeyCount();
       reader.admitRead(keyCount);
       EncodedRows rows =
-          frames.getHistoryId() == currentHistoryId
-              ? batch.tryRead(frames.getPosition(), frames.getFirstKeyIndex(), keyCount)
+          run.getHistoryId() == currentHistoryId
+              ? batch.tryRead(run.getPosition(), run.getFirstKeyIndex(), keyCount)
               : null;
       if (rows != null) {
-        connection.sendRows(frames.getId(), rows);
+        connection.sendRows(run.getId(), rows, run);
       } else {
-        MultiReadCodec.MultiRead read = frames.copyRead(definition);
+        MultiReadCodec.MultiRead read = run.copyRead(definition);
         submitRead(
-            new WaitingRead(frames.getId(), FrameType.READ, read, reader, currentHistoryId),
+            new WaitingRead(run.getId(), FrameType.READ, read, reader, currentHistoryId),
             dispatcher);
       }
     } catch (TidemarkException e) {
-      failRead(frames.getId(), reader, e);
+      failRead(run.getId(), reader, e);
     }
   }
 

@@ -5,6 +5,7 @@ import io.netty.util.collection.IntObjectMap;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.change.EffectEncoder;
 import io.tidemark.server.delivery.Delivery;
@@ -40,7 +41,10 @@ final class ConnectionSubscriptions {
     OpenSubscription(Message.Subscribe request) {
       id = request.id();
       creditBytes = request.creditBytes();
-      EventFormat format = EventFormat.forBinary(request.keysOnly());
+      EventFormat format =
+          connection.getClientCapabilities().hasCapability(Capability.COMPACT_EVENTS)
+              ? EventFormat.forCompact(request.keysOnly())
+              : EventFormat.forBinary(request.keysOnly());
 
       EventSource events = group.getShard(request.shard()).events();
       boolean hasAllTables = request.tables().isEmpty() && principal.canReadAllTables();

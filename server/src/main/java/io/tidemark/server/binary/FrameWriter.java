@@ -14,11 +14,11 @@ import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
+import io.tidemark.protocol.wire.ResultBatchWriter;
 import io.tidemark.server.cache.EncodedRows;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.delivery.Delivery;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one connection's responses, each schema before its first use. Not thread-safe. */
@@ -28,44 +28,75 @@ final class FrameWriter {
 
   private final OutputQueue output;
   private final Delivery.BytesConsumer appendShared;
-  private final Supplier<Capabilities> clientCapabilities;
+  private final ListenerResources resources;
+  private final ResultBatchWriter resultBatch = new ResultBatchWriter();
 
   /** Each value is the last {@link Message.Schema#hasCommonKeyCollations} that was sent. */
   private final LongObjectMap<Boolean> sentFingerprints = new LongObjectHashMap<>();
 
-  FrameWriter(OutputQueue output, Supplier<Capabilities> clientCapabilities) {
-    this.clientCapabilities = clientCapabilities;
+  private Capabilities capabilities = Capabilities.NONE;
+  private boolean hasCompactEvents;
+  private boolean hasCompactReads;
+  private int unchangedRowCount;
+
+  FrameWriter(OutputQueue output, ListenerResources resources) {
+    this.resources = resources;
     this.output = output;
     this.appendShared = output::appendShared;
   }
 
-  void writeMessage(Message message) {
-    MessageCodec.writeMessage(output.getBuffer(), message);
+  /** Returns what the client has announced. */
+  Capabilities getCapabilities() {
+    return capabilities;
   }
 
-  void writeRows(int requestId, EncodedRows rows) {
-    long payloadBytes = measureRows(rows);
+  void setCapabilities(Capabilities clientCapabilities) {
+    capabilities = clientCapabilities;
+    hasCompactEvents = capabilities.hasCapability(Capability.COMPACT_EVENTS);
+    hasCompactReads = capabilities.hasCapability(Capability.COMPACT_READS);
+  }
+
+  void writeMessage(Message message) {
+    MessageCodec.writeMessage(beginFrame(), message);
+  }
+
+  /** Writes the result of a READ, or of one read of a READ_BATCH. */
+  void writeRows(int requestId, EncodedRows rows, HeldRows heldRows) {
+    if (hasCompactReads && rows.getRowCount() == 1 && heldRows.isUnchanged(rows, 0)) {
+      resultBatch.writeUnchangedResult(
+          output.getBufferWithRoom(), requestId, rows.position(), rows.isCacheable());
+      unchangedRowCount++;
+      return;
+    }
+    long payloadBytes = measureRows(rows, heldRows);
     writeSchemaOnce(rows.schema());
+    if (hasCompactReads && payloadBytes <= ResultBatchWriter.MAX_RESULT_BYTES) {
+      writeBatchedRows(requestId, rows, heldRows);
+      return;
+    }
     long fingerprint = rows.schema().getFingerprint();
     ReadResultCodec.writeHeader(
-        output.getBuffer(),
-        requestId,
-        rows.position(),
-        fingerprint,
-        rows.isCacheable(),
-        payloadBytes);
-    appendRows(rows);
+        beginFrame(), requestId, rows.position(), fingerprint, rows.isCacheable(), payloadBytes);
+    appendRows(rows, heldRows);
+  }
+
+  /** Adds the rows that were reported as unchanged since the last call to the metric. */
+  void publishMetrics() {
+    if (unchangedRowCount > 0) {
+      resources.unchangedRows.increment(unchangedRowCount);
+      unchangedRowCount = 0;
+    }
   }
 
   /** Writes one MULTI_READ_RESULT frame. */
-  void writeResults(int requestId, long historyId, List<RowSet> results) {
-    long payloadBytes = measureResults(results);
+  void writeResults(int requestId, long historyId, List<RowSet> results, List<HeldRows> heldRows) {
+    long payloadBytes = measureResults(results, heldRows);
     results.forEach(rows -> writeSchemaOnce(rows.schema()));
     MultiReadCodec.writeResultHeader(
-        output.getBuffer(), requestId, historyId, results.get(0).position(), payloadBytes);
-    for (RowSet rows : results) {
-      writeRowsHeader(output.getBuffer(), rows);
-      appendRows(rows);
+        beginFrame(), requestId, historyId, results.get(0).position(), payloadBytes);
+    for (int readIndex = 0; readIndex < results.size(); readIndex++) {
+      writeRowsHeader(output.getBuffer(), results.get(readIndex));
+      appendRows(results.get(readIndex), heldRows.get(readIndex));
     }
   }
 
@@ -73,7 +104,8 @@ final class FrameWriter {
     byte[] payload = result.payload();
     result.schemas().forEach(this::writeSchemaOnce);
     MultiReadCodec.writeResultHeader(
-        output.getBuffer(), requestId, historyId, result.position(), payload.length);
+        beginFrame(), requestId, historyId, result.position(), payload.length);
+    unchangedRowCount += result.unchangedRowCount();
     output.appendShared(payload, 0, payload.length);
   }
 
@@ -83,45 +115,82 @@ final class FrameWriter {
   }
 
   /** Returns the size of a MULTI_READ_RESULT frame without its header. */
-  static long measureResults(List<RowSet> results) {
+  static long measureResults(List<RowSet> results, List<HeldRows> heldRows) {
     long payloadBytes = 0;
-    for (RowSet rows : results) {
-      payloadBytes += MultiReadCodec.ROWS_HEADER_BYTES + measureRows(rows);
+    for (int readIndex = 0; readIndex < results.size(); readIndex++) {
+      payloadBytes +=
+          MultiReadCodec.ROWS_HEADER_BYTES
+              + measureRows(results.get(readIndex), heldRows.get(readIndex));
     }
     return payloadBytes;
   }
 
-  /** Writes one EVENTS frame and returns its length. */
+  /** Writes one EVENTS frame and returns the credit that it consumes. */
   int writeEvents(int subscriptionId, Delivery delivery) {
     List<TableSchema> schemas = delivery.getSchemas();
     for (int index = 0; index < schemas.size(); index++) {
       writeSchemaOnce(schemas.get(index));
     }
     List<TableName> parentTables = delivery.getParentTables();
-    ByteBuf buffer = output.getBuffer();
+    ByteBuf buffer = beginFrame();
     int frameIndex =
         EventCodec.beginBatch(
             buffer,
             subscriptionId,
             delivery.getResumeToken(),
             delivery.getSnapshot(),
-            parentTables.isEmpty()
-                    || clientCapabilities.get().hasCapability(Capability.CASCADE_PARENTS)
+            parentTables.isEmpty() || capabilities.hasCapability(Capability.CASCADE_PARENTS)
                 ? parentTables
                 : List.of());
     endHeader(buffer, frameIndex, delivery.getByteCount());
     int frameBytes = buffer.writerIndex() - frameIndex + delivery.getByteCount();
     delivery.forEachRange(appendShared);
-    return frameBytes;
+    return EventCodec.countCreditBytes(frameBytes, delivery.getEventCount(), hasCompactEvents);
   }
 
-  private static long measureRows(EncodedRows rows) {
-    return rows.countBytes() + (long) rows.getRowCount() * ReadResultCodec.ROW_HEADER_BYTES;
+  /** Returns the buffer for a frame other than a RESULT_BATCH. */
+  private ByteBuf beginFrame() {
+    resultBatch.endFrame();
+    return output.getBuffer();
   }
 
-  private void appendRows(EncodedRows rows) {
+  private void writeBatchedRows(int requestId, EncodedRows rows, HeldRows heldRows) {
+    ByteBuf buffer = output.getBufferWithRoom();
+    resultBatch.beginResult(
+        buffer,
+        requestId,
+        rows.position(),
+        rows.schema().getFingerprint(),
+        rows.isCacheable(),
+        rows.getRowCount());
     for (int index = 0; index < rows.getRowCount(); index++) {
-      appendRow(rows.getArray(index), rows.getOffset(index), rows.getLength(index));
+      if (heldRows.isUnchanged(rows, index)) {
+        ResultBatchWriter.writeUnchangedRow(buffer);
+        unchangedRowCount++;
+      } else {
+        ResultBatchWriter.writeRow(
+            buffer, rows.getArray(index), rows.getOffset(index), rows.getLength(index));
+      }
+    }
+    resultBatch.endResult(buffer);
+  }
+
+  private static long measureRows(EncodedRows rows, HeldRows heldRows) {
+    long payloadBytes = (long) rows.getRowCount() * ReadResultCodec.ROW_HEADER_BYTES;
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      payloadBytes += heldRows.isUnchanged(rows, index) ? 0 : rows.getLength(index);
+    }
+    return payloadBytes;
+  }
+
+  private void appendRows(EncodedRows rows, HeldRows heldRows) {
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      if (heldRows.isUnchanged(rows, index)) {
+        ReadResultCodec.writeUnchangedRow(output.getBuffer());
+        unchangedRowCount++;
+      } else {
+        appendRow(rows.getArray(index), rows.getOffset(index), rows.getLength(index));
+      }
     }
   }
 
@@ -147,8 +216,7 @@ final class FrameWriter {
 
   private void writeSchemaOnce(TableSchema schema) {
     Boolean hint =
-        schema.hasCommonKeyCollations()
-            && clientCapabilities.get().hasCapability(Capability.KEY_COLLATIONS);
+        schema.hasCommonKeyCollations() && capabilities.hasCapability(Capability.KEY_COLLATIONS);
     if (!hint.equals(sentFingerprints.get(schema.getFingerprint()))) {
       if (sentFingerprints.size() == MAX_SENT_SCHEMA_COUNT) {
         sentFingerprints.clear();

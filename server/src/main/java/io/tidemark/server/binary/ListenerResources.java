@@ -13,6 +13,7 @@ final class ListenerResources {
   final MemoryAccount buffers;
   final Counter flushes;
   final Counter sentEvents;
+  final Counter unchangedRows;
 
   ListenerResources(ListenerSettings settings, MemoryBudget memory, MeterRegistry registry) {
     connections = new FairLimit(settings.maxConnections());
@@ -20,6 +21,7 @@ final class ListenerResources {
     buffers = memory.getAccount("binary_buffers", settings.maxBufferedBytes());
     flushes = registry.counter("tidemark.binary.flushes");
     sentEvents = registry.counter("tidemark.binary.events");
+    unchangedRows = registry.counter("tidemark.binary.unchanged.rows");
     registry.gauge("tidemark.binary.connections", connections, FairLimit::getUsedAmount);
     registry.gauge("tidemark.binary.subscriptions", subscriptions, FairLimit::getUsedAmount);
     registry.gauge("tidemark.binary.buffered.bytes", buffers, MemoryAccount::getUsedBytes);

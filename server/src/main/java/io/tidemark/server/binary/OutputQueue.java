@@ -50,6 +50,15 @@ final class OutputQueue {
     return openBuffer;
   }
 
+  /** Like {@link #getBuffer}, but a new buffer unless a quarter of a chunk is free in this one. */
+  ByteBuf getBufferWithRoom() {
+    if (openBuffer != null && openBuffer.readableBytes() > CHUNK_BYTES - CHUNK_BYTES / 4) {
+      sealBuffer();
+      setAccountedBytes(backlogCapacityBytes);
+    }
+    return getBuffer();
+  }
+
   /** Appends a range of an array that nothing modifies. */
   void appendShared(byte[] array, int offset, int length) {
     if (length < CHUNK_BYTES) {

@@ -1,113 +1,107 @@
 package io.tidemark.server.binary;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.protocol.Token;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.wire.Message;
-import io.tidemark.protocol.wire.MultiReadCodec;
-import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.protocol.wire.ReadBatchReader;
+import io.tidemark.protocol.wire.ReadBatchWriter;
 import io.tidemark.protocol.wire.ReadRequestCodec;
-import io.tidemark.server.cache.CacheLookup;
-import java.util.List;
 
 /**
- * A reusable cursor over a batch of consecutive READ frames with the same history, shard and table.
- * See journal/decisions/batched-reads.md. Not thread-safe.
+ * Decodes a copy of READ frames, or of one READ_BATCH frame, into one {@link ReadRun} at a time.
+ * Its methods throw if a frame is malformed. Reusable, and not thread-safe.
  */
 final class ReadFrames {
-  /** About 50 single-key reads. A larger frame is a batch by itself. */
-  static final int BATCH_BYTES = 2 << 10;
+  /** Holds a READ_BATCH frame unless its last read is large. A larger frame needs its own copy. */
+  static final int CAPACITY_BYTES = 2 * ReadBatchWriter.TARGET_FRAME_BYTES;
 
-  /** The keys of all frames of the batch. */
-  final CacheLookup lookup = new CacheLookup();
+  /** About 50 READ frames of one key. */
+  private static final int READ_FRAMES_BYTES = 2 << 10;
 
+  final ReadRun run = new ReadRun();
+
+  private final ReadBatchReader batch = new ReadBatchReader();
   private final byte[] bytes;
-  private int frameIndex;
-  private int endIndex;
-  private int firstKeyIndex;
+  private boolean hasBatchRead;
 
   ReadFrames(int capacityBytes) {
     bytes = new byte[capacityBytes];
   }
 
-  /**
-   * Copies the batch at the reader index, which must start with a complete READ frame of at most
-   * {@code capacityBytes}, and moves to that frame. Throws if a frame is malformed.
-   */
-  void loadBatch(ByteBuf input) {
-    int byteCount = Math.min(bytes.length, input.readableBytes());
+  /** Loads the run that starts with the complete READ frame at the reader index. */
+  void loadReadFrames(ByteBuf input, int firstFrameBytes) {
+    int byteCount = Math.min(Math.max(firstFrameBytes, READ_FRAMES_BYTES), input.readableBytes());
     input.getBytes(input.readerIndex(), bytes, 0, byteCount);
-    frameIndex = 0;
-    endIndex = 0;
-    firstKeyIndex = 0;
-    int frameBytes = ReadRequestCodec.findFrame(bytes, 0, byteCount);
-    while (frameBytes > 0
-        && ReadRequestCodec.getHistoryId(bytes, endIndex) == getHistoryId()
-        && ReadRequestCodec.getShard(bytes, endIndex) == getShard()
-        && ReadRequestCodec.getTableId(bytes, endIndex) == getTableId()) {
-      int keyIndex = endIndex + ReadRequestCodec.FIRST_KEY_OFFSET;
-      endIndex += frameBytes;
-      while (keyIndex < endIndex) {
+    int frameIndex = 0;
+    int frameBytes;
+    while ((frameBytes = ReadRequestCodec.findFrame(bytes, frameIndex, byteCount)) > 0
+        && run.trySelectTable(
+            ReadRequestCodec.getHistoryId(bytes, frameIndex),
+            ReadRequestCodec.getShard(bytes, frameIndex),
+            ReadRequestCodec.getTableId(bytes, frameIndex))) {
+      run.addRead(
+          ReadRequestCodec.getId(bytes, frameIndex),
+          ReadRequestCodec.getPosition(bytes, frameIndex),
+          ReadRequestCodec.getTimeoutMs(bytes, frameIndex),
+          /* heldFingerprint= */ 0,
+          ReadRequestCodec.getKeyCount(bytes, frameIndex));
+      int keyIndex = frameIndex + ReadRequestCodec.FIRST_KEY_OFFSET;
+      frameIndex += frameBytes;
+      while (keyIndex < frameIndex) {
         int keyBytes = ReadRequestCodec.getKeyBytes(bytes, keyIndex);
-        lookup.addKey(bytes, keyIndex + ReadRequestCodec.KEY_HEADER_BYTES, keyBytes);
-        keyIndex += ReadRequestCodec.KEY_HEADER_BYTES + keyBytes;
+        keyIndex += ReadRequestCodec.KEY_HEADER_BYTES;
+        run.addKey(bytes, keyIndex, keyBytes, ReadBatchReader.NOT_HELD, 0);
+        keyIndex += keyBytes;
       }
-      frameBytes = ReadRequestCodec.findFrame(bytes, endIndex, byteCount);
     }
   }
 
-  /** Moves past the current frame, and returns whether the batch has another. */
-  boolean consumeFrame() {
-    firstKeyIndex += getKeyCount();
-    frameIndex += ReadRequestCodec.getFrameBytes(bytes, frameIndex);
-    return frameIndex < endIndex;
+  /** Returns the total length of the READ frames that the run has consumed. */
+  int countConsumedBytes() {
+    int byteCount = 0;
+    for (int count = run.getConsumedCount(); count > 0; count--) {
+      byteCount += ReadRequestCodec.getFrameBytes(bytes, byteCount);
+    }
+    return byteCount;
   }
 
-  int getConsumedBytes() {
-    return frameIndex;
+  /** Opens the complete READ_BATCH frame at the reader index, after {@code skippedCount} reads. */
+  void openBatch(ByteBuf input, int frameBytes, int skippedCount) {
+    input.getBytes(input.readerIndex(), bytes, 0, frameBytes);
+    batch.openFrame(bytes, frameBytes);
+    hasBatchRead = batch.nextRead();
+    for (int count = skippedCount; count > 0; count--) {
+      for (int keyCount = batch.getKeyCount(); keyCount > 0; keyCount--) {
+        batch.nextKey();
+      }
+      hasBatchRead = batch.nextRead();
+    }
   }
 
-  /** Returns the index in {@link #lookup} of the current frame's first key. */
-  int getFirstKeyIndex() {
-    return firstKeyIndex;
+  /** Returns whether the open frame has a read that is not consumed. */
+  boolean hasRemainingReads() {
+    return hasBatchRead || !run.isConsumed();
   }
 
-  long getHistoryId() {
-    return ReadRequestCodec.getHistoryId(bytes, 0);
-  }
-
-  int getShard() {
-    return ReadRequestCodec.getShard(bytes, 0);
-  }
-
-  int getTableId() {
-    return ReadRequestCodec.getTableId(bytes, 0);
-  }
-
-  int getId() {
-    return ReadRequestCodec.getId(bytes, frameIndex);
-  }
-
-  long getPosition() {
-    return ReadRequestCodec.getPosition(bytes, frameIndex);
-  }
-
-  int getTimeoutMs() {
-    return ReadRequestCodec.getTimeoutMs(bytes, frameIndex);
-  }
-
-  int getKeyCount() {
-    return ReadRequestCodec.getKeyCount(bytes, frameIndex);
-  }
-
-  /** Returns the current frame in a form that outlives the batch. */
-  MultiReadCodec.MultiRead copyRead(Message.DefineTable definition) {
-    List<String> keyColumns = definition.keyColumns();
-    List<Key> keys = ReadRequestCodec.copyKeys(bytes, frameIndex);
-    keys.replaceAll(key -> key.withColumnNames(keyColumns));
-    return new MultiReadCodec.MultiRead(
-        Token.endOf(getHistoryId(), getShard(), getPosition()),
-        getTimeoutMs(),
-        List.of(new ReadRequest(definition.table(), keyColumns, keys, false)));
+  /** Replaces the consumed run by the open frame's next one. */
+  void loadBatchRun() {
+    run.clear();
+    while (hasBatchRead
+        && run.trySelectTable(batch.getHistoryId(), batch.getShard(), batch.getTableId())) {
+      run.addRead(
+          batch.getId(),
+          batch.getPosition(),
+          batch.getTimeoutMs(),
+          batch.getHeldFingerprint(),
+          batch.getKeyCount());
+      for (int keyCount = batch.getKeyCount(); keyCount > 0; keyCount--) {
+        batch.nextKey();
+        run.addKey(
+            bytes,
+            batch.getKeyOffset(),
+            batch.getKeyLength(),
+            batch.getHeldPosition(),
+            batch.getHeldEventIndex());
+      }
+      hasBatchRead = batch.nextRead();
+    }
   }
 }

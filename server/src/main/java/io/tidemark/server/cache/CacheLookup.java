@@ -84,6 +84,12 @@ public final class CacheLookup implements EncodedRows {
     probes[keyCount++].setKey(array, offset, length);
   }
 
+  /** Returns a copy of the key that was added at {@code keyIndex}. */
+  public byte[] copyKey(int keyIndex) {
+    Probe probe = probes[keyIndex];
+    return Arrays.copyOfRange(probe.keyArray, probe.keyOffset, probe.keyOffset + probe.keyLength);
+  }
+
   /** Removes the keys, and the references that would retain evicted segments. */
   public void clear() {
     while (keyCount > 0) {
@@ -106,12 +112,23 @@ public final class CacheLookup implements EncodedRows {
   /** Returns the selected rows in a form that stays valid after this object is reused. */
   public RowSet toRowSet() {
     @Nullable Row[] rows = new Row[selectedCount];
+    long[] sequences = new long[selectedCount];
     for (int index = 0; index < rows.length; index++) {
+      sequences[index] = probes[firstSelectedIndex + index].sequence;
       byte[] array = getArray(index);
       rows[index] =
           array == null ? null : Row.wrap(schema(), array, getOffset(index), getLength(index));
     }
-    return new RowSet(schema(), cachePolicy, rows, position);
+    return new RowSet(schema(), cachePolicy, rows, position, sequences);
+  }
+
+  @Override
+  public boolean isWrittenBy(
+      int rowIndex, long schemaFingerprint, long eventPosition, int eventIndex) {
+    Probe probe = probes[firstSelectedIndex + rowIndex];
+    return probe.segment != null
+        && Sequence.isEffect(probe.sequence, eventPosition, eventIndex)
+        && schema().getFingerprint() == schemaFingerprint;
   }
 
   @Override

@@ -31,6 +31,12 @@ public interface EncodedRows {
   /** Returns a row's encoded size, or 0 if it is absent. */
   int getLength(int rowIndex);
 
+  /**
+   * Returns true only if a row is known to be the new row of this event of the current history,
+   * with this schema. A row that a query has loaded never is.
+   */
+  boolean isWrittenBy(int rowIndex, long schemaFingerprint, long eventPosition, int eventIndex);
+
   /** Returns whether the table's row events alone determine its rows. */
   default boolean isCacheable() {
     return cachePolicy().hasExactImages() && cachePolicy().cascadeColumns().isEmpty();

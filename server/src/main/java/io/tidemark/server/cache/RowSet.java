@@ -11,10 +11,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows one element per requested key, null where the row is absent
  * @param position an upper bound of the state's position
+ * @param sequences the {@link Sequence} number of each row's cache record, or null if the rows are
+ *     not all from the cache
  */
 public record RowSet(
-    TableSchema schema, CachePolicy cachePolicy, @Nullable Row[] rows, long position)
+    TableSchema schema,
+    CachePolicy cachePolicy,
+    @Nullable Row[] rows,
+    long position,
+    long @Nullable [] sequences)
     implements EncodedRows {
+  /** Creates rows of which no event is known. */
+  public RowSet(TableSchema schema, CachePolicy cachePolicy, @Nullable Row[] rows, long position) {
+    this(schema, cachePolicy, rows, position, null);
+  }
+
+  @Override
+  public boolean isWrittenBy(
+      int rowIndex, long schemaFingerprint, long eventPosition, int eventIndex) {
+    return sequences != null
+        && rows[rowIndex] != null
+        && Sequence.isEffect(sequences[rowIndex], eventPosition, eventIndex)
+        && schema.getFingerprint() == schemaFingerprint;
+  }
+
   @Override
   public int getRowCount() {
     return rows.length;

@@ -12,6 +12,16 @@ final class Sequence {
     return (position << INDEX_BITS) | Math.min(effectIndex, END_INDEX - 1);
   }
 
+  /**
+   * Returns whether {@code sequence} is that of exactly this effect, which is the one of the event
+   * with the same index. It never is for a loaded row, or for effects that share a number.
+   */
+  static boolean isEffect(long sequence, long position, int effectIndex) {
+    return sequence >>> INDEX_BITS == position
+        && (sequence & END_INDEX) == effectIndex
+        && effectIndex < END_INDEX - 1;
+  }
+
   /** Returns a number above those of all effects through {@code position}. */
   static long endOf(long position) {
     return (position << INDEX_BITS) | END_INDEX;

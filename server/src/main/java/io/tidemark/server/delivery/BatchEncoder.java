@@ -10,6 +10,7 @@ import io.tidemark.protocol.json.EventJsonWriter;
 import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.wire.CompactEventCodec;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.server.delivery.EncodedBatch.EventHeader;
 import java.io.IOException;
@@ -156,7 +157,11 @@ public final class BatchEncoder {
     if (valueBytes >= LARGE_EVENT_BYTES) {
       reserveBytes(BINARY_ENVELOPE_BYTES + valueBytes);
     }
-    EventCodec.writeEvent(buffer, event);
+    if (format.codec() instanceof EventFormat.Codec.Compact) {
+      CompactEventCodec.writeEvent(buffer, event);
+    } else {
+      EventCodec.writeEvent(buffer, event);
+    }
   }
 
   private void addJson(ChangeEvent event, Int64Format int64Format) throws IOException {

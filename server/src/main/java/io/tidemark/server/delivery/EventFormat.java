@@ -14,8 +14,11 @@ public record EventFormat(Codec codec, boolean isKeysOnly) {
 
   /** An encoding of events. */
   public sealed interface Codec {
-    /** The binary protocol's encoding. */
+    /** The binary protocol's general encoding. */
     record Binary() implements Codec {}
+
+    /** The short encoding of row events, among which any event can have the general one. */
+    record Compact() implements Codec {}
 
     /** One JSON object and a line feed per event. */
     record Json(Int64Format int64Format) implements Codec {}
@@ -25,8 +28,17 @@ public record EventFormat(Codec codec, boolean isKeysOnly) {
     return new EventFormat(new Codec.Binary(), isKeysOnly);
   }
 
+  public static EventFormat forCompact(boolean isKeysOnly) {
+    return new EventFormat(new Codec.Compact(), isKeysOnly);
+  }
+
   public static EventFormat forJson(Int64Format int64Format) {
     return new EventFormat(new Codec.Json(int64Format), false);
+  }
+
+  /** Returns whether a subscriber with this format can receive a {@link #BINARY} batch as it is. */
+  boolean acceptsBinary() {
+    return !isJson() && !isKeysOnly;
   }
 
   boolean isJson() {

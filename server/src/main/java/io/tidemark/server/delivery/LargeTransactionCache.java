@@ -78,7 +78,10 @@ public final class LargeTransactionCache {
   private synchronized CompletableFuture<@Nullable EncodedBatch> shareLoad(
       BatchKey key, Supplier<CompletableFuture<? extends @Nullable EncodedBatch>> starter) {
     EncodedBatch cached = cache.findBatch(key);
-    cached = cached != null ? cached : largeRowCache.findBatch(key);
+    cached =
+        cached != null
+            ? cached
+            : largeRowCache.findBatch(key.format().acceptsBinary() ? key.toBinary() : key);
     if (cached != null) {
       return CompletableFuture.<@Nullable EncodedBatch>completedFuture(cached);
     }
@@ -162,7 +165,8 @@ public final class LargeTransactionCache {
 
     private CompletableFuture<@Nullable EncodedBatch> transcodeBatch(
         @Nullable EncodedBatch binary, BatchKey key, Principal principal) {
-      return binary == null
+      // A copy of a large row would bypass its admission. The next attempt finds the binary batch.
+      return binary == null || (binary.isLarge() && key.format().acceptsBinary())
           ? CompletableFuture.<@Nullable EncodedBatch>completedFuture(null)
           : queue.<@Nullable EncodedBatch>supplyAsync(
               principal, () -> storeBatch(key, binary.transcode(key.format())));

@@ -94,8 +94,9 @@ public final class RawClient implements AutoCloseable {
         switch (Frames.getType(frame, 0)) {
           case FrameType.EVENTS -> EventCodec.readBatch(frame, schemas::get);
           case FrameType.READ_RESULT ->
-              ReadResultCodec.readResult(frame, schemas::get, Token.endOf(0, 0, 0), "");
-          case FrameType.MULTI_READ_RESULT -> MultiReadCodec.readResult(frame, schemas::get, 0, "");
+              ReadResultCodec.readResult(frame, schemas::get, Token.endOf(0, 0, 0), "", List.of());
+          case FrameType.MULTI_READ_RESULT ->
+              MultiReadCodec.readResult(frame, schemas::get, 0, "", List.of(), List.of());
           default -> MessageCodec.readMessage(frame);
         };
     if (body instanceof Message.Schema definition) {

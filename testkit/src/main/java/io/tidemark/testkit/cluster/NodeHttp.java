@@ -47,7 +47,8 @@ public final class NodeHttp {
    * Sends a GET request and returns the lines of its response or error. Only the wait for the
    * headers has a timeout, so that a reconnection cannot hide a stalled body. The caller's thread
    * reads the socket. {@link HttpClient} passes every 16 KiB through several threads in lock-step,
-   * which is too slow to drain a backlog on saturated cores; see journal/decisions/answer-checking.md.
+   * which is too slow to drain a backlog on saturated cores; see
+   * journal/decisions/answer-checking.md.
    */
   public Stream<String> openLines(ClientConfig.Node node, String path, Duration headerTimeout)
       throws IOException {

@@ -3,6 +3,7 @@ package io.tidemark.client.internal.group;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.RowOrigin;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a group member's memory for unfinished events among its shards. Not thread-safe. */
@@ -64,6 +65,10 @@ public final class EventBudget {
 
   /** Returns an equal event whose rows do not retain the frame of the whole batch. */
   static ChangeEvent detachRows(ChangeEvent event) {
+    Row after = detachRow(event.after());
+    if (event.key() != null && after != null) {
+      RowOrigin.replaceRow(event.key(), after);
+    }
     return new ChangeEvent(
         event.token(),
         event.operation(),
@@ -71,16 +76,14 @@ public final class EventBudget {
         event.schema(),
         event.key(),
         detachRow(event.before()),
-        detachRow(event.after()),
+        after,
         event.ddl(),
         event.transaction(),
         event.parentTable());
   }
 
   private static @Nullable Row detachRow(@Nullable Row row) {
-    return row == null || row.getLength() == row.getArray().length
-        ? row
-        : Row.wrap(row.getSchema(), row.toByteArray());
+    return row == null ? null : row.detach();
   }
 
   private static long getLength(@Nullable EncodedValues values) {

@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
  * Decides how many bytes of one shard's events a node may send. Polled bytes leave the window only
  * after the requests that were pending at that time, so asynchronous read-backs cannot accumulate.
  * The window holds a fixed duration of the consumer's own throughput, which bounds how long a
- * result queues behind events and how much a move discards. See journal/decisions/client-backpressure.md. It
- * reads no clock. Not thread-safe.
+ * result queues behind events and how much a move discards. See
+ * journal/decisions/client-backpressure.md. It reads no clock. Not thread-safe.
  */
 public final class CreditWindow {
   static final int MIN_BYTES = 256 << 10;

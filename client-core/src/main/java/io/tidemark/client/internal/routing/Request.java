@@ -12,12 +12,11 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.KeyMismatchException;
 import io.tidemark.protocol.wire.Capability;
+import io.tidemark.protocol.wire.HeldRow;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.protocol.wire.ReadRequestCodec;
-import io.tidemark.protocol.wire.ReadResultCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,19 +57,21 @@ public interface Request<T> {
   }
 
   /** Reads rows by key. */
-  record Read(Token token, ReadRequest request) implements Request<ReadResult> {
+  record Read(Token token, ReadRequest request, List<@Nullable HeldRow> heldRows)
+      implements Request<ReadResult> {
+    /** Creates a read that keeps the rows of its keys' events until it is answered. */
+    public Read(Token token, ReadRequest request) {
+      this(token, request, HeldRow.findHeldRows(token, List.of(request)));
+    }
+
     @Override
     public void writeTo(Connection connection, int id, int timeoutMs) {
-      int tableId = connection.getTableIds().defineTable(request);
-      ReadRequestCodec.writeRequest(
-          connection.getOutput(), id, token, timeoutMs, tableId, request.keys());
+      connection.sendRead(id, token, timeoutMs, request, heldRows);
     }
 
     @Override
     public ReadResult readResult(Connection connection, ByteBuf frame) {
-      ReadResult result =
-          ReadResultCodec.readResult(
-              frame, connection, connection.selectHistory(token), connection.getNodeId());
+      ReadResult result = connection.readResult(frame, token, heldRows);
       if (!result.schema().matchesPrimaryKey(request.keyColumns())
           && !connection.getServerCapabilities().hasCapability(Capability.KEY_COLUMNS)) {
         throw TidemarkException.ofInvalidArgument(
@@ -99,7 +100,13 @@ public interface Request<T> {
   }
 
   /** Reads several sets of rows from one state. */
-  record MultiRead(Token token, List<ReadRequest> requests) implements Request<MultiReadResult> {
+  record MultiRead(Token token, List<ReadRequest> requests, List<@Nullable HeldRow> heldRows)
+      implements Request<MultiReadResult> {
+    /** Creates a read that keeps the rows of its keys' events until it is answered. */
+    public MultiRead(Token token, List<ReadRequest> requests) {
+      this(token, requests, HeldRow.findHeldRows(token, requests));
+    }
+
     @Override
     public void writeTo(Connection connection, int id, int timeoutMs) {
       // Key columns without keys ask whether DDL has converted them. A gateway caches the answer.
@@ -115,7 +122,11 @@ public interface Request<T> {
         MultiReadCodec.writeRequest(
             connection.getOutput(),
             id,
-            new MultiReadCodec.MultiRead(token, timeoutMs, requests),
+            new MultiReadCodec.MultiRead(
+                token,
+                timeoutMs,
+                requests,
+                HeldRow.listVersions(connection.hasCompactReads() ? heldRows : List.of())),
             tableIds);
       }
     }
@@ -123,7 +134,8 @@ public interface Request<T> {
     @Override
     public MultiReadResult readResult(Connection connection, ByteBuf frame) {
       MultiReadResult result =
-          MultiReadCodec.readResult(frame, connection, token.shard(), connection.getNodeId());
+          MultiReadCodec.readResult(
+              frame, connection, token.shard(), connection.getNodeId(), requests, heldRows);
       long position = result.token().position();
       if (result.results().size() != requests.size() || position < token.position()) {
         throw new IllegalStateException(

@@ -14,7 +14,6 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.EventCursors;
 import io.tidemark.protocol.wire.Capability;
-import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.Message;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -131,10 +130,9 @@ final class ShardStream implements Connection.Exchange {
 
   @Override
   public void onFrame(Connection source, ByteBuf frame) {
-    int frameBytes = frame.readableBytes();
-    EventBatch batch =
-        EventCursors.attachCursors(
-            dropDuplicates(EventCodec.readBatch(frame, source), resumePosition));
+    Connection.ReceivedBatch received = source.readEvents(frame);
+    int frameBytes = received.creditBytes();
+    EventBatch batch = EventCursors.attachCursors(dropDuplicates(received.batch(), resumePosition));
     resumePosition = batch.getResumePosition();
     receivedBytes += frameBytes;
     serverCreditBytes -= frameBytes;

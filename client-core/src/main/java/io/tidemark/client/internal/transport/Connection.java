@@ -7,16 +7,25 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.Capabilities;
 import io.tidemark.protocol.wire.Capability;
+import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
+import io.tidemark.protocol.wire.HeldRow;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
+import io.tidemark.protocol.wire.ReadBatchWriter;
+import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.protocol.wire.ReadRequestCodec;
+import io.tidemark.protocol.wire.ReadResultCodec;
+import io.tidemark.protocol.wire.ResultBatchReader;
 import io.tidemark.protocol.wire.SchemaLookup;
 import java.util.List;
 import java.util.Objects;
@@ -47,16 +56,17 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
     default void onEffects(Message.Effects effects) {}
   }
 
+  /** A decoded EVENTS frame, and the credit that it has consumed. */
+  public record ReceivedBatch(EventBatch batch, int creditBytes) {}
+
   private static final int INITIAL_OUTPUT_BYTES = 1024;
   private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
-
-  /** An odd step, not 1: linear probing makes removal O(n) when keys are consecutive. */
-  private static final int EXCHANGE_ID_STEP = 0x61C88647;
 
   private final int node;
   private final Message.Hello hello;
   private final Listener listener;
-  private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
+  private final ExchangeTable exchanges = new ExchangeTable();
+  private final ReadBatchWriter readBatch = new ReadBatchWriter();
   private final IntObjectMap<Token> historyTokensByShard = new IntObjectHashMap<>();
   private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
   private final TableIds tableIds = new TableIds(this::sendDefinition);
@@ -67,7 +77,12 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   private @Nullable ByteBuf output;
   private String nodeId;
   private Capabilities serverCapabilities = Capabilities.NONE;
-  private int lastExchangeId;
+  private boolean hasCompactEvents;
+  private boolean hasCompactReads;
+
+  /** The RESULT_BATCH frame whose current result an exchange is handling. */
+  private @Nullable ResultBatchReader resultBatch;
+
   private boolean isReading;
   private boolean closed;
 
@@ -106,16 +121,11 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
 
   /** Returns the id for the frame that starts {@code exchange}. */
   public int registerExchange(Exchange exchange) {
-    // Ids wrap around within hours at full rate, while a subscription keeps its id.
-    do {
-      lastExchangeId = (lastExchangeId + EXCHANGE_ID_STEP) & Integer.MAX_VALUE;
-    } while (lastExchangeId == Frames.CONNECTION_ID || exchanges.containsKey(lastExchangeId));
-    exchanges.put(lastExchangeId, exchange);
-    return lastExchangeId;
+    return exchanges.addExchange(exchange);
   }
 
   public void cancelSubscription(int id) {
-    if (exchanges.remove(id) != null && !closed) {
+    if (exchanges.removeExchange(id) != null && !closed) {
       sendMessage(new Message.Cancel(id));
     }
   }
@@ -150,8 +160,44 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
     MessageCodec.writeMessage(getOutput(), message);
   }
 
+  /** Returns whether the server accepts the versions of held rows. */
+  public boolean hasCompactReads() {
+    return hasCompactReads;
+  }
+
+  /** Sends a read by keys, for which the client keeps {@code heldRows}. */
+  public void sendRead(
+      int id, Token token, int timeoutMs, ReadRequest request, List<@Nullable HeldRow> heldRows) {
+    int tableId = tableIds.defineTable(request);
+    if (hasCompactReads) {
+      readBatch.writeRead(prepareOutput(), id, token, timeoutMs, tableId, request.keys(), heldRows);
+    } else {
+      ReadRequestCodec.writeRequest(getOutput(), id, token, timeoutMs, tableId, request.keys());
+    }
+  }
+
+  /** Decodes the result of {@link #sendRead}, inside {@link Exchange#onFrame}. */
+  public ReadResult readResult(ByteBuf frame, Token token, List<@Nullable HeldRow> heldRows) {
+    return resultBatch == null
+        ? ReadResultCodec.readResult(frame, this, selectHistory(token), nodeId, heldRows)
+        : resultBatch.readResult(this, selectHistory(token), nodeId, heldRows);
+  }
+
+  /** Decodes a subscription's frame, inside {@link Exchange#onFrame}. */
+  public ReceivedBatch readEvents(ByteBuf frame) {
+    int frameBytes = frame.readableBytes();
+    EventBatch batch = EventCodec.readBatch(frame, this);
+    return new ReceivedBatch(
+        batch, EventCodec.countCreditBytes(frameBytes, batch.events().size(), hasCompactEvents));
+  }
+
   /** Returns the buffer for one more frame, with a flush scheduled. */
   public ByteBuf getOutput() {
+    readBatch.endFrame();
+    return prepareOutput();
+  }
+
+  private ByteBuf prepareOutput() {
     if (output != null && output.readableBytes() >= FLUSH_THRESHOLD_BYTES) {
       flushOutput();
     }
@@ -178,7 +224,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
       context.close();
     }
     listener.onClosed(cause);
-    for (Integer id : List.copyOf(exchanges.keySet())) {
+    for (Integer id : exchanges.listIds()) {
       failExchange(id, cause);
     }
   }
@@ -228,13 +274,17 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   }
 
   /** Returns a token with the history of a read's result: the request's, or a later fork of it. */
-  public Token selectHistory(Token requestToken) {
+  private Token selectHistory(Token requestToken) {
     Token noticed = historyTokensByShard.get(requestToken.shard());
     return noticed != null && noticed.isAfter(requestToken) ? noticed : requestToken;
   }
 
   private void handleFrame(ByteBuf frame) {
     byte type = Frames.getType(frame, 0);
+    if (type == FrameType.RESULT_BATCH) {
+      handleResultBatch(frame);
+      return;
+    }
     if (type != FrameType.EVENTS
         && type != FrameType.READ_RESULT
         && type != FrameType.MULTI_READ_RESULT
@@ -249,13 +299,29 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
       historyTokensByShard.put(notice.token().shard(), notice.token());
       return;
     }
-    Exchange exchange = exchanges.get(id);
+    Exchange exchange = exchanges.findExchange(id);
     if (exchange != null) {
       // Removed afterwards, so that a malformed result fails the exchange with its connection.
       exchange.onFrame(this, frame);
       if (type != FrameType.EVENTS) {
-        exchanges.remove(id);
+        exchanges.removeExchange(id);
       }
+    }
+  }
+
+  private void handleResultBatch(ByteBuf frame) {
+    ResultBatchReader results = new ResultBatchReader(frame);
+    resultBatch = results;
+    try {
+      while (!closed && results.nextResult()) {
+        Exchange exchange = exchanges.findExchange(results.getId());
+        if (exchange != null) {
+          exchange.onFrame(this, frame);
+          exchanges.removeExchange(results.getId());
+        }
+      }
+    } finally {
+      resultBatch = null;
     }
   }
 
@@ -265,13 +331,15 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
       listener.onRole(welcome.role());
     } else if (message instanceof Message.Announce announce) {
       serverCapabilities = announce.capabilities();
+      hasCompactEvents = serverCapabilities.hasCapability(Capability.COMPACT_EVENTS);
+      hasCompactReads = serverCapabilities.hasCapability(Capability.COMPACT_READS);
       sendMessage(new Message.Announce(Capabilities.CURRENT));
     } else if (message instanceof Message.Pong pong) {
       listener.onRole(pong.role());
     } else if (message instanceof Message.Schema definition) {
       schemas.put(definition.schema().getFingerprint(), definition.schema());
     } else if (message instanceof Message.Effects effects) {
-      Exchange exchange = exchanges.get(effects.id());
+      Exchange exchange = exchanges.findExchange(effects.id());
       if (exchange != null) {
         exchange.onEffects(effects);
       }
@@ -301,7 +369,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   }
 
   private void failExchange(int id, TidemarkException error) {
-    Exchange exchange = exchanges.remove(id);
+    Exchange exchange = exchanges.removeExchange(id);
     if (exchange != null) {
       exchange.onFailure(this, error);
     }
@@ -311,6 +379,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
     ByteBuf frames = output;
     if (frames != null && context != null) {
       output = null;
+      readBatch.endFrame();
       context.writeAndFlush(frames, context.voidPromise());
     }
   }
