@@ -131,7 +131,7 @@ class UnchangedRowsIT {
     Token start = interfaces.executeSql("CREATE TABLE failover (id INT PRIMARY KEY, n INT)");
     interfaces.executeSql("INSERT INTO failover VALUES (1, 10), (2, 20)");
     List<ChangeEvent> events = takeEvents(interfaces.clients.get(0), "failover", start, 2);
-    String oldPrimary = cluster.waitForPrimary(0).nodeId();
+    String oldPrimary = cluster.waitForPrimary(0).id();
 
     cluster.killNode(oldPrimary);
     cluster.waitForPrimary(0);

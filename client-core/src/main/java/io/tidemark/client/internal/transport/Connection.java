@@ -69,7 +69,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   private final ReadBatchWriter readBatch = new ReadBatchWriter();
   private final IntObjectMap<Token> historyTokensByShard = new IntObjectHashMap<>();
   private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
-  private final TableIds tableIds = new TableIds(this::sendDefinition);
+  private final TableIds tableIds = new TableIds(this::sendMessage);
   private final FrameAssembler assembler;
   private final Runnable flushTask = this::flushOutput;
   private final FrameAssembler.RefusalListener refusalListener = this::failRefusedExchange;
@@ -132,28 +132,6 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
 
   public TableIds getTableIds() {
     return tableIds;
-  }
-
-  /**
-   * Returns whether the server has {@code capability}. If not, exchange {@code id} later fails with
-   * {@code errorCode}.
-   */
-  public boolean checkCapability(int id, Capability capability, ErrorCode errorCode) {
-    if (serverCapabilities.hasCapability(capability)) {
-      return true;
-    }
-    TidemarkException error =
-        TidemarkException.of(
-            errorCode, "the version of " + nodeId + " lacks " + capability + "; upgrade it");
-    Objects.requireNonNull(context).executor().execute(() -> failExchange(id, error));
-    return false;
-  }
-
-  private void sendDefinition(Message.DefineTable definition) {
-    sendMessage(
-        serverCapabilities.hasCapability(Capability.KEY_COLUMNS)
-            ? definition
-            : new Message.DefineTable(definition.tableId(), definition.table()));
   }
 
   public void sendMessage(Message message) {
