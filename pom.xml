@@ -18,21 +18,26 @@
     <module>kafka-connect</module>
     <module>cli</module>
     <module>examples</module>
+    <module>release</module>
     <module>integration-tests</module>
   </modules>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- git-commit-id-maven-plugin sets the git properties, in the modules that declare it. -->
+    <build.version>${project.version}-${git.commit.time}-g${git.commit.id.describe}</build.version>
     <formatter.version>1.28.0</formatter.version>
+    <jspecify.version>1.0.1</jspecify.version>
     <kafka.version>4.4.0</kafka.version>
     <slf4j.version>2.0.20</slf4j.version>
     <excludedGroups>${excluded.long.tag},${excluded.procedures.tag},${excluded.tools.tag}</excludedGroups>
     <excluded.long.tag>long</excluded.long.tag>
     <excluded.procedures.tag>procedures</excluded.procedures.tag>
     <excluded.tools.tag>external-tools</excluded.tools.tag>
-    <!-- One integration test class at a time per 8 cores, and at least one. -->
+    <!-- One test class at a time per 8 cores, and at least one. -->
     <it.forkCount>0.125C</it.forkCount>
+    <test.forkCount>0.125C</test.forkCount>
     <!-- The modules that users depend on set this to false. -->
     <javadoc.skip>true</javadoc.skip>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
@@ -189,7 +194,7 @@
     <dependency>
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
-      <version>1.0.1</version>
+      <version>${jspecify.version}</version>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
@@ -228,6 +233,35 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <groupId>io.github.git-commit-id</groupId>
+          <artifactId>git-commit-id-maven-plugin</artifactId>
+          <version>9.0.2</version>
+          <configuration>
+            <dateFormat>yyyyMMddHHmm</dateFormat>
+            <dateFormatTimeZone>UTC</dateFormatTimeZone>
+            <failOnNoGitDirectory>false</failOnNoGitDirectory>
+            <gitDescribe>
+              <abbrev>8</abbrev>
+              <match>no-tag</match>
+            </gitDescribe>
+            <includeOnlyProperties>git.commit.time,git.commit.id.describe</includeOnlyProperties>
+            <skipPoms>false</skipPoms>
+            <useNativeGit>true</useNativeGit>
+            <verbose>false</verbose>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>revision</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -243,11 +277,17 @@
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <version>3.5.4</version>
+        <version>3.5.6</version>
+        <configuration>
+          <forkCount>${test.forkCount}</forkCount>
+          <systemPropertyVariables>
+            <jqwik.database>target/jqwik-${surefire.forkNumber}.database</jqwik.database>
+          </systemPropertyVariables>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.4</version>
+        <version>3.5.6</version>
         <configuration>
           <forkCount>${it.forkCount}</forkCount>
           <systemPropertyVariables>
@@ -276,6 +316,47 @@
       <properties>
         <formatter.version>1.30.0</formatter.version>
       </properties>
+    </profile>
+    <profile>
+      <id>no-git</id>
+      <activation>
+        <file>
+          <missing>${maven.multiModuleProjectDirectory}/.git</missing>
+        </file>
+      </activation>
+      <properties>
+        <build.version>${project.version}</build.version>
+        <maven.gitcommitid.skip>true</maven.gitcommitid.skip>
+      </properties>
+    </profile>
+    <profile>
+      <!-- Limits the integration tests to one short class for each main part of the product. -->
+      <id>fast</id>
+      <properties>
+        <it.forkCount>0.5C</it.forkCount>
+        <test.forkCount>2</test.forkCount>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <includes>
+                <include>**/BinlogCaptureIT.java</include>
+                <include>**/GateIT.java</include>
+                <include>**/GatewayIT.java</include>
+                <include>**/HttpApiIT.java</include>
+                <include>**/RaftElectionIT.java</include>
+                <include>**/ReadBackIT.java</include>
+                <include>**/ReadmeIT.java</include>
+                <include>**/ReleaseContentsIT.java</include>
+                <include>**/ReplicaFeedIT.java</include>
+                <include>**/TransactionDecoderIT.java</include>
+              </includes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <profile>
       <!-- Also runs the tests tagged "long" or "procedures". -->
@@ -377,7 +458,7 @@
               </dependency>
             </dependencies>
             <configuration>
-              <configLocation>${maven.multiModuleProjectDirectory}/config/checkstyle.xml</configLocation>
+              <configLocation>${maven.multiModuleProjectDirectory}/.mvn/checkstyle.xml</configLocation>
               <includeTestSourceDirectory>true</includeTestSourceDirectory>
               <consoleOutput>true</consoleOutput>
             </configuration>
@@ -394,8 +475,14 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <executions>
               <execution>
-                <id>default-compile</id>
+                <!-- With its own output, it also lints what a build with -Dquick has compiled. -->
+                <id>error-prone</id>
+                <phase>process-resources</phase>
+                <goals>
+                  <goal>compile</goal>
+                </goals>
                 <configuration>
+                  <outputDirectory>${project.build.directory}/linted-classes</outputDirectory>
                   <failOnWarning>true</failOnWarning>
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>

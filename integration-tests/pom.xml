@@ -22,6 +22,20 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <!-- Builds the archive and the client jar before the tests that use them. -->
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-release</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>

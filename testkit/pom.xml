@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tidemark-testkit</artifactId>
-  <description>Load generator, history checker and fault injection</description>
+  <description>Load generator and history checker</description>
 
   <dependencies>
     <dependency>

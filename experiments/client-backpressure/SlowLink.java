@@ -1,7 +1,7 @@
 import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.HostPort;
-import io.tidemark.testkit.fault.BandwidthLimit;
-import io.tidemark.testkit.fault.TcpProxy;
+import io.tidemark.it.injection.BandwidthLimit;
+import io.tidemark.it.injection.TcpProxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Puts all nodes behind one link, and writes a CONSUMER_CONFIG for run.sh. Prints the transferred
- * bytes when it is terminated. Arguments: CLIENT_CONFIG OUTPUT_CONFIG FIRST_PORT BYTES_PER_SECOND.
+ * bytes when it is terminated. It needs integration-tests/target/test-classes on the class path.
+ * Arguments: CLIENT_CONFIG OUTPUT_CONFIG FIRST_PORT BYTES_PER_SECOND.
  */
 final class SlowLink {
   public static void main(String[] arguments) throws Exception {

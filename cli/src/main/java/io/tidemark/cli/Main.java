@@ -36,6 +36,7 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.config.BuildVersion;
 import io.tidemark.server.config.Quantities;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -131,9 +132,7 @@ public final class Main {
         .filter(type -> type.getAnnotation(Command.class).name().equals(commandName))
         .findFirst()
         .ifPresentOrElse(addSubcommand, () -> SUBCOMMANDS.forEach(addSubcommand));
-    commandLine
-        .getCommandSpec()
-        .version("Tidemark " + Main.class.getPackage().getImplementationVersion());
+    commandLine.getCommandSpec().version("Tidemark " + BuildVersion.getVersion());
     registerParser(commandLine, Duration.class, Quantities::parseDuration);
     registerParser(commandLine, TableName.class, TableName::parse);
     registerParser(commandLine, Token.class, Token::parse);

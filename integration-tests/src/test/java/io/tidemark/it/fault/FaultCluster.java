@@ -1,14 +1,14 @@
 package io.tidemark.it.fault;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.it.injection.LoopDisk;
+import io.tidemark.it.injection.ProxyNetwork;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
-import io.tidemark.testkit.fault.LoopDisk;
-import io.tidemark.testkit.fault.ProxyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,8 @@
 package io.tidemark.it.fault;
 
 import io.tidemark.cli.cluster.ProcessIdentity;
+import io.tidemark.it.injection.LoopDisk;
+import io.tidemark.it.injection.ProxyNetwork;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
@@ -11,8 +13,6 @@ import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
-import io.tidemark.testkit.fault.LoopDisk;
-import io.tidemark.testkit.fault.ProxyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

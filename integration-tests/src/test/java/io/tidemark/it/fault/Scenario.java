@@ -1,6 +1,6 @@
 package io.tidemark.it.fault;
 
-import io.tidemark.testkit.fault.ProxyNetwork;
+import io.tidemark.it.injection.ProxyNetwork;
 import io.tidemark.testkit.load.Tasks;
 import java.util.List;
 import java.util.Random;

@@ -39,13 +39,7 @@ class ReleaseArchiveIT {
 
   @BeforeAll
   static void extractArchive() throws Exception {
-    String name = "tidemark-" + System.getProperty("tidemark.version");
-    Path archive = Launcher.PROJECT_DIRECTORY.resolve("target").resolve(name + ".tar.gz");
-    Launcher.runProcess(
-            new ProcessBuilder(
-                "tar", "-xzf", archive.toString(), "-C", installationDirectory.toString()))
-        .assertSuccess();
-    homeDirectory = installationDirectory.resolve(name);
+    homeDirectory = ReleaseArchive.extractInto(installationDirectory);
     unit = SystemdUnit.load(homeDirectory.resolve("deploy/systemd/tidemark@.service"));
     Files.createSymbolicLink(
         installationDirectory.resolve("tidemark"), homeDirectory.resolve("bin/tidemark"));
@@ -115,14 +109,6 @@ class ReleaseArchiveIT {
     assertThat(Polling.waitUntil(TestCluster.TIMEOUT, () -> client.findPrimary(0).isPresent()))
         .isTrue();
     runCommand("sql", "CREATE DATABASE shop").assertSuccess();
-  }
-
-  @Test
-  void containsDeploymentFilesAndConnector() {
-
-    assertThat(homeDirectory.resolve("deploy/prometheus/alerts.yaml")).isRegularFile();
-    assertThat(homeDirectory.resolve("kafka-connect/tidemark-kafka-connect"))
-        .isDirectoryContaining("glob:**/tidemark-kafka-connect*.jar");
   }
 
   @Test

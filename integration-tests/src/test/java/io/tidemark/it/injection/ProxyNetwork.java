@@ -1,4 +1,4 @@
-package io.tidemark.testkit.fault;
+package io.tidemark.it.injection;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

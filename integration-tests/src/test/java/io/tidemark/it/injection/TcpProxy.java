@@ -1,4 +1,4 @@
-package io.tidemark.testkit.fault;
+package io.tidemark.it.injection;
 
 import io.tidemark.testkit.load.Tasks;
 import java.io.IOException;

@@ -16,7 +16,10 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE*</include>
+        <include>benchmarks/**</include>
+        <include>client-python/README.md</include>
         <include>client-python/pyproject.toml</include>
         <include>client-python/tidemark/*.py</include>
         <include>client-python/tidemark/py.typed</include>
@@ -24,22 +27,28 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
         <exclude>**/pom.xml</exclude>
-        <exclude>**/src/test/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
       </excludes>
     </fileSet>
     <fileSet>
       <directory>${project.basedir}/../kafka-connect/target/plugins</directory>
       <outputDirectory>kafka-connect</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/maven</directory>
+      <outputDirectory>maven</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <fileMode>0644</fileMode>
+      <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
   </dependencySets>
 </assembly>
