@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Usage: compare.sh MYSQL_DIRECTORY [ROUND_COUNT]
 # Runs one shard at 1,458 tx/s with 300 consumers, alternately on Tidemark and on the best known
-# configuration of Debezium and Kafka. JAVA_HOME must name JDK 21 or later, which both then use.
+# configuration of Debezium and Kafka. MYSQL_DIRECTORY must have 8.4, whose applier can run without
+# workers, as a node's does. Only the primary still fsyncs, because it has no other durable record.
+# JAVA_HOME must name JDK 21 or later, which both then use.
 set -euo pipefail
 (($# >= 1)) || { echo "usage: $0 MYSQL_DIRECTORY [ROUND_COUNT]" >&2; exit 2; }
 benchmark_directory=$(dirname "$(realpath "$0")")
@@ -17,6 +19,6 @@ for ((round = 1; round <= round_count; round++)); do
   TIDEMARK_MYSQL_HOME=$mysql_directory "$benchmark_directory/../bin/tidemark" bench \
     --workload single-row --rate 1458 --consumers 300 --warmup 30s
   "$benchmark_directory/debezium-kafka/run.sh" "$mysql_directory" "$scratch_directory" mysql \
-    "with_workers 1" \
+    "with_workers 0" \
     "without_fsync replicas pipeline tuned consumer_count=300 fetch_wait_ms=20 optimistic=true"
 done

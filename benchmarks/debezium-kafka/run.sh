@@ -42,6 +42,7 @@ run_sql() { "$mysql_directory/bin/mysql" --no-defaults -h127.0.0.1 -P"$1" -uroot
 
 get_start_ns() { "${java_command[@]}" -Xms32m baseline.Support "$1"; }
 
+# The tuning matches a node's (MysqlOptions), so that the comparison measures the pipelines.
 start_shard() {
   local names=(primary replica1 replica2) index
   local mysqld=("$mysql_directory/bin/mysqld" --no-defaults --user="$(id -un)" --basedir="$mysql_directory")
@@ -54,6 +55,7 @@ start_shard() {
       --bind-address=127.0.0.1 --port=$((13400 + index)) --server-id=$((index + 1)) --max-connections=1000 \
       --gtid-mode=ON --enforce-gtid-consistency=ON --binlog-format=ROW --binlog-row-image=FULL \
       --sync-binlog=1 --innodb-flush-log-at-trx-commit=1 --innodb-buffer-pool-size=2G --innodb-redo-log-capacity=1G \
+      --performance-schema=OFF --innodb-log-writer-threads=OFF --log-replica-updates=OFF --sync-source-info=0 \
       --replica-parallel-workers=16 --replica-preserve-commit-order=ON \
       --plugin-load-add='semisync_source.so;semisync_replica.so' --rpl-semi-sync-source-wait-point=AFTER_SYNC \
       --rpl-semi-sync-source-enabled=$((index == 0)) --rpl-semi-sync-replica-enabled=$((index > 0)) \
