@@ -37,6 +37,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Separate machines, and direct connections against gateways](decisions/fleet.md)
 - [Flow control, clones and a stalled disk](decisions/flow-control.md)
 - [Flush pacing](decisions/flush-pacing.md)
+- [Pacing by the link's delay](decisions/link-pacing.md)
 - [A log that may have lost writes forks into a new history](decisions/forks.md)
 - [Garbage collection](decisions/garbage-collection.md)
 - [Where a group starts, and what its offset covers](decisions/group-starts.md)

@@ -16,7 +16,8 @@ import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.server.cache.EncodedRows;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.delivery.Delivery;
-import io.tidemark.server.delivery.EventSink;
+import io.tidemark.server.pacing.EventSink;
+import io.tidemark.server.pacing.RoundTripProbe;
 import io.tidemark.server.security.Principal;
 import java.io.IOException;
 import java.util.List;
@@ -57,6 +58,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   private final long openTimeNs = System.nanoTime();
   private @Nullable ClientSession session;
   private @Nullable Object limitOwner;
+  private @Nullable RoundTripProbe probe;
   private Capabilities clientCapabilities = Capabilities.NONE;
   private boolean hasUnflushedOutput;
   private boolean isPaused;
@@ -91,6 +93,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (hasUnflushedOutput && !isClosed) {
+      group.scheduler.piggybackEvents(this);
+    }
     flushOutput();
   }
 
@@ -142,6 +147,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   public boolean sendEvents() {
     if (session == null || !session.subscriptions.pollAll()) {
       return false;
+    }
+    if (probe != null && probe.isDue()) {
+      announceCapabilities(probe);
     }
     flushOutput();
     return true;
@@ -313,6 +321,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
       authenticateClient(message);
     } else if (message instanceof Message.Announce announce) {
       clientCapabilities = announce.capabilities();
+      if (probe != null) {
+        probe.recordResponse();
+      }
     } else {
       session.handleMessage(message);
     }
@@ -337,10 +348,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     acquireConnectionPermit(principal);
     session = new ClientSession(this, group, principal);
     if (hello.id() == Message.Hello.NEGOTIATION_ID) {
-      sendMessage(new Message.Announce(Capabilities.CURRENT));
+      probe = group.scheduler.createProbe();
+      announceCapabilities(probe);
     }
     NodeRole role = context.servingState().getRole();
     sendMessage(new Message.Welcome(Frames.PROTOCOL_VERSION, context.serverId(), role));
+  }
+
+  /** A client answers each announcement with its own, so a repeated one measures a round trip. */
+  private void announceCapabilities(RoundTripProbe roundTripProbe) {
+    roundTripProbe.recordRequest();
+    sendMessage(new Message.Announce(Capabilities.CURRENT));
   }
 
   private void acquireConnectionPermit(Object owner) {

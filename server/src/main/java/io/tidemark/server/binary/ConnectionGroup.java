@@ -60,7 +60,8 @@ final class ConnectionGroup {
         new DeliveryScheduler(
             executor,
             context.shards().stream().map(ServedShard::events).toList(),
-            settings.toPacingSettings().divideAmong(settings.threadCount()));
+            context.pacing(),
+            settings.threadCount());
     long maxWaitingBytes = context.shards().get(0).reader().getSettings().maxWaitingBytes();
     FairLimit waitingBytes = new FairLimit(maxWaitingBytes / settings.threadCount());
     for (ServedShard shard : context.shards()) {

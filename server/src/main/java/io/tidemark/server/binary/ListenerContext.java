@@ -3,6 +3,7 @@ package io.tidemark.server.binary;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import java.util.List;
@@ -21,5 +22,6 @@ public record ListenerContext(
     ServingState servingState,
     List<ServedShard> shards,
     MemoryBudget memory,
+    PacingController pacing,
     Function<String, @Nullable Principal> authenticator,
     @Nullable Function<ByteBufAllocator, SslHandler> tlsHandlerFactory) {}

@@ -2,13 +2,13 @@ package io.tidemark.server.binary;
 
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.SettingsBinder;
-import io.tidemark.server.delivery.PacingSettings;
 import io.tidemark.server.delivery.ServerSubscription;
+import io.tidemark.server.pacing.PacingSettings;
 import java.time.Duration;
 
 /**
  * The settings of the binary protocol listener. One API key gets at most half of the connections
- * and subscriptions. journal/decisions/flush-pacing.md explains the intervals. Immutable.
+ * and subscriptions. journal/decisions/link-pacing.md explains the intervals. Immutable.
  */
 public record ListenerSettings(
     @Setting(
@@ -29,21 +29,21 @@ public record ListenerSettings(
             defaultMax = "1",
             description =
                 "CPU cores for sending live events, beyond which the interval between"
-                    + " batches exceeds its target")
+                    + " batches grows to at most 10 ms")
         double eventSendCores,
     @Setting(
             defaultValue = "5ms",
             min = "0ms",
             max = ServerSubscription.MAX_POLL_INTERVAL_MS + "ms",
             description =
-                "The interval between a consumer's batches of live events on a busy node;"
-                    + " shorter lowers latency and [costs CPU](performance.md)")
+                "The [interval](delivery.md#pacing) between a consumer's batches of live events"
+                    + " with 100 or more subscribers, while neither CPU nor link is the limit")
         Duration targetFlushInterval,
     @Setting(
-            defaultValue = "10ms",
+            defaultValue = "50ms",
             min = "0ms",
             max = ServerSubscription.MAX_POLL_INTERVAL_MS + "ms",
-            description = "The longest time for which pacing delays an event")
+            description = "The longest interval, which only a congested link needs")
         Duration maxFlushInterval) {
   public static final ListenerSettings DEFAULTS =
       SettingsBinder.createDefaults(ListenerSettings.class);

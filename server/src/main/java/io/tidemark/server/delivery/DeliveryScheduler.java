@@ -3,13 +3,16 @@ package io.tidemark.server.delivery;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.tidemark.protocol.task.TaskGuard;
+import io.tidemark.server.pacing.DeliveryQueue;
+import io.tidemark.server.pacing.EventSink;
+import io.tidemark.server.pacing.PacingController;
+import io.tidemark.server.pacing.RoundTripProbe;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Polls the sinks of one I/O thread in paced rounds: when a source has new events, and periodically
+ * Runs the {@link DeliveryQueue} of one I/O thread: when a source has new events, and periodically
  * for heartbeats. Without sinks it costs nothing. Confined to that thread, except for {@link
  * #requestRound}.
  */
@@ -18,28 +21,22 @@ public final class DeliveryScheduler {
 
   private final EventExecutor executor;
   private final List<EventSource> sources;
-  // Copy-on-write, because a failed write removes its sink during a round.
-  private final List<EventSink> sinks = new CopyOnWriteArrayList<>();
-  private final EventRounds rounds;
+  private final PacingController pacing;
+  private final DeliveryQueue queue;
   private final Runnable sourceListener = this::requestRound;
   private @Nullable ScheduledFuture<?> heartbeatTimer;
 
+  /** Creates the scheduler of one of a listener's {@code threadCount} threads. */
   public DeliveryScheduler(
-      EventExecutor executor, List<EventSource> sources, PacingSettings settings) {
+      EventExecutor executor, List<EventSource> sources, PacingController pacing, int threadCount) {
     this.executor = executor;
     this.sources = List.copyOf(sources);
-    this.rounds =
-        new EventRounds(
-            sinks,
-            new FlushPacer(settings),
-            task -> TaskGuard.runGuarded(() -> executor.execute(task)),
-            (task, delayNs) -> executor.schedule(task, delayNs, TimeUnit.NANOSECONDS),
-            System::nanoTime,
-            sources.size() == 1 ? sources.get(0)::getLatestEventAgeUs : () -> 0);
+    this.pacing = pacing;
+    this.queue = new DeliveryQueue(pacing, threadCount, new QueueEventLoop());
   }
 
   public void addSink(EventSink sink) {
-    sinks.add(sink);
+    queue.addSink(sink);
     if (heartbeatTimer == null) {
       long intervalMs = HEARTBEAT_POLL_INTERVAL_MS;
       heartbeatTimer =
@@ -49,16 +46,48 @@ public final class DeliveryScheduler {
   }
 
   public void removeSink(EventSink sink) {
-    sinks.remove(sink);
-    if (sinks.isEmpty() && heartbeatTimer != null) {
+    queue.removeSink(sink);
+    if (queue.isEmpty() && heartbeatTimer != null) {
       heartbeatTimer.cancel(false);
       heartbeatTimer = null;
       sources.forEach(source -> source.removeListener(sourceListener));
     }
   }
 
-  /** Ensures that a round starts after this call. Thread-safe. */
+  /** Ensures that each sink is polled after this call. Thread-safe. */
   public void requestRound() {
-    rounds.requestRound();
+    queue.notifyEvents();
+  }
+
+  /** See {@link DeliveryQueue#piggybackEvents}. */
+  public void piggybackEvents(EventSink sink) {
+    queue.piggybackEvents(sink);
+  }
+
+  /** Creates the probe of one connection. */
+  public RoundTripProbe createProbe() {
+    return pacing.createProbe();
+  }
+
+  private final class QueueEventLoop implements DeliveryQueue.EventLoop {
+    private @Nullable ScheduledFuture<?> timer;
+
+    @Override
+    public void execute(Runnable task) {
+      TaskGuard.runGuarded(() -> executor.execute(task));
+    }
+
+    @Override
+    public void setTimer(Runnable task, long delayNs) {
+      if (timer != null) {
+        timer.cancel(false);
+      }
+      timer = executor.schedule(() -> runTimerTask(task), delayNs, TimeUnit.NANOSECONDS);
+    }
+
+    private void runTimerTask(Runnable task) {
+      timer = null;
+      task.run();
+    }
   }
 }

@@ -171,12 +171,6 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
   }
 
   @Override
-  public long getLatestEventAgeUs() {
-    long commitTimeUs = tail.findCommitTimeUs(watermarks.released().get());
-    return commitTimeUs == 0 ? 0 : clockNs.getAsLong() / 1_000 - commitTimeUs;
-  }
-
-  @Override
   public void addListener(Runnable listener) {
     watermarks.released().addListener(listener);
   }

@@ -15,14 +15,6 @@ public interface EventSource {
   ServerSubscription subscribe(StreamRequest request, Runnable onReadable);
 
   /**
-   * Returns the time since the primary committed the newest released transaction, plus an unknown
-   * clock offset. Only differences are meaningful, and only for pacing. Returns 0 if it is unknown.
-   */
-  default long getLatestEventAgeUs() {
-    return 0;
-  }
-
-  /**
    * Returns an encoder for one subscription of a gateway, or null if this source has no effects.
    */
   default @Nullable EffectEncoder createEffectEncoder() {

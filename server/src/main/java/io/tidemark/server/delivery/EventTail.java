@@ -27,7 +27,7 @@ final class EventTail {
   /** A longer backlog is left to the replay threads. */
   private static final int MAX_DECODE_DISTANCE = CAPACITY / 2;
 
-  private record Entry(DecodedTransaction decoded, long commitTimeUs, long retainedBytes) {}
+  private record Entry(DecodedTransaction decoded, long retainedBytes) {}
 
   private final int shard;
   private final CommittedLog log;
@@ -84,12 +84,6 @@ final class EventTail {
     return findEntry(position) != null;
   }
 
-  /** Returns the commit time of {@code position}, or 0 if the tail does not hold it. */
-  long findCommitTimeUs(long position) {
-    Entry entry = findEntry(position);
-    return entry == null ? 0 : entry.commitTimeUs();
-  }
-
   long getRetainedBytes() {
     return entryBytes + batches.getRetainedBytes();
   }
@@ -140,7 +134,7 @@ final class EventTail {
     } catch (RuntimeException | StackOverflowError e) {
       // The row cache is cleared. Subscribers replay the position and get that attempt's error.
       failures.handleFailure(e, position);
-      return new Entry(new DecodedTransaction(position, List.of(new InvalidateAll())), 0, 0);
+      return new Entry(new DecodedTransaction(position, List.of(new InvalidateAll())), 0);
     }
   }
 
@@ -153,7 +147,6 @@ final class EventTail {
 
   private Entry decodeTransaction(LoggedTransaction transaction) {
     long position = transaction.getPosition();
-    long commitTimeUs = transaction.getCommitTimeMicros();
     long historyId = log.getLineage().getHistoryId(position - 1);
     Token afterToken = Token.endOf(historyId, shard, position - 1);
     Token endToken = Token.endOf(historyId, shard, position);
@@ -164,8 +157,7 @@ final class EventTail {
           afterToken,
           EventFormat.BINARY,
           EncodedBatch.createPlaceholder(LargeTransaction.of(transaction), endToken));
-      return new Entry(
-          new DecodedTransaction(position, CacheEffects.fromTables(transaction)), commitTimeUs, 0);
+      return new Entry(new DecodedTransaction(position, CacheEffects.fromTables(transaction)), 0);
     }
     var reader = TransactionEventReader.wrap(transaction, afterToken, changes);
     List<ChangeEvent> events = new ArrayList<>(changes.size());
@@ -176,7 +168,6 @@ final class EventTail {
     batches.addBatch(afterToken, EventFormat.BINARY, batch);
     return new Entry(
         new DecodedTransaction(position, CacheEffects.fromChanges(transaction, changes)),
-        commitTimeUs,
         batch.getRetainedBytes()
             + (long) TransactionEventReader.CHANGE_OVERHEAD_BYTES * changes.size());
   }

@@ -28,6 +28,7 @@ import io.tidemark.server.http.HttpSettings;
 import io.tidemark.server.http.MonitoringEndpoints;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.read.ReadSettings;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
@@ -62,6 +63,9 @@ public final class Gateway implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final MemoryBudget memory = new MemoryBudget(registry);
+  private final PacingController pacing =
+      new PacingController(
+          ListenerSettings.DEFAULTS.toPacingSettings(), System::nanoTime, registry);
   private final ApiKeys apiKeys;
   private final @Nullable NodeTls tls;
   private final ServingState servingState = new ServingState();
@@ -103,13 +107,7 @@ public final class Gateway implements AutoCloseable {
   public synchronized void startMonitoring(HostPort address) throws IOException {
     checkTls(address, tls);
     HttpListener listener =
-        new HttpListener(
-            apiKeys,
-            List.of(),
-            HttpSettings.DEFAULTS,
-            ListenerSettings.DEFAULTS.toPacingSettings(),
-            memory,
-            registry);
+        new HttpListener(apiKeys, List.of(), HttpSettings.DEFAULTS, pacing, memory, registry);
     closeActions.push(listener::close);
     new MonitoringEndpoints(servingState, registry).addRoutes(listener.getRouter());
     listener.start(address, tls);
@@ -135,6 +133,7 @@ public final class Gateway implements AutoCloseable {
             servingState,
             shards,
             memory,
+            pacing,
             apiKeys::authenticate,
             tls == null ? null : tls::newListenerHandler);
     var socketAddress = new InetSocketAddress(address.host(), address.port());

@@ -3,8 +3,8 @@ package io.tidemark.server.http;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.server.delivery.EventSource;
-import io.tidemark.server.delivery.PacingSettings;
 import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.read.ReadService;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.ApiKeys;
@@ -25,5 +25,5 @@ public record HttpBackend(
     NodeControl control,
     Supplier<ClientConfig> clientConfigs,
     MemoryBudget memory,
-    PacingSettings pacing,
+    PacingController pacing,
     PrometheusMeterRegistry registry) {}

@@ -15,10 +15,10 @@ import io.tidemark.client.internal.transport.NettyTransport;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.delivery.DeliveryScheduler;
 import io.tidemark.server.delivery.EventSource;
-import io.tidemark.server.delivery.PacingSettings;
 import io.tidemark.server.limit.DescriptorLimit;
 import io.tidemark.server.limit.MemoryAccount;
 import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
@@ -52,7 +52,7 @@ public final class HttpListener implements AutoCloseable {
       ApiKeys apiKeys,
       List<EventSource> sources,
       HttpSettings settings,
-      PacingSettings pacing,
+      PacingController pacing,
       MemoryBudget memory,
       MeterRegistry registry) {
     this.sharedHeadBytes = memory.getAccount("http_heads", MAX_HEAD_BYTES);
@@ -71,8 +71,7 @@ public final class HttpListener implements AutoCloseable {
                 loop,
                 new Schedulers(
                     new FairScheduler(loop, System::nanoTime),
-                    new DeliveryScheduler(
-                        loop, sources, pacing.divideAmong(settings.ioThreads())))));
+                    new DeliveryScheduler(loop, sources, pacing, settings.ioThreads()))));
     this.limiter = new ConnectionLimiter(settings.maxConnections());
     Gauge.builder("tidemark.http.connections", limiter, ConnectionLimiter::getConnectionCount)
         .description("Open HTTP connections")

@@ -2,13 +2,16 @@ package io.tidemark.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.delivery.EventSink;
 import io.tidemark.server.delivery.Failures;
 import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.pacing.EventSink;
+import io.tidemark.server.pacing.RoundTripProbe;
 import io.tidemark.server.security.Principal;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,6 +36,7 @@ final class StreamSender implements EventSink {
   private final Supplier<HttpResponse> headFactory;
   private final Consumer<TidemarkException> onRefused;
   private final StreamOutput output;
+  private final RoundTripProbe probe;
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private @Nullable ResponseStream stream;
   private State state = State.STARTING;
@@ -51,6 +55,7 @@ final class StreamSender implements EventSink {
     this.headFactory = headFactory;
     this.onRefused = onRefused;
     this.output = new StreamOutput(channel, memory);
+    this.probe = schedulers.streams().createProbe();
   }
 
   void start(Function<Runnable, ResponseStream> opener) {
@@ -84,7 +89,15 @@ final class StreamSender implements EventSink {
     if (!isSendScheduled.get()) {
       sendAvailable();
     }
-    return output.getSentChunkCount() > chunkCount;
+    boolean hasSent = output.getSentChunkCount() > chunkCount;
+    // The client only reads, so it delays no ACK for a response, and TCP's estimate is valid.
+    if (hasSent
+        && probe.isDue()
+        && channel instanceof EpollSocketChannel socket
+        && socket.isActive()) {
+      probe.recordRoundTrip(TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt()));
+    }
+    return hasSent;
   }
 
   private void sendAvailable() {

@@ -28,6 +28,7 @@ import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.HistoryIds;
+import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.read.LocalReadService;
 import io.tidemark.server.repair.RepairContext;
 import io.tidemark.server.repair.RepairService;
@@ -208,6 +209,8 @@ public final class Node implements AutoCloseable {
                 apiKeys::hasKeyName,
                 registry));
 
+    var pacing =
+        new PacingController(settings.binary().toPacingSettings(), System::nanoTime, registry);
     ListenerContext listenerContext =
         new ListenerContext(
             self.id(),
@@ -216,6 +219,7 @@ public final class Node implements AutoCloseable {
                 ServedShard.ofNode(
                     reads, events, groups::handleRequest, self.getMysqlAddress().toString())),
             memory,
+            pacing,
             apiKeys::authenticate,
             self.usesClientTls() ? tls::newListenerHandler : null);
     InetSocketAddress address = new InetSocketAddress(self.bindHost(), self.ports().binary());
@@ -230,7 +234,7 @@ public final class Node implements AutoCloseable {
             control,
             admin::getClientConfig,
             memory,
-            settings.binary().toPacingSettings(),
+            pacing,
             registry);
     HttpServer httpServer = addComponent(new HttpServer(self, tls, backend, settings.http()));
     GroupEndpoints.addRoutes(httpServer);

@@ -33,6 +33,7 @@ import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.delivery.ServerSubscription;
 import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.read.TestShard;
 import io.tidemark.server.security.Principal;
 import java.io.IOException;
@@ -127,7 +128,12 @@ class BinaryServerTest {
   }
 
   static BinaryServer startListener(TestShard shard, ListenerSettings settings) throws IOException {
-    var served = new ServedShard(shard.reader, new BacklogSource(), new UpstreamWaits(), null);
+    return startListener(shard, settings, new BacklogSource());
+  }
+
+  static BinaryServer startListener(TestShard shard, ListenerSettings settings, EventSource events)
+      throws IOException {
+    var served = new ServedShard(shard.reader, events, new UpstreamWaits(), null);
     var principals = Map.of("key", PRINCIPAL, "other-key", OTHER);
     return BinaryServer.start(
         new InetSocketAddress("127.0.0.1", 0),
@@ -136,6 +142,7 @@ class BinaryServerTest {
             shard.servingState,
             List.of(served),
             new MemoryBudget(shard.registry),
+            new PacingController(settings.toPacingSettings(), System::nanoTime, shard.registry),
             principals::get,
             null),
         settings,

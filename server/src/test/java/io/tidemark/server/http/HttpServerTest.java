@@ -20,6 +20,7 @@ import io.tidemark.server.delivery.ServerSubscription;
 import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.limit.MemoryBudget;
+import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.watermark.ServingState;
@@ -275,7 +276,8 @@ class HttpServerTest {
                 null,
                 () -> clientConfig,
                 new MemoryBudget(registry),
-                ListenerSettings.DEFAULTS.toPacingSettings(),
+                new PacingController(
+                    ListenerSettings.DEFAULTS.toPacingSettings(), System::nanoTime, registry),
                 registry),
             settings);
     HttpRouter router = server.getRouter();

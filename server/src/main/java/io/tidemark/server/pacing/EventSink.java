@@ -1,4 +1,4 @@
-package io.tidemark.server.delivery;
+package io.tidemark.server.pacing;
 
 /** A binary connection or an HTTP response that receives events. Confined to its I/O thread. */
 public interface EventSink {
