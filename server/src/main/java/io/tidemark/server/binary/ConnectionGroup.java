@@ -29,7 +29,7 @@ final class ConnectionGroup {
   final ListenerContext context;
   final ListenerResources resources;
   final DeliveryScheduler scheduler;
-  final ReadFrames readFrames = new ReadFrames(ReadFrames.BATCH_BYTES);
+  final ReadFrames readFrames = new ReadFrames(ReadFrames.CAPACITY_BYTES);
   final SharedResults sharedResults = new SharedResults();
   final SharedMisses<ConnectionReads.Recipient> sharedMisses = new SharedMisses<>();
   final ReusableBuffer receiveBuffer = new ReusableBuffer();
@@ -60,7 +60,8 @@ final class ConnectionGroup {
         new DeliveryScheduler(
             executor,
             context.shards().stream().map(ServedShard::events).toList(),
-            settings.toPacingSettings().divideAmong(settings.threadCount()));
+            context.pacing(),
+            settings.threadCount());
     long maxWaitingBytes = context.shards().get(0).reader().getSettings().maxWaitingBytes();
     FairLimit waitingBytes = new FairLimit(maxWaitingBytes / settings.threadCount());
     for (ServedShard shard : context.shards()) {
