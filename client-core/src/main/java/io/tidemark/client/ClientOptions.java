@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param maxPendingRequests the limit on unanswered requests per shard; further ones fail with
  *     {@code OVERLOADED}
  * @param eventLoops I/O threads shared with other clients; null for a thread of this client's own
+ * @param redundantStreams whether a live subscription through gateways follows two of them, and
+ *     takes each event from the earlier one
  */
 public record ClientOptions(
     String clientName,
     Duration requestTimeout,
     Duration hedgeDelay,
     int maxPendingRequests,
-    @Nullable EventLoops eventLoops) {
+    @Nullable EventLoops eventLoops,
+    boolean redundantStreams) {
 
   /** A 30 s request timeout, a 100 ms hedge delay and 65,536 pending requests per shard. */
   public static final ClientOptions DEFAULTS =
@@ -40,28 +43,49 @@ public record ClientOptions(
     }
   }
 
+  /** Creates options with the default {@code redundantStreams}. */
+  public ClientOptions(
+      String clientName,
+      Duration requestTimeout,
+      Duration hedgeDelay,
+      int maxPendingRequests,
+      @Nullable EventLoops eventLoops) {
+    this(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, false);
+  }
+
   /** Returns these options with another {@code clientName}. */
   public ClientOptions withClientName(String value) {
-    return new ClientOptions(value, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops);
+    return new ClientOptions(
+        value, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, redundantStreams);
   }
 
   /** Returns these options with another {@code requestTimeout}. */
   public ClientOptions withRequestTimeout(Duration value) {
-    return new ClientOptions(clientName, value, hedgeDelay, maxPendingRequests, eventLoops);
+    return new ClientOptions(
+        clientName, value, hedgeDelay, maxPendingRequests, eventLoops, redundantStreams);
   }
 
   /** Returns these options with another {@code hedgeDelay}. */
   public ClientOptions withHedgeDelay(Duration value) {
-    return new ClientOptions(clientName, requestTimeout, value, maxPendingRequests, eventLoops);
+    return new ClientOptions(
+        clientName, requestTimeout, value, maxPendingRequests, eventLoops, redundantStreams);
   }
 
   /** Returns these options with another {@code maxPendingRequests}. */
   public ClientOptions withMaxPendingRequests(int value) {
-    return new ClientOptions(clientName, requestTimeout, hedgeDelay, value, eventLoops);
+    return new ClientOptions(
+        clientName, requestTimeout, hedgeDelay, value, eventLoops, redundantStreams);
   }
 
   /** Returns these options with shared {@code eventLoops}. */
   public ClientOptions withEventLoops(EventLoops value) {
-    return new ClientOptions(clientName, requestTimeout, hedgeDelay, maxPendingRequests, value);
+    return new ClientOptions(
+        clientName, requestTimeout, hedgeDelay, maxPendingRequests, value, redundantStreams);
+  }
+
+  /** Returns these options with another {@code redundantStreams}. */
+  public ClientOptions withRedundantStreams(boolean value) {
+    return new ClientOptions(
+        clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, value);
   }
 }

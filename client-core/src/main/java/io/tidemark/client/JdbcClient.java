@@ -6,7 +6,7 @@ import io.tidemark.client.internal.jdbc.JdbcTasks;
 import io.tidemark.client.internal.jdbc.MysqlConnector;
 import io.tidemark.client.internal.jdbc.PrimaryDataSource;
 import io.tidemark.client.internal.jdbc.ReplicaMonitor;
-import io.tidemark.client.internal.routing.NodeSelector;
+import io.tidemark.client.internal.routing.Server;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.task.GuardedScheduler;
@@ -129,10 +129,17 @@ public final class JdbcClient implements AutoCloseable {
         new PrimaryDataSource(shard, connector, options.clientOptions().requestTimeout());
     client.watchPrimary(
         shard,
-        (node, rejection) ->
-            dataSource.setPrimary(
-                node == NodeSelector.NO_NODE ? null : nodes.get(node).mysqlAddress(), rejection));
+        (primary, rejection) -> dataSource.setPrimary(findMysqlAddress(nodes, primary), rejection));
     return dataSource;
+  }
+
+  private static @Nullable String findMysqlAddress(
+      List<ClientConfig.Node> nodes, @Nullable Server server) {
+    return nodes.stream()
+        .filter(node -> server != null && node.address().equals(server.address()))
+        .map(ClientConfig.Node::mysqlAddress)
+        .findFirst()
+        .orElse(null);
   }
 
   private ReplicaMonitor startMonitor(String address) {

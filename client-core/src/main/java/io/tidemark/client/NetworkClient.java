@@ -8,9 +8,9 @@ import io.netty.util.concurrent.Future;
 import io.tidemark.client.internal.routing.PendingRequests;
 import io.tidemark.client.internal.routing.Request;
 import io.tidemark.client.internal.routing.Router;
+import io.tidemark.client.internal.routing.Server;
 import io.tidemark.client.internal.routing.TickClock;
 import io.tidemark.client.internal.transport.Connector;
-import io.tidemark.client.internal.transport.Connector.Endpoint;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
@@ -44,7 +44,6 @@ final class NetworkClient extends TidemarkClient {
   private static final long MIN_TICK_MS = 1;
   private static final long MAX_TICK_MS = 10;
   private static final long MAX_CLOCK_STEP_MS = 50;
-  private static final int GATEWAYS_PER_CLIENT = 3;
   private static final Duration MAX_READ_AHEAD_TIMEOUT = Duration.ofSeconds(1);
 
   /** Text up to this length fits in a frame at three UTF-8 bytes per character. */
@@ -91,23 +90,18 @@ final class NetworkClient extends TidemarkClient {
     }
     for (ClientConfig.Shard shard : config.shards()) {
       pendingRequests.add(new PendingRequests(options.maxPendingRequests()));
-      shardRouters.add(
-          new Router(listEndpoints(shard), List.of(), connector, clock, options.hedgeDelay()));
+      var router = new Router(connector, clock, options.hedgeDelay());
+      router.setServers(listNodes(shard), null);
+      shardRouters.add(router);
     }
     routers.addAll(shardRouters);
     if (config.gateways().isEmpty()) {
       gatewayRouter = null;
     } else {
-      List<Endpoint> gateways = shuffleGateways(config);
-      int linkCount = Math.min(gateways.size(), GATEWAYS_PER_CLIENT);
-      List<Endpoint> spareGateways = gateways.subList(linkCount, gateways.size());
-      gatewayRouter =
-          new Router(
-              gateways.subList(0, linkCount),
-              spareGateways,
-              connector,
-              clock,
-              options.hedgeDelay());
+      gatewayRouter = new Router(connector, clock, options.hedgeDelay());
+      gatewayRouter.setServers(listGateways(config), null);
+      gatewayRouter.setRedundantStreams(options.redundantStreams());
+      gatewayRouter.setFallback(shardRouters::get);
       routers.add(gatewayRouter);
     }
     scheduleTick();
@@ -224,7 +218,11 @@ final class NetworkClient extends TidemarkClient {
       checkTextLength("the group request", request.toString().length());
       return shardRouters
           .get(request.shard())
-          .submitRequest(new Request.Group(request), timeout, pendingRequests.get(request.shard()));
+          .submitRequest(
+              request.shard(),
+              new Request.Group(request),
+              timeout,
+              pendingRequests.get(request.shard()));
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -254,7 +252,7 @@ final class NetworkClient extends TidemarkClient {
   }
 
   private <T> CompletableFuture<T> submitRequest(int shard, Request<T> request, Duration timeout) {
-    return getRouter(shard).submitRequest(request, timeout, pendingRequests.get(shard));
+    return getRouter(shard).submitRequest(shard, request, timeout, pendingRequests.get(shard));
   }
 
   private CompletableFuture<VisiblePosition> submitWait(
@@ -306,18 +304,18 @@ final class NetworkClient extends TidemarkClient {
     }
   }
 
-  private static List<Endpoint> shuffleGateways(ClientConfig config) {
-    List<Endpoint> gateways = new ArrayList<>();
-    for (ClientConfig.Gateway gateway : config.gateways()) {
-      gateways.add(new Endpoint(gateway.address(), gateway.tls()));
-    }
-    Collections.shuffle(gateways);
-    return gateways;
+  private static List<Server> listGateways(ClientConfig config) {
+    return config.gateways().stream()
+        .map(
+            gateway ->
+                new Server(
+                    gateway.address(), gateway.address(), gateway.tls(), null, Server.Kind.GATEWAY))
+        .toList();
   }
 
-  private static List<Endpoint> listEndpoints(ClientConfig.Shard shard) {
+  private static List<Server> listNodes(ClientConfig.Shard shard) {
     return shard.nodes().stream()
-        .map(node -> new Endpoint(node.address(), node.usesTls()))
+        .map(node -> new Server(node.id(), node.address(), node.usesTls(), null, Server.Kind.NODE))
         .toList();
   }
 }

@@ -14,6 +14,8 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.wire.Capabilities;
+import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
@@ -27,6 +29,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import javax.net.ServerSocketFactory;
@@ -152,6 +155,7 @@ final class MockNode implements AutoCloseable {
         sendMessage(new Message.Failure(0, ErrorCode.UNAUTHENTICATED, "unknown API key"));
       } else if (message instanceof Message.Hello) {
         reportedRole = role;
+        sendMessage(new Message.Announce(new Capabilities(Set.of(Capability.LOAD_REPORTS.name()))));
         sendMessage(new Message.Welcome(Frames.PROTOCOL_VERSION, id, reportedRole));
         sendMessage(new Message.Schema(Orders.SCHEMA));
       } else if (message instanceof Message.Ping) {
@@ -174,6 +178,8 @@ final class MockNode implements AutoCloseable {
         } catch (TidemarkException e) {
           sendMessage(new Message.Failure(group.id(), e.getCode(), e.getMessage()));
         }
+      } else if (message instanceof Message.Probe probe) {
+        sendMessage(new Message.ProbeResult(probe.id(), logPosition, 0, new Message.Load(1, 0, 0)));
       } else if (message instanceof Message.Cancel) {
         subscription = null;
       } else if (message instanceof Message.WaitForToken wait) {

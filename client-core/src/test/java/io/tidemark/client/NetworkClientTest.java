@@ -155,9 +155,9 @@ class NetworkClientTest {
   @Test
   void usesThePrimaryOnlyWhileNoReplicaCanServe() throws Exception {
     setLogPosition(5);
-    replicas.forEach(node -> node.readError = ErrorCode.NOT_VISIBLE_YET);
+    replicas.forEach(node -> node.role = NodeRole.RECOVERING);
     assertThat(readNodeId()).isEqualTo(primary.id);
-    replicas.get(1).readError = null;
+    replicas.get(1).role = NodeRole.REPLICA;
     waitUntil("reads return to the replica", () -> readNodeId().equals("c"));
   }
 
@@ -169,9 +169,10 @@ class NetworkClientTest {
     assertThat(readNodeId()).isNotEqualTo(primary.id);
   }
 
-  @Test
-  void overloadIsRetriedOnReplicasAndNeverMovedToThePrimary() throws Exception {
-    replicas.forEach(node -> node.readError = ErrorCode.OVERLOADED);
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "NOT_VISIBLE_YET"})
+  void slowReplicasAreRetriedAndThePrimaryIsNeverUsed(ErrorCode code) throws Exception {
+    replicas.forEach(node -> node.readError = code);
     CompletableFuture<ReadResult> result = client.readAsync(EVENT);
     waitUntil("three rounds of retries", () -> replicas.get(0).readCount.get() >= 3);
     replicas.forEach(node -> node.readError = null);

@@ -32,4 +32,7 @@ public enum Capability {
    * The server accepts READ_BATCH and HELD_MULTI_READ frames, and the client RESULT_BATCH frames.
    */
   COMPACT_READS,
+
+  /** The server accepts {@link Message.Probe}. */
+  LOAD_REPORTS,
 }

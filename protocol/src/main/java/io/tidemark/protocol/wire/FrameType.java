@@ -17,6 +17,7 @@ public final class FrameType {
   public static final byte QUOTA_KEY = 0x0e;
   public static final byte READ_BATCH = 0x10;
   public static final byte HELD_MULTI_READ = 0x11;
+  public static final byte PROBE = 0x18;
 
   /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;
@@ -32,6 +33,7 @@ public final class FrameType {
   public static final byte MULTI_READ_RESULT = 0x49;
   public static final byte EFFECTS = 0x4b;
   public static final byte RESULT_BATCH = 0x50;
+  public static final byte PROBE_RESULT = 0x58;
 
   private FrameType() {}
 }

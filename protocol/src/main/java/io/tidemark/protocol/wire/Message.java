@@ -129,6 +129,32 @@ public sealed interface Message {
   /** The MySQL server at {@code mysqlAddress} shows the position of {@code token}. */
   record WaitResult(int id, Token token, String mysqlAddress) implements Message {}
 
+  /**
+   * Requests a {@link ProbeResult} once the server can deliver the shard's events up to {@code
+   * position}, or after {@link #TIMEOUT_MS}, or when the connection's next probe arrives.
+   *
+   * @param isInUse whether the client sends its reads here although it has no subscription
+   * @param lastDelayUs how long the client waited for its previous probe's result
+   */
+  record Probe(int id, int shard, long position, boolean isInUse, int lastDelayUs)
+      implements Message {
+    public static final int TIMEOUT_MS = 250;
+  }
+
+  /**
+   * The server has the events up to {@code position}, after it held the probe for {@code waitUs}.
+   */
+  record ProbeResult(int id, long position, int waitUs, Load load) implements Message {}
+
+  /**
+   * The load of a server.
+   *
+   * @param clientCount the connections that have a subscription or have declared to be in use
+   * @param busyPercent the recent CPU utilization of the connection's I/O thread
+   * @param medianDelayUs the lower median of the probe delays that those clients have reported
+   */
+  record Load(int clientCount, int busyPercent, int medianDelayUs) {}
+
   /** Requests a {@link GroupResult} from the shard's primary. */
   record Group(int id, GroupRequest request) implements Message {}
 

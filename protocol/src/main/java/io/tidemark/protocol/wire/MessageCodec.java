@@ -73,6 +73,19 @@ public final class MessageCodec {
       case FrameType.WAIT_FOR_GTID ->
           new Message.WaitForGtid(
               id, input.readUnsignedShort(), readString(input), input.readInt());
+      case FrameType.PROBE ->
+          new Message.Probe(
+              id,
+              input.readUnsignedShort(),
+              input.readLong(),
+              input.readBoolean(),
+              input.readInt());
+      case FrameType.PROBE_RESULT ->
+          new Message.ProbeResult(
+              id,
+              input.readLong(),
+              input.readInt(),
+              new Message.Load(input.readInt(), input.readUnsignedByte(), input.readInt()));
       case FrameType.WELCOME ->
           new Message.Welcome(
               input.readUnsignedShort(), readString(input), NodeRole.parse(readString(input)));
@@ -182,6 +195,10 @@ public final class MessageCodec {
       writeString(output, wait.gtid());
       output.writeInt(wait.timeoutMs());
       return FrameType.WAIT_FOR_GTID;
+    } else if (message instanceof Message.Probe probe) {
+      output.writeShort(probe.shard()).writeLong(probe.position());
+      output.writeBoolean(probe.isInUse()).writeInt(probe.lastDelayUs());
+      return FrameType.PROBE;
     } else if (message instanceof Message.Group group) {
       Fields.writeBytes(output, Json.toBytes(group.request()));
       return FrameType.GROUP;
@@ -215,6 +232,14 @@ public final class MessageCodec {
       writeToken(output, result.token());
       writeString(output, result.mysqlAddress());
       return FrameType.WAIT_RESULT;
+    } else if (message instanceof Message.ProbeResult result) {
+      Message.Load load = result.load();
+      output.writeLong(result.position()).writeInt(result.waitUs());
+      output
+          .writeInt(load.clientCount())
+          .writeByte(load.busyPercent())
+          .writeInt(load.medianDelayUs());
+      return FrameType.PROBE_RESULT;
     } else if (message instanceof Message.GroupResult result) {
       Fields.writeBytes(output, Json.toBytes(result.groups()));
       return FrameType.GROUP_RESULT;

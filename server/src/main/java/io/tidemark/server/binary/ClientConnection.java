@@ -112,6 +112,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     releaseConnectionPermit();
     if (session != null) {
       session.subscriptions.close();
+      session.probes.close();
     }
     input.discard();
     output.discard();

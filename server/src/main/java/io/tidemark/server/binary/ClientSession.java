@@ -12,6 +12,7 @@ final class ClientSession {
   final Principal principal;
   final ConnectionSubscriptions subscriptions;
   final ConnectionReads reads;
+  final ConnectionProbes probes;
   private final ClientConnection connection;
   private final ConnectionGroup group;
 
@@ -20,6 +21,7 @@ final class ClientSession {
     this.group = group;
     this.principal = principal;
     subscriptions = new ConnectionSubscriptions(connection, group, principal);
+    probes = new ConnectionProbes(connection, group, subscriptions);
     reads = new ConnectionReads(connection, group, principal);
   }
 
@@ -29,6 +31,8 @@ final class ClientSession {
       subscriptions.addCredit(credit.id(), credit.creditBytes());
     } else if (message instanceof Message.Ping) {
       connection.announceRole();
+    } else if (message instanceof Message.Probe probe) {
+      runRequest(probe, () -> probes.handleProbe(probe));
     } else if (message instanceof Message.DefineTable definition) {
       reads.defineTable(definition);
     } else if (message instanceof Message.Subscribe request) {

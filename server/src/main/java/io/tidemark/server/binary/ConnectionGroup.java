@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -116,6 +117,11 @@ final class ConnectionGroup {
    */
   void executeAfterIo(Runnable task) {
     executeTask(() -> executor.schedule(task, 0, TimeUnit.NANOSECONDS));
+  }
+
+  /** Runs {@code task} after {@code delayMs}, unless the returned future is cancelled. */
+  Future<?> scheduleTask(Runnable task, long delayMs) {
+    return executor.schedule(task, delayMs, TimeUnit.MILLISECONDS);
   }
 
   /** Fails the unanswered reads . */

@@ -97,6 +97,7 @@ final class ConnectionSubscriptions {
   private final List<OpenSubscription> subscriptions = new ArrayList<>();
   private final IntObjectMap<OpenSubscription> subscriptionsById = new IntObjectHashMap<>();
 
+  private volatile boolean hasSubscriptions;
   private @Nullable Integer effectSubscriptionId;
   private Message.@Nullable QuotaKey quotaKey;
 
@@ -123,10 +124,16 @@ final class ConnectionSubscriptions {
     subscriptions.add(subscription);
     subscriptionsById.put(subscription.id, subscription);
     if (subscriptions.size() == 1) {
+      hasSubscriptions = true;
       group.scheduler.addSink(connection);
     }
     pollEvents(subscription);
     subscription.schedulePoll(); // The first poll returns only a heartbeat.
+  }
+
+  /** Thread-safe. */
+  boolean hasSubscriptions() {
+    return hasSubscriptions;
   }
 
   /** Adds cache effects to the subscription {@code id}, which is about to be opened. */
@@ -153,6 +160,7 @@ final class ConnectionSubscriptions {
       subscription.cursor.close();
       subscriptions.remove(subscription);
       if (subscriptions.isEmpty()) {
+        hasSubscriptions = false;
         group.scheduler.removeSink(connection);
       }
       group.resources.subscriptions.release(principal, 1);

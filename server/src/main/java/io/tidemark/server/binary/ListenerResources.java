@@ -8,6 +8,7 @@ import io.tidemark.server.limit.MemoryBudget;
 
 /** The limits and meters that the threads of one listener share. Thread-safe. */
 final class ListenerResources {
+  final ServerLoad load = new ServerLoad();
   final FairLimit connections;
   final FairLimit subscriptions;
   final MemoryAccount buffers;

@@ -171,6 +171,11 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
   }
 
   @Override
+  public long getGatePosition() {
+    return Math.max(0, getLatestPosition());
+  }
+
+  @Override
   public void addListener(Runnable listener) {
     watermarks.released().addListener(listener);
   }

@@ -21,6 +21,11 @@ public interface EventSource {
     return null;
   }
 
+  /** Returns the position up to which subscribers can receive events, or 0 if it is unknown. */
+  default long getGatePosition() {
+    return 0;
+  }
+
   /** Runs {@code listener} whenever the event gate advances. It must not block. */
   void addListener(Runnable listener);
 

@@ -287,6 +287,12 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   }
 
   @Override
+  public long getGatePosition() {
+    Token token = recentEvents.getEndToken();
+    return token == null ? 0 : token.position();
+  }
+
+  @Override
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }

@@ -5,11 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidemark.client.internal.routing.NodeSelector.NodeState;
 import io.tidemark.client.internal.transport.Connection;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Message;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,11 +26,16 @@ final class NodeLink implements Connection.Listener {
   private static final long ACTIVE_PING_INTERVAL_NS = MILLISECONDS.toNanos(200);
   private static final long STANDBY_PING_INTERVAL_NS = SECONDS.toNanos(5);
   private static final long PING_TIMEOUT_NS = MILLISECONDS.toNanos(400);
+
+  /** A replica that is silent for less than this is slow, which is no reason to use the primary. */
+  private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(3);
+
   private static final long CLOSE_TIMEOUT_S = 10;
 
   private final Function<Connection.Listener, Connection> connectionFactory;
   private final TickClock clock;
-  private final Consumer<NodeState> stateListener;
+  private final Runnable receiveListener;
+  private final BiConsumer<NodeLink, NodeState> stateListener;
   private @Nullable Connection connection;
   private @Nullable NodeRole role;
   private @Nullable TidemarkException lastError;
@@ -38,6 +44,7 @@ final class NodeLink implements Connection.Listener {
   private long reconnectTimeNs;
   private boolean isAwaitingResponse;
   private boolean isSilent;
+  private boolean isUnresponsive;
   private int failureCount;
   private boolean hasUnconfirmedDelay;
   private boolean isAwaitingPong;
@@ -49,7 +56,9 @@ final class NodeLink implements Connection.Listener {
   NodeLink(
       Function<Connection.Listener, Connection> connectionFactory,
       TickClock clock,
-      Consumer<NodeState> stateListener) {
+      Runnable receiveListener,
+      BiConsumer<NodeLink, NodeState> stateListener) {
+    this.receiveListener = receiveListener;
     this.connectionFactory = connectionFactory;
     this.clock = clock;
     this.stateListener = stateListener;
@@ -72,7 +81,9 @@ final class NodeLink implements Connection.Listener {
    * delay later. Without such evidence, this method sends that ping.
    */
   boolean confirmDelay(long startNs, long delayNs) {
-    if (connection == null || answeredPingSendNs - startNs >= delayNs / 2 || isSilentFor(delayNs)) {
+    if (connection == null
+        || answeredPingSendNs - startNs >= delayNs / 2
+        || clock.hasElapsed(lastReceiveNs, delayNs)) {
       return true;
     }
     hasUnconfirmedDelay = true;
@@ -80,8 +91,9 @@ final class NodeLink implements Connection.Listener {
     return false;
   }
 
-  boolean isSilentFor(long durationNs) {
-    return clock.hasElapsed(lastReceiveNs, durationNs);
+  /** Returns whether the connection is open, but the node has been silent for several seconds. */
+  boolean isUnresponsive() {
+    return isUnresponsive;
   }
 
   /** Connects, pings and applies timeouts; {@code isActive} shortens the ping interval. */
@@ -103,7 +115,18 @@ final class NodeLink implements Connection.Listener {
     } else if (silenceNs >= PING_TIMEOUT_NS && role != null && !isSilent) {
       isSilent = true;
       reportState();
+    } else if (silenceNs >= STALL_TIMEOUT_NS && !isUnresponsive) {
+      isUnresponsive = true;
+      if (isSilent) {
+        reportState();
+      }
     }
+  }
+
+  /** Ends a working connection without a log message. The link then opens a new one. */
+  void replaceConnection() {
+    lastError = TidemarkException.of(ErrorCode.UNAVAILABLE, "the client has changed its gateway");
+    getConnection().close(lastError);
   }
 
   void close(TidemarkException cause) {
@@ -136,6 +159,8 @@ final class NodeLink implements Connection.Listener {
     lastReceiveNs = clock.getTimeNs();
     silenceStartNs = lastReceiveNs;
     isAwaitingResponse = false;
+    isUnresponsive = false;
+    receiveListener.run();
     if (isSilent) {
       isSilent = false;
       reportState();
@@ -151,6 +176,7 @@ final class NodeLink implements Connection.Listener {
     role = null;
     isAwaitingPong = false;
     isSilent = false;
+    isUnresponsive = false;
     lastError = cause;
     long delayNs = Backoff.computeDelayNs(failureCount++, 1000);
     reconnectTimeNs = Math.max(reconnectTimeNs, clock.getTimeNs() + delayNs);
@@ -171,10 +197,20 @@ final class NodeLink implements Connection.Listener {
   }
 
   private void reportState() {
-    if (isSilent || role == null || !role.isServing()) {
-      stateListener.accept(NodeState.UNUSABLE);
-    } else {
-      stateListener.accept(role == NodeRole.PRIMARY ? NodeState.PRIMARY : NodeState.REPLICA);
+    stateListener.accept(this, getState());
+  }
+
+  private NodeState getState() {
+    if (role == null) {
+      boolean isOverloaded = lastError != null && lastError.getCode() == ErrorCode.OVERLOADED;
+      return isOverloaded ? NodeState.STALLED : NodeState.UNUSABLE;
     }
+    if (role == NodeRole.PRIMARY) {
+      return isSilent ? NodeState.UNUSABLE : NodeState.PRIMARY;
+    }
+    if (!role.isServing() || isUnresponsive) {
+      return NodeState.UNUSABLE;
+    }
+    return isSilent ? NodeState.STALLED : NodeState.REPLICA;
   }
 }

@@ -1,75 +1,61 @@
 package io.tidemark.client.internal.routing;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Decides which node of a shard serves a client. Each client orders the nodes randomly, which
- * spreads clients over the replicas. Sets of nodes are bit masks of their indexes. It performs no
- * I/O and reads no clock. Not thread-safe.
+ * Holds which of a client's nodes are usable, and selects the node for each attempt. A gateway
+ * counts as a replica. The primary serves only what no replica can; a slow or overloaded replica is
+ * no reason to use it. Each client orders equal nodes randomly, which spreads clients over them.
+ * Sets of nodes are bit masks of their indexes. It performs no I/O and reads no clock. Not
+ * thread-safe.
  */
 public final class NodeSelector {
   public static final int MAX_NODE_COUNT = 16;
-  public static final int NO_NODE = -1;
-
-  /** A recovered replica gets its clients back gradually, while its cache and JIT warm up. */
-  private static final long MIN_REBALANCE_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
-
-  static final long MAX_REBALANCE_DELAY_NS = TimeUnit.SECONDS.toNanos(30);
-
-  private static final int EARLY_REBALANCE_DIVISOR = 10;
-
-  // After a short outage a replica is still warm, so its clients return early, unless its outages
-  // repeat.
-  private static final long SHORT_OUTAGE_NS = TimeUnit.SECONDS.toNanos(2);
-  private static final long REPEATED_OUTAGE_NS = TimeUnit.SECONDS.toNanos(10);
-
-  /** How long a node's first connection may take after another node is ready to serve. */
-  static final long FIRST_CONNECT_GRACE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  static final int NO_NODE = -1;
 
   /** What the connection says about a node. */
   enum NodeState {
     FIRST_CONNECT,
     REPLICA,
     PRIMARY,
+
+    /** A replica that is briefly silent, or a node that refuses connections as overloaded. */
+    STALLED,
     UNUSABLE
   }
 
   private final int[] preferenceOrder;
-  private final NodeState[] states;
-  private final long[] changeTimesNs;
-  private final long[] outageStartTimesNs;
-  private final long[] outageEndTimesNs;
-  private final long[] rebalanceTimesNs;
-  private final long rebalanceDelayNs;
-  private int previousReplicaMask;
+  private int firstConnectMask;
+  private int replicaMask;
+  private int primaryMask;
+  private int stalledMask;
   private int laggingMask;
+  private int slowMask;
+  private int lowerTierMask;
   private int activeNode = NO_NODE;
+  private int secondNode = NO_NODE;
   private int primaryNode = NO_NODE;
+  private boolean usesSecondNode;
   private boolean isExhausted;
 
-  NodeSelector(int nodeCount, Random random) {
-    List<Integer> order = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
+  NodeSelector(Random random) {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, MAX_NODE_COUNT).boxed().toList());
     Collections.shuffle(order, random);
     preferenceOrder = order.stream().mapToInt(Integer::intValue).toArray();
-    states = new NodeState[nodeCount];
-    Arrays.fill(states, NodeState.FIRST_CONNECT);
-    changeTimesNs = new long[nodeCount];
-    outageStartTimesNs = new long[nodeCount];
-    outageEndTimesNs = new long[nodeCount];
-    Arrays.fill(outageEndTimesNs, -REPEATED_OUTAGE_NS);
-    rebalanceTimesNs = new long[nodeCount];
-    rebalanceDelayNs = random.nextLong(MIN_REBALANCE_DELAY_NS, MAX_REBALANCE_DELAY_NS);
   }
 
   /** Returns the node for subscriptions and first attempts, or {@link #NO_NODE}. */
   int getActiveNode() {
     return activeNode;
+  }
+
+  /** Returns the node that live streams follow besides the active one, or {@link #NO_NODE}. */
+  int getSecondNode() {
+    return secondNode;
   }
 
   /**
@@ -80,8 +66,12 @@ public final class NodeSelector {
     return primaryNode;
   }
 
+  int getFirstConnectMask() {
+    return firstConnectMask;
+  }
+
   int getUsableMask() {
-    return getMask(NodeState.REPLICA) | getMask(NodeState.PRIMARY);
+    return replicaMask | primaryMask;
   }
 
   /** Returns the usable nodes that do not lag. */
@@ -89,82 +79,110 @@ public final class NodeSelector {
     return getUsableMask() & ~laggingMask;
   }
 
+  int getHealthyReplicaMask() {
+    return replicaMask & ~laggingMask;
+  }
+
+  /** Returns the active and the second node. */
+  int getNodesInUseMask() {
+    return (activeNode == NO_NODE ? 0 : 1 << activeNode)
+        | (secondNode == NO_NODE ? 0 : 1 << secondNode);
+  }
+
+  int getSlowMask() {
+    return slowMask;
+  }
+
   boolean isLagging(int node) {
-    return (laggingMask & (1 << node)) != 0;
+    return hasNode(laggingMask, node);
+  }
+
+  boolean isInLowerTier(int node) {
+    return hasNode(lowerTierMask, node);
   }
 
   boolean hasPendingFirstConnect() {
-    return getMask(NodeState.FIRST_CONNECT) != 0;
+    return firstConnectMask != 0;
   }
 
-  void setState(int node, NodeState state, long nowNs) {
-    if (states[node] != state) {
-      states[node] = state;
-      if (primaryNode == NO_NODE || states[primaryNode] != NodeState.PRIMARY) {
-        primaryNode = findPreferred(getMask(NodeState.PRIMARY));
-      }
-      changeTimesNs[node] = nowNs;
-      updateActiveNode(nowNs);
+  /** Returns whether a replica outside {@code failedMask} serves or is expected to serve soon. */
+  boolean hasReplica(int failedMask) {
+    int pendingMask = stalledMask | firstConnectMask;
+    return ((replicaMask & ~failedMask) | pendingMask) != 0;
+  }
+
+  void setState(int node, NodeState state) {
+    firstConnectMask = setBit(firstConnectMask, node, state == NodeState.FIRST_CONNECT);
+    replicaMask = setBit(replicaMask, node, state == NodeState.REPLICA);
+    primaryMask = setBit(primaryMask, node, state == NodeState.PRIMARY);
+    stalledMask = setBit(stalledMask, node, state == NodeState.STALLED);
+    if (!hasNode(primaryMask, primaryNode)) {
+      primaryNode = findPreferred(primaryMask);
     }
+    updateNodes();
   }
 
-  /**
-   * Records that {@code servingNode} served what the nodes of {@code nodeMask} did not. Only this
-   * comparison marks a node, so a shard that is slow on every copy causes no moves.
-   */
-  void markLagging(int nodeMask, int servingNode, long nowNs) {
-    if ((getHealthyMask() & (1 << servingNode)) != 0) {
-      laggingMask |= nodeMask & ~(1 << servingNode);
-      updateActiveNode(nowNs);
-    }
+  /** Sets whether {@code node} is used only if the other nodes fail or are slow. */
+  void setLowerTier(int node, boolean isInLowerTier) {
+    lowerTierMask = setBit(lowerTierMask, node, isInLowerTier);
   }
 
-  void clearLagging(int node, long nowNs) {
-    laggingMask &= ~(1 << node);
-    updateActiveNode(nowNs);
+  void setUsesSecondNode(boolean value) {
+    usesSecondNode = value;
+    updateNodes();
   }
 
-  /** Returns early to a replica that has recovered, because the active one may be saturated. */
-  void expediteRebalance() {
-    for (int node = 0; node < states.length; node++) {
-      rebalanceTimesNs[node] = outageEndTimesNs[node] + rebalanceDelayNs / EARLY_REBALANCE_DIVISOR;
-    }
+  /** Sets whether {@code node} ranks after the other replicas. It does not move the client. */
+  void setSlow(int node, boolean isSlow) {
+    slowMask = setBit(slowMask, node, isSlow);
+    updateSecondNode();
   }
 
-  /** Applies the rules that depend on time. */
-  void updateActiveNode(long nowNs) {
-    expireFirstConnects(nowNs);
-    int replicaMask = getMask(NodeState.REPLICA) & ~laggingMask;
-    recordOutages(replicaMask, nowNs);
-    int preferredNode = findPreferred(replicaMask | getMask(NodeState.FIRST_CONNECT));
-    boolean isOnHealthyReplica = activeNode != NO_NODE && (replicaMask & (1 << activeNode)) != 0;
-    if (preferredNode == NO_NODE) {
-      activeNode = selectFallback(0, 0, true);
-    } else if (states[preferredNode] == NodeState.FIRST_CONNECT) {
-      activeNode = isOnHealthyReplica ? activeNode : NO_NODE;
-    } else if (!isOnHealthyReplica || nowNs >= rebalanceTimesNs[preferredNode]) {
-      activeNode = preferredNode;
-    }
+  /** Uses the nodes of {@code nodeMask} only if no other replica serves. */
+  void markLagging(int nodeMask) {
+    laggingMask |= nodeMask;
+    updateNodes();
+  }
+
+  void clearLagging(int node) {
+    laggingMask = setBit(laggingMask, node, false);
+    updateNodes();
+  }
+
+  /** Moves to {@code node}, which must be a healthy replica. */
+  void setActiveNode(int node) {
+    activeNode = node;
+    updateNodes();
+  }
+
+  /** Sets the second node, which must be a healthy replica. */
+  void setSecondNode(int node) {
+    secondNode = node;
+    updateSecondNode();
   }
 
   /**
    * Returns the node for an attempt, or {@link #NO_NODE}.
    *
-   * @param failedMask nodes that could not serve this request; the primary is eligible only if it
-   *     holds every healthy replica
-   * @param busyMask nodes that are overloaded or have an attempt in flight, which is no reason to
-   *     load the primary
+   * @param failedMask nodes that cannot serve this request; the primary is eligible only if it
+   *     holds every replica
+   * @param busyMask nodes that are overloaded, behind or have an attempt in flight
+   * @param prefersSecondNode whether the second node goes before the active one
    */
-  int selectNode(int failedMask, int busyMask) {
-    isExhausted |= failedMask != 0 && (getUsableMask() & ~failedMask) == 0;
-    if (activeNode == NO_NODE || ((failedMask | busyMask) & (1 << activeNode)) == 0) {
+  int selectNode(int failedMask, int busyMask, boolean prefersSecondNode) {
+    int candidateMask = ~(failedMask | busyMask);
+    if (prefersSecondNode && hasNode(candidateMask, secondNode)) {
+      return secondNode;
+    }
+    if (activeNode == NO_NODE || hasNode(candidateMask, activeNode)) {
       return activeNode;
     }
-    int replicaMask = getMask(NodeState.REPLICA) & ~laggingMask & ~failedMask;
-    int replica = findPreferred(replicaMask & ~busyMask);
-    return replica != NO_NODE
-        ? replica
-        : selectFallback(failedMask, busyMask, replicaMask == 0 && !hasPendingFirstConnect());
+    return selectFallback(failedMask, candidateMask);
+  }
+
+  /** Records that the nodes of {@code refusedMask} could not serve one request. */
+  void recordRefusals(int refusedMask) {
+    isExhausted |= refusedMask != 0 && (getUsableMask() & ~refusedMask) == 0;
   }
 
   /** Returns whether every usable node has refused some request since the last call. */
@@ -174,58 +192,60 @@ public final class NodeSelector {
     return wasExhausted;
   }
 
-  private int selectFallback(int failedMask, int busyMask, boolean isPrimaryEligible) {
-    int candidateMask = ~(failedMask | busyMask);
-    int primaryMask = isPrimaryEligible ? getMask(NodeState.PRIMARY) & candidateMask : 0;
-    int node = findPreferred(primaryMask & ~laggingMask);
-    if (node == NO_NODE) {
-      node = findPreferred(getMask(NodeState.REPLICA) & candidateMask);
+  /** Returns the best node of {@code nodeMask}, or {@link #NO_NODE}. */
+  int findPreferred(int nodeMask) {
+    int bestMask = narrowMask(nodeMask, ~laggingMask);
+    bestMask = narrowMask(narrowMask(bestMask, ~slowMask), ~lowerTierMask);
+    if (hasNode(bestMask, secondNode)) {
+      return secondNode;
     }
-    return node != NO_NODE ? node : findPreferred(primaryMask);
-  }
-
-  /** Sets the rebalance time of each node that has entered {@code replicaMask}. */
-  private void recordOutages(int replicaMask, long nowNs) {
-    for (int mask = replicaMask ^ previousReplicaMask; mask != 0; mask &= mask - 1) {
-      int node = Integer.numberOfTrailingZeros(mask);
-      if ((replicaMask & (1 << node)) == 0) {
-        outageStartTimesNs[node] = nowNs;
-        continue;
-      }
-      boolean isShort =
-          nowNs - outageStartTimesNs[node] < SHORT_OUTAGE_NS
-              && nowNs - outageEndTimesNs[node] >= REPEATED_OUTAGE_NS;
-      outageEndTimesNs[node] = nowNs;
-      rebalanceTimesNs[node] = nowNs + rebalanceDelayNs / (isShort ? EARLY_REBALANCE_DIVISOR : 1);
-    }
-    previousReplicaMask = replicaMask;
-  }
-
-  private void expireFirstConnects(long nowNs) {
-    int readyNode = findPreferred(getUsableMask());
-    if (readyNode != NO_NODE && nowNs - changeTimesNs[readyNode] >= FIRST_CONNECT_GRACE_NS) {
-      for (int node = 0; node < states.length; node++) {
-        if (states[node] == NodeState.FIRST_CONNECT) {
-          states[node] = NodeState.UNUSABLE;
-        }
-      }
-    }
-  }
-
-  private int findPreferred(int nodeMask) {
     for (int node : preferenceOrder) {
-      if ((nodeMask & (1 << node)) != 0) {
+      if (hasNode(bestMask, node)) {
         return node;
       }
     }
     return NO_NODE;
   }
 
-  private int getMask(NodeState state) {
-    int mask = 0;
-    for (int node = 0; node < states.length; node++) {
-      mask |= states[node] == state ? 1 << node : 0;
+  private void updateNodes() {
+    int healthyMask = getHealthyReplicaMask();
+    if (!hasNode(healthyMask, activeNode)) {
+      int node = findPreferred(healthyMask | firstConnectMask);
+      if (node != NO_NODE) {
+        activeNode = hasNode(healthyMask, node) ? node : NO_NODE;
+      } else if (!hasNode(replicaMask, activeNode)) {
+        activeNode = selectFallback(0, -1);
+      }
     }
-    return mask;
+    updateSecondNode();
+  }
+
+  /** The second node is never in a lower tier than the active one, because it costs as much. */
+  private void updateSecondNode() {
+    int candidateMask = 0;
+    if (usesSecondNode && activeNode != NO_NODE) {
+      candidateMask = getHealthyReplicaMask() & ~slowMask & ~(1 << activeNode);
+      candidateMask &= isInLowerTier(activeNode) ? -1 : ~lowerTierMask;
+    }
+    if (!hasNode(candidateMask, secondNode)) {
+      secondNode = findPreferred(candidateMask);
+    }
+  }
+
+  private int selectFallback(int failedMask, int candidateMask) {
+    return findPreferred((hasReplica(failedMask) ? replicaMask : primaryMask) & candidateMask);
+  }
+
+  /** Returns the intersection of the masks, or {@code nodeMask} if that is empty. */
+  private static int narrowMask(int nodeMask, int preferredMask) {
+    return (nodeMask & preferredMask) == 0 ? nodeMask : nodeMask & preferredMask;
+  }
+
+  private static boolean hasNode(int nodeMask, int node) {
+    return node != NO_NODE && (nodeMask & (1 << node)) != 0;
+  }
+
+  private static int setBit(int nodeMask, int node, boolean value) {
+    return value ? nodeMask | (1 << node) : nodeMask & ~(1 << node);
   }
 }

@@ -1,111 +1,142 @@
 package io.tidemark.client.internal.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tidemark.client.internal.routing.NodeSelector.NodeState;
 import io.tidemark.client.internal.transport.Connection;
 import io.tidemark.client.internal.transport.Connector;
-import io.tidemark.client.internal.transport.Connector.Endpoint;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.Token;
-import io.tidemark.protocol.wire.Message;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's connections to the interchangeable nodes of one shard, or to its gateways. All of them
- * stay open, so that a move needs no handshake. Confined to the client's event loop.
+ * A client's connections to the interchangeable nodes of one shard, or to some gateways of a pool.
+ * All of them stay open, so that a move needs no handshake. Confined to the client's event loop.
  */
-final class NodeSet implements LagDetector.Transport {
-  private static final long SPARE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+final class NodeSet {
+  /** How long a node's first connection may take after another node is ready to serve. */
+  private static final long FIRST_CONNECT_GRACE_NS = MILLISECONDS.toNanos(500);
 
-  private final List<NodeLink> links = new ArrayList<>();
-  private final List<Endpoint> endpoints;
-  private final Queue<Endpoint> spareEndpoints;
-  private final NodeSelector selector;
+  /** The least interval between two replacements of a gateway that cannot serve. */
+  private static final long REPLACEMENT_INTERVAL_NS = SECONDS.toNanos(2);
+
+  /** The mean interval at which a standby gateway is exchanged, so that new ones get clients. */
+  private static final long ROTATION_INTERVAL_NS = SECONDS.toNanos(60);
+
+  /** Slightly above the longest tick, so that probes do not measure the client's own delays. */
+  private static final long MAX_PROBE_CLOCK_STEP_NS = MILLISECONDS.toNanos(12);
+
+  private final @Nullable NodeLink[] links = new NodeLink[NodeSelector.MAX_NODE_COUNT];
+  private final Random random = new Random();
+  private final ServerPool pool = new ServerPool(random);
+  private final NodeSelector selector = new NodeSelector(random);
+  private final TickClock probeClock = new TickClock(MAX_PROBE_CLOCK_STEP_NS, System.nanoTime());
+  private final NodeHealth health;
+  private final Connector connector;
   private final TickClock clock;
-  private final LagDetector lagDetector;
-  private long nextSpareTimeNs;
+  private final Runnable onStateChange;
 
-  /** Each new connection exchanges its link's endpoint for the next of {@code spareEndpoints}. */
-  NodeSet(
-      List<Endpoint> endpoints,
-      List<Endpoint> spareEndpoints,
-      Connector connector,
-      TickClock clock,
-      Runnable onStateChange) {
-    this.endpoints = new ArrayList<>(endpoints);
-    this.spareEndpoints = new ArrayDeque<>(spareEndpoints);
+  /** The shards whose newest events came from the second node. */
+  private final BitSet shardsLedBySecondNode = new BitSet();
+
+  private int linkMask;
+
+  /** The links whose next connection goes to the server that the pool has just assigned. */
+  private int newLinkMask;
+
+  private long firstConnectWaitStartNs;
+  private long nextReplacementNs;
+  private long nextRotationNs = drawRotationInterval();
+
+  NodeSet(Connector connector, TickClock clock, Runnable onStateChange) {
+    this.connector = connector;
     this.clock = clock;
-    selector = new NodeSelector(endpoints.size(), new Random());
-    lagDetector = new LagDetector(selector, this, clock);
-    while (links.size() < endpoints.size()) {
-      int node = links.size();
-      links.add(
-          new NodeLink(
-              listener -> connector.openConnection(rotateEndpoint(node), node, listener),
-              clock,
-              state -> {
-                selector.setState(node, state, clock.getTimeNs());
-                onStateChange.run();
-              }));
-    }
+    this.onStateChange = onStateChange;
+    health =
+        new NodeHealth(
+            selector,
+            new ConnectionProbeTransport(this::getConnection),
+            () -> probeClock.interpolateTimeNs(System.nanoTime()),
+            random);
   }
 
-  private Endpoint rotateEndpoint(int node) {
-    spareEndpoints.add(endpoints.get(node));
-    endpoints.set(node, spareEndpoints.remove());
-    return endpoints.get(node);
+  /** Replaces the servers. Unchanged ones keep their connections. */
+  void setServers(List<Server> servers, @Nullable String clientZone) {
+    int removedMask = pool.setServers(servers, clientZone);
+    int addedMask = pool.assignSpares(clock.getTimeNs());
+    NodeLink[] previousLinks = links.clone();
+    linkMask = (linkMask & ~removedMask) | addedMask;
+    newLinkMask |= addedMask;
+    for (int node = 0; node < links.length; node++) {
+      if ((linkMask & (1 << node)) != 0) {
+        applyZone(node);
+      }
+      if ((addedMask & (1 << node)) != 0) {
+        links[node] = createLink(node);
+        selector.setState(node, NodeState.FIRST_CONNECT);
+        selector.clearLagging(node);
+        firstConnectWaitStartNs = clock.getTimeNs();
+      } else if ((removedMask & (1 << node)) != 0) {
+        links[node] = null;
+        selector.setState(node, NodeState.UNUSABLE);
+      }
+    }
+    health.followSelector();
+    // Last, because the failed exchanges select their next node at once.
+    for (int mask = removedMask; mask != 0; mask &= mask - 1) {
+      previousLinks[Integer.numberOfTrailingZeros(mask)].close(
+          TidemarkException.of(ErrorCode.UNAVAILABLE, "the server has left the topology"));
+    }
+    onStateChange.run();
   }
 
   NodeSelector getSelector() {
     return selector;
   }
 
+  NodeHealth getHealth() {
+    return health;
+  }
+
+  /** Returns the primary, or null. */
+  @Nullable Server findPrimary() {
+    int node = selector.getPrimaryNode();
+    return node == NodeSelector.NO_NODE ? null : pool.getMember(node).server;
+  }
+
   /** Returns the connection to a node that the selector has just returned. */
   Connection getConnection(int node) {
-    return links.get(node).getConnection();
+    return getLink(node).getConnection();
   }
 
-  @Override
-  public void sendWait(int node, Token token, int timeoutMs, Connection.Exchange exchange) {
-    Connection connection = getConnection(node);
-    connection.sendMessage(
-        new Message.WaitForToken(connection.registerExchange(exchange), token, timeoutMs));
+  /** Records the node from which the newest events of {@code shard} came. */
+  void recordEventSource(int shard, int node) {
+    shardsLedBySecondNode.set(shard, node == selector.getSecondNode());
   }
 
-  @Override
-  public boolean isSilentFor(int node, long durationNs) {
-    return links.get(node).isSilentFor(durationNs);
+  boolean isLedBySecondNode(int shard) {
+    return shardsLedBySecondNode.get(shard);
   }
 
   /** Returns whether {@link NodeLink#confirmDelay} holds for every node of {@code nodeMask}. */
   boolean confirmDelay(int nodeMask, long startNs, long delayNs) {
     boolean isConfirmed = true;
-    for (int mask = nodeMask; mask != 0; mask &= mask - 1) {
-      isConfirmed &= links.get(Integer.numberOfTrailingZeros(mask)).confirmDelay(startNs, delayNs);
+    for (int mask = nodeMask & linkMask; mask != 0; mask &= mask - 1) {
+      isConfirmed &= getLink(Integer.numberOfTrailingZeros(mask)).confirmDelay(startNs, delayNs);
     }
     return isConfirmed;
-  }
-
-  /** Records a position that some node has served, which a lagging node must reach. */
-  void recordToken(Token token) {
-    lagDetector.recordToken(token);
-  }
-
-  void markLagging(int nodeMask, int servingNode) {
-    if (nodeMask != 0) {
-      selector.markLagging(nodeMask, servingNode, clock.getTimeNs());
-    }
   }
 
   /** Returns a current connection error, a non-retryable one if there is any, or null. */
   @Nullable TidemarkException findConnectionError() {
     TidemarkException result = null;
     for (NodeLink link : links) {
-      if (link.getLastError() != null && (result == null || result.isRetryable())) {
+      if (link != null && link.getLastError() != null && (result == null || result.isRetryable())) {
         result = link.getLastError();
       }
     }
@@ -121,32 +152,129 @@ final class NodeSet implements LagDetector.Transport {
     return error == null || error.isRetryable() ? null : error;
   }
 
-  /** Maintains the connections; the nodes of {@code activeMask} owe this client a response. */
-  void onTick(int activeMask, boolean hasStreams) {
-    for (int node = 0; node < links.size(); node++) {
-      links.get(node).onTick((activeMask & (1 << node)) != 0);
+  /**
+   * Maintains the connections.
+   *
+   * @param activeMask the nodes that owe this client a response
+   * @param readWaitNs the age of the oldest unanswered read
+   */
+  void onTick(int activeMask, boolean hasStreams, long readWaitNs) {
+    probeClock.advanceTime(System.nanoTime());
+    for (int mask = linkMask; mask != 0; mask &= mask - 1) {
+      int node = Integer.numberOfTrailingZeros(mask);
+      getLink(node).onTick((activeMask & (1 << node)) != 0);
     }
-    selector.updateActiveNode(clock.getTimeNs());
-    lagDetector.onTick(hasStreams);
-    if (selector.pollExhaustion()
-        && !spareEndpoints.isEmpty()
-        && clock.getTimeNs() >= nextSpareTimeNs) {
-      replaceIdleConnection(selector.getUsableMask() & ~activeMask);
-    }
-  }
-
-  /** A spare gateway may reach a shard that the connected ones do not. */
-  private void replaceIdleConnection(int idleMask) {
-    for (int node = 0; node < links.size(); node++) {
-      if ((idleMask & (1 << node)) != 0 && node != selector.getActiveNode()) {
-        nextSpareTimeNs = clock.getTimeNs() + SPARE_INTERVAL_NS;
-        getConnection(node).closeAsUnavailable("no connected gateway serves a shard");
-        return;
-      }
+    expireFirstConnects();
+    health.onTick(hasStreams, readWaitNs);
+    if (pool.hasSpares() && clock.getTimeNs() >= nextReplacementNs) {
+      replaceGateway(activeMask, health.hasTraffic(hasStreams));
     }
   }
 
   void close(TidemarkException cause) {
-    links.forEach(link -> link.close(cause));
+    for (NodeLink link : links) {
+      if (link != null) {
+        link.close(cause);
+      }
+    }
+  }
+
+  private NodeLink getLink(int node) {
+    return Objects.requireNonNull(links[node]);
+  }
+
+  private NodeLink createLink(int node) {
+    return new NodeLink(
+        listener -> openConnection(node, listener),
+        clock,
+        () -> health.recordBytes(node),
+        (link, state) -> {
+          if (links[node] == link) {
+            setState(node, state);
+          }
+        });
+  }
+
+  private void setState(int node, NodeState state) {
+    selector.setState(node, state);
+    health.followSelector();
+    onStateChange.run();
+  }
+
+  private Connection openConnection(int node, Connection.Listener listener) {
+    if ((newLinkMask & (1 << node)) == 0) {
+      pool.replaceServer(node, clock.getTimeNs());
+    }
+    newLinkMask &= ~(1 << node);
+    ServerPool.Member member = pool.getMember(node);
+    health.resetNode(node, member.loadLimit);
+    applyZone(node);
+    var endpoint = new Connector.Endpoint(member.server.address(), member.server.usesTls());
+    return connector.openConnection(endpoint, node, listener);
+  }
+
+  private void applyZone(int node) {
+    ServerPool.Member member = pool.getMember(node);
+    boolean isGateway = member.server.kind() == Server.Kind.GATEWAY;
+    selector.setLowerTier(node, isGateway && pool.isRemote(member));
+    health.setRemoteReplica(node, !isGateway && pool.isRemote(member));
+  }
+
+  private void expireFirstConnects() {
+    int pendingMask = selector.getFirstConnectMask();
+    if (pendingMask == 0 || selector.getUsableMask() == 0) {
+      firstConnectWaitStartNs = clock.getTimeNs();
+    } else if (clock.getTimeNs() - firstConnectWaitStartNs >= FIRST_CONNECT_GRACE_NS) {
+      for (; pendingMask != 0; pendingMask &= pendingMask - 1) {
+        setState(Integer.numberOfTrailingZeros(pendingMask), NodeState.UNUSABLE);
+      }
+    }
+  }
+
+  /** Closes at most one connection that is not in use, so that its link continues with a spare. */
+  private void replaceGateway(int activeMask, boolean hasTraffic) {
+    long nowNs = clock.getTimeNs();
+    int idleMask = linkMask & ~activeMask & ~selector.getNodesInUseMask();
+    int standbyMask = idleMask & selector.getUsableMask();
+    int goodMask = selector.getHealthyMask() & ~selector.getSlowMask();
+    if (selector.pollExhaustion() && standbyMask != 0) {
+      closeRandomLink(standbyMask, "no connected gateway serves a shard");
+      return;
+    }
+    int silentMask = linkMask & ~selector.getUsableMask() & ~selector.getFirstConnectMask();
+    for (int mask = silentMask; mask != 0; mask &= mask - 1) {
+      int node = Integer.numberOfTrailingZeros(mask);
+      silentMask &= getLink(node).isUnresponsive() ? -1 : ~(1 << node);
+    }
+    if (silentMask != 0) {
+      closeRandomLink(silentMask, "no response");
+    } else if (hasTraffic
+        && standbyMask != 0
+        && (nowNs >= nextRotationNs || Integer.bitCount(goodMask) < 2)) {
+      int badMask = standbyMask & ~goodMask;
+      int node = drawNode(badMask == 0 ? standbyMask : badMask);
+      nextRotationNs = nowNs + drawRotationInterval();
+      nextReplacementNs = nowNs + REPLACEMENT_INTERVAL_NS;
+      if (pool.hasEqualSpare(node, nowNs) || Integer.bitCount(goodMask) < 2) {
+        getLink(node).replaceConnection();
+      }
+    }
+  }
+
+  private void closeRandomLink(int nodeMask, String reason) {
+    nextReplacementNs = clock.getTimeNs() + REPLACEMENT_INTERVAL_NS;
+    getConnection(drawNode(nodeMask)).closeAsUnavailable(reason);
+  }
+
+  private int drawNode(int nodeMask) {
+    int remainingMask = nodeMask;
+    for (int count = random.nextInt(Integer.bitCount(nodeMask)); count > 0; count--) {
+      remainingMask &= remainingMask - 1;
+    }
+    return Integer.numberOfTrailingZeros(remainingMask);
+  }
+
+  private long drawRotationInterval() {
+    return random.nextLong(ROTATION_INTERVAL_NS / 2, ROTATION_INTERVAL_NS * 3 / 2);
   }
 }

@@ -2,8 +2,12 @@ package io.tidemark.client.internal.routing;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Counts and limits a client's unanswered requests to one shard. Thread-safe. */
+/**
+ * Counts and limits a client's unanswered requests to one shard. Thread-safe, except for its retry
+ * budget, which is confined to the client's event loop.
+ */
 public final class PendingRequests {
+  private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
   private final int maxCount;
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong finishedCount = new AtomicLong();
@@ -22,6 +26,10 @@ public final class PendingRequests {
       }
     } while (!startedCount.compareAndSet(count, count + 1));
     return true;
+  }
+
+  RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   void finishRequest() {

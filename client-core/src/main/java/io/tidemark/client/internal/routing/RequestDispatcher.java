@@ -9,9 +9,11 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,7 @@ final class RequestDispatcher {
   private final RetryState initialRetryState = new RetryState();
 
   private int hedgeBudget = MAX_HEDGE_BUDGET;
+  private long oldestCallAgeNs;
 
   /**
    * The last call whose hedge won. Until its first node answers too, new requests avoid that node,
@@ -57,9 +60,13 @@ final class RequestDispatcher {
 
   /** Starts a request that counts in {@code pending} until it finishes. */
   <T> void startCall(
-      Request<T> request, long timeoutNs, CompletableFuture<T> future, PendingRequests pending) {
+      int shard,
+      Request<T> request,
+      long timeoutNs,
+      CompletableFuture<T> future,
+      PendingRequests pending) {
     long nowNs = System.nanoTime();
-    Call<T> call = new Call<>(request, future, pending, nowNs, timeoutNs);
+    Call<T> call = new Call<>(shard, request, future, pending, nowNs, timeoutNs);
     calls.add(call);
     hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + 1);
     call.startAttempt(nowNs);
@@ -69,14 +76,33 @@ final class RequestDispatcher {
   int processCalls() {
     long nowNs = System.nanoTime();
     int inFlightMask = 0;
+    oldestCallAgeNs = 0;
     for (int remainingCount = calls.size(); remainingCount > 0; remainingCount--) {
       Call<?> call = calls.remove();
       if (call.checkTimeouts(nowNs)) {
         calls.add(call);
         inFlightMask |= call.inFlightMask;
+        if (call.pendingFuture != null && call.inFlightMask != 0) {
+          oldestCallAgeNs = Math.max(oldestCallAgeNs, nowNs - call.startNs);
+        }
       }
     }
     return inFlightMask;
+  }
+
+  /** Returns the age of the oldest call in flight at the last {@link #processCalls}. */
+  long getOldestCallAgeNs() {
+    return oldestCallAgeNs;
+  }
+
+  /** Restarts each unanswered call in the dispatcher of its shard, unless that is null. */
+  void transferCalls(IntFunction<@Nullable RequestDispatcher> dispatchers) {
+    for (Call<?> call : List.copyOf(calls)) {
+      RequestDispatcher target = dispatchers.apply(call.shard);
+      if (target != null) {
+        call.transferTo(target);
+      }
+    }
   }
 
   void failCalls(TidemarkException error) {
@@ -96,6 +122,8 @@ final class RequestDispatcher {
 
   /** A request and the state of its attempts. */
   private final class Call<T> implements Connection.Exchange {
+    private final int shard;
+    private final long startNs;
     private final Request<T> request;
     private final PendingRequests pending;
     private final long deadlineNs;
@@ -108,11 +136,14 @@ final class RequestDispatcher {
     private int servingNode = NodeSelector.NO_NODE;
 
     Call(
+        int shard,
         Request<T> request,
         CompletableFuture<T> future,
         PendingRequests pending,
         long nowNs,
         long timeoutNs) {
+      this.shard = shard;
+      startNs = nowNs;
       this.pending = pending;
       this.request = request;
       pendingFuture = future;
@@ -135,6 +166,15 @@ final class RequestDispatcher {
       return true;
     }
 
+    void transferTo(RequestDispatcher target) {
+      CompletableFuture<T> future = pendingFuture;
+      if (future != null) {
+        pendingFuture = null;
+        long remainingNs = deadlineNs - advanceDeadlineClock(System.nanoTime());
+        target.startCall(shard, request, remainingNs, future, pending);
+      }
+    }
+
     void startAttempt(long nowNs) {
       boolean isHedge = inFlightMask != 0 && hasHealthyAttempt();
       if (isHedge && (hedgeBudget < HEDGE_COST || !isDelayedByNode(hedgeDelayNs))) {
@@ -145,6 +185,9 @@ final class RequestDispatcher {
         if (!isHedge && retryState.hasFailures()) {
           nextActionNs = nowNs + retryState.endRound();
         }
+        return;
+      }
+      if (isOverloadRetry() && !pending.getRetryBudget().tryStartRetry(nowNs)) {
         return;
       }
       hedgeBudget -= isHedge ? HEDGE_COST : 0;
@@ -170,8 +213,8 @@ final class RequestDispatcher {
       Token token = request.getToken(result);
       if (token != null) {
         servingNode = connection.getNode();
-        nodes.recordToken(token);
-        nodes.markLagging(retryState.getNotVisibleMask(), servingNode);
+        nodes.getHealth().recordToken(token);
+        nodes.getHealth().markLagging(retryState.getNotVisibleMask(), servingNode);
       }
       if (inFlightMask != 0) {
         nextActionNs = System.nanoTime() + lagThresholdNs;
@@ -182,6 +225,7 @@ final class RequestDispatcher {
         calls.remove(); // Results mostly arrive in order, so most calls need no visit.
       }
       pendingFuture = null;
+      pending.getRetryBudget().recordSuccess(isOverloadRetry());
       pending.finishRequest();
       future.complete(result);
     }
@@ -214,10 +258,19 @@ final class RequestDispatcher {
       if (request.requiresPrimary()) {
         return retryState.selectPrimary(selector, inFlightMask);
       }
-      int node = retryState.selectNode(selector, inFlightMask | getStalledMask());
+      boolean prefersSecondNode = nodes.isLedBySecondNode(shard);
+      int node =
+          retryState.selectNode(selector, inFlightMask | getStalledMask(), prefersSecondNode);
       return node == NodeSelector.NO_NODE || selector.isLagging(node)
-          ? retryState.selectNode(selector, inFlightMask)
+          ? retryState.selectNode(selector, inFlightMask, prefersSecondNode)
           : node;
+    }
+
+    /** A group's heartbeats are exempt, so that overloaded reads do not end its session. */
+    private boolean isOverloadRetry() {
+      return lastError != null
+          && lastError.getCode() == ErrorCode.OVERLOADED
+          && !request.requiresPrimary();
     }
 
     private boolean hasHealthyAttempt() {
@@ -236,7 +289,7 @@ final class RequestDispatcher {
       if (nowNs - nextActionNs < 0 || !isDelayedByNode(lagThresholdNs)) {
         return true;
       }
-      nodes.markLagging(inFlightMask, servingNode);
+      nodes.getHealth().markLagging(inFlightMask, servingNode);
       return false;
     }
 

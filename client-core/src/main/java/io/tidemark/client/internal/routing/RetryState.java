@@ -21,20 +21,20 @@ final class RetryState {
   void recordFailure(int node, ErrorCode code) {
     if (code == ErrorCode.OVERLOADED) {
       overloadedMask |= 1 << node;
+    } else if (code == ErrorCode.NOT_VISIBLE_YET) {
+      notVisibleMask |= 1 << node;
+      notVisibleCount++;
     } else {
       failedMask |= 1 << node;
     }
-    if (code == ErrorCode.NOT_VISIBLE_YET) {
-      notVisibleMask |= 1 << node;
-      notVisibleCount++;
-    }
   }
 
-  int getFailedMask() {
-    return failedMask;
+  /** Returns the nodes that failed for another reason than overload. */
+  int getRefusedMask() {
+    return failedMask | notVisibleMask;
   }
 
-  /** Returns the failed nodes that were behind. The others may refuse only a quarantined table. */
+  /** Returns the nodes that were behind. The others may refuse only a quarantined table. */
   int getNotVisibleMask() {
     return notVisibleMask;
   }
@@ -48,16 +48,18 @@ final class RetryState {
   }
 
   boolean hasFailures() {
-    return (failedMask | overloadedMask) != 0;
+    return (getRefusedMask() | overloadedMask) != 0;
   }
 
-  int selectNode(NodeSelector selector, int inFlightMask) {
-    return selector.selectNode(failedMask, overloadedMask | inFlightMask);
+  int selectNode(NodeSelector selector, int inFlightMask, boolean prefersSecondNode) {
+    selector.recordRefusals(getRefusedMask());
+    return selector.selectNode(
+        failedMask, overloadedMask | notVisibleMask | inFlightMask, prefersSecondNode);
   }
 
   int selectPrimary(NodeSelector selector, int inFlightMask) {
     int node = selector.getPrimaryNode();
-    int excludedMask = failedMask | overloadedMask | inFlightMask;
+    int excludedMask = getRefusedMask() | overloadedMask | inFlightMask;
     return node == NodeSelector.NO_NODE || (excludedMask & (1 << node)) != 0
         ? NodeSelector.NO_NODE
         : node;

@@ -2,29 +2,38 @@ package io.tidemark.client.internal.routing;
 
 import io.netty.channel.EventLoop;
 import io.tidemark.client.internal.transport.Connector;
-import io.tidemark.client.internal.transport.Connector.Endpoint;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the requests and streams of one {@link NodeSet}, which it connects on first use. {@link
- * #submitRequest}, {@link #openStream} and {@link #watchPrimary} are thread-safe; the other methods
- * and all state are confined to the client's event loop.
+ * Runs the requests and streams of one {@link NodeSet}, which it connects on first use. The public
+ * methods are thread-safe, except {@link #onTick} and {@link #close}; those and all state are
+ * confined to the client's event loop.
  */
 public final class Router {
   /** Observes which node is the primary. */
   public interface PrimaryListener {
-    /** Reports the primary's index or NO_NODE, and the error if the nodes reject this client. */
-    void onPrimary(int node, @Nullable TidemarkException rejection);
+    /** Reports the primary or null, and the error if the nodes reject this client. */
+    void onPrimary(@Nullable Server primary, @Nullable TidemarkException rejection);
   }
+
+  /** How long no gateway must be usable, while links try the spares, before the nodes serve. */
+  private static final long FALLBACK_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Clients return at random times, so that the first gateway does not get all of them at once. */
+  private static final long MAX_RETURN_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final EventLoop eventLoop;
   private final TickClock clock;
@@ -32,23 +41,43 @@ public final class Router {
   private final RequestDispatcher dispatcher;
   private final List<ShardStream> streams = new ArrayList<>();
   private @Nullable PrimaryListener primaryListener;
+  private @Nullable Fallback fallback;
   private boolean started;
   private boolean closed;
 
-  public Router(
-      List<Endpoint> endpoints,
-      List<Endpoint> spareEndpoints,
-      Connector connector,
-      TickClock clock,
-      Duration hedgeDelay) {
+  /** Creates a router without servers. */
+  public Router(Connector connector, TickClock clock, Duration hedgeDelay) {
     this.clock = clock;
     eventLoop = connector.getEventLoop();
     // A state change is handled in a task of its own, because it can occur inside onTick.
-    nodes =
-        new NodeSet(
-            endpoints, spareEndpoints, connector, clock, () -> tryExecute(this::onStateChange));
-    long hedgeDelayNs = TimeUnit.NANOSECONDS.convert(hedgeDelay);
-    dispatcher = new RequestDispatcher(nodes, hedgeDelayNs);
+    nodes = new NodeSet(connector, clock, () -> tryExecute(this::onStateChange));
+    dispatcher = new RequestDispatcher(nodes, TimeUnit.NANOSECONDS.convert(hedgeDelay));
+  }
+
+  /**
+   * Replaces the nodes of a shard, or all gateways of a pool. Unchanged servers keep their
+   * connections, and the streams and requests of the others move.
+   *
+   * @param clientZone the zone whose servers are preferred, or null
+   */
+  public void setServers(List<Server> servers, @Nullable String clientZone) {
+    List<Server> copy = List.copyOf(servers);
+    runOnEventLoop(
+        () -> {
+          if (!closed) {
+            nodes.setServers(copy, clientZone);
+          }
+        });
+  }
+
+  /** Sets whether live streams follow two servers, and reads go to the one that is ahead. */
+  public void setRedundantStreams(boolean value) {
+    runOnEventLoop(() -> nodes.getSelector().setUsesSecondNode(value));
+  }
+
+  /** Sets each shard's router of nodes, which serves while none of this router's gateways does. */
+  public void setFallback(IntFunction<Router> shardRouters) {
+    runOnEventLoop(() -> fallback = new Fallback(shardRouters));
   }
 
   public static TidemarkException createClosedError() {
@@ -56,7 +85,7 @@ public final class Router {
   }
 
   public <T> CompletableFuture<T> submitRequest(
-      Request<T> request, Duration timeout, PendingRequests pending) {
+      int shard, Request<T> request, Duration timeout, PendingRequests pending) {
     long timeoutNs = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
     CompletableFuture<T> future = new CompletableFuture<>();
     if (!pending.tryStartRequest()) {
@@ -64,8 +93,8 @@ public final class Router {
           TidemarkException.of(
               ErrorCode.OVERLOADED, "the client has reached maxPendingRequests for the shard"));
     } else if (eventLoop.inEventLoop()) {
-      startCall(request, timeoutNs, future, pending);
-    } else if (!tryExecute(() -> startCall(request, timeoutNs, future, pending))) {
+      startCall(shard, request, timeoutNs, future, pending);
+    } else if (!tryExecute(() -> startCall(shard, request, timeoutNs, future, pending))) {
       future.completeExceptionally(createClosedError());
     }
     return future;
@@ -109,6 +138,9 @@ public final class Router {
     if (!started || closed) {
       return;
     }
+    if (fallback != null) {
+      fallback.onTick();
+    }
     int activeMask = dispatcher.processCalls();
     for (ShardStream stream : streams) {
       stream.onTick();
@@ -118,7 +150,7 @@ public final class Router {
     if (primaryListener != null && primaryNode != NodeSelector.NO_NODE) {
       activeMask |= 1 << primaryNode;
     }
-    nodes.onTick(activeMask, !streams.isEmpty());
+    nodes.onTick(activeMask, !streams.isEmpty(), dispatcher.getOldestCallAgeNs());
     TidemarkException rejection = nodes.findRejection();
     if (rejection != null) {
       failAll(rejection);
@@ -143,19 +175,24 @@ public final class Router {
   private void notifyPrimaryListener() {
     if (primaryListener != null) {
       primaryListener.onPrimary(
-          nodes.getSelector().getPrimaryNode(),
-          closed ? createClosedError() : nodes.findRejection());
+          nodes.findPrimary(), closed ? createClosedError() : nodes.findRejection());
     }
   }
 
   private <T> void startCall(
-      Request<T> request, long timeoutNs, CompletableFuture<T> future, PendingRequests pending) {
+      int shard,
+      Request<T> request,
+      long timeoutNs,
+      CompletableFuture<T> future,
+      PendingRequests pending) {
     if (closed) {
       future.completeExceptionally(createClosedError());
       return;
     }
     connectOnce();
-    dispatcher.startCall(request, timeoutNs, future, pending);
+    Router target = fallback == null ? null : fallback.findRouter(shard);
+    (target == null ? dispatcher : target.dispatcher)
+        .startCall(shard, request, timeoutNs, future, pending);
   }
 
   private void addStream(ShardStream stream) {
@@ -170,19 +207,30 @@ public final class Router {
 
   private void removeStream(ShardStream stream) {
     streams.remove(stream);
-    stream.cancelSubscription();
+    if (fallback != null) {
+      fallback.removeStream(stream);
+    }
+    stream.cancelSubscriptions();
   }
 
   private void connectOnce() {
     if (!started) {
       started = true;
-      nodes.onTick(0, false);
+      nodes.onTick(0, false, 0);
     }
   }
 
   private void failAll(TidemarkException error) {
     dispatcher.failCalls(error);
     streams.forEach(stream -> stream.fail(error));
+  }
+
+  private void runOnEventLoop(Runnable task) {
+    if (eventLoop.inEventLoop()) {
+      task.run();
+    } else {
+      tryExecute(task);
+    }
   }
 
   /** Queues {@code task}; returns false if the event loop has stopped. */
@@ -192,6 +240,78 @@ public final class Router {
       return true;
     } catch (RejectedExecutionException e) {
       return false;
+    }
+  }
+
+  /** Lends the gateways' streams and requests to the shards' routers during an outage. */
+  private final class Fallback {
+    private final IntFunction<Router> shardRouters;
+    private final Map<ShardStream, Router> routersByStream = new HashMap<>();
+    private boolean isActive;
+    private long lastAvailableNs = clock.getTimeNs();
+    private long returnNs;
+
+    Fallback(IntFunction<Router> shardRouters) {
+      this.shardRouters = shardRouters;
+    }
+
+    /** Returns the router that should serve {@code shard} instead of the gateways, or null. */
+    @Nullable Router findRouter(int shard) {
+      if (!isActive) {
+        return null;
+      }
+      // The nodes may be unreachable from this client, or may not accept it.
+      Router router = shardRouters.apply(shard);
+      router.connectOnce();
+      return router.nodes.getSelector().getActiveNode() == NodeSelector.NO_NODE ? null : router;
+    }
+
+    void onTick() {
+      long nowNs = clock.getTimeNs();
+      boolean isAvailable = nodes.getSelector().hasReplica(0);
+      if (isAvailable) {
+        lastAvailableNs = nowNs;
+        isActive &= nowNs < returnNs;
+      } else {
+        isActive |= nowNs - lastAvailableNs >= FALLBACK_DELAY_NS;
+        returnNs = nowNs + ThreadLocalRandom.current().nextLong(MAX_RETURN_DELAY_NS);
+      }
+      if (isActive || !routersByStream.isEmpty()) {
+        moveStreams();
+      }
+      if (isActive && !isAvailable) {
+        dispatcher.transferCalls(
+            shard -> {
+              Router router = findRouter(shard);
+              return router == null ? null : router.dispatcher;
+            });
+      }
+    }
+
+    void removeStream(ShardStream stream) {
+      Router router = routersByStream.remove(stream);
+      if (router != null) {
+        router.streams.remove(stream);
+      }
+    }
+
+    private void moveStreams() {
+      for (ShardStream stream : List.copyOf(routersByStream.keySet())) {
+        if (findRouter(stream.getShard()) == null && nodes.getSelector().getUsableMask() != 0) {
+          removeStream(stream);
+          stream.moveTo(nodes);
+          streams.add(stream);
+        }
+      }
+      for (ShardStream stream : List.copyOf(streams)) {
+        Router router = findRouter(stream.getShard());
+        if (router != null) {
+          streams.remove(stream);
+          stream.moveTo(router.nodes);
+          router.streams.add(stream);
+          routersByStream.put(stream, router);
+        }
+      }
     }
   }
 }

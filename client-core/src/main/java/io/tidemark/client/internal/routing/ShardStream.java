@@ -1,10 +1,7 @@
 package io.tidemark.client.internal.routing;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.buffer.ByteBuf;
-import io.tidemark.client.internal.transport.Connection;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
@@ -13,7 +10,6 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.EventCursors;
-import io.tidemark.protocol.wire.Message;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,44 +17,49 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part of a subscription. It follows the selected node, resumes after the last received
- * batch and grants the credit that its {@link CreditWindow} allows. Confined to the client's event
- * loop, except {@link #recordConsumed}.
+ * batch and grants the credit that its {@link CreditWindow} allows. While it is live, it also
+ * follows the selector's second node, if there is one, and takes each event from the server that
+ * sends it first. Confined to the client's event loop, except {@link #recordConsumed}.
  */
-final class ShardStream implements Connection.Exchange {
-  private static final long HEARTBEAT_TIMEOUT_S = 10;
+final class ShardStream {
   private static final int GRANTS_PER_WINDOW = 8;
 
   /** How long the stream avoids the nodes that refused it once another one serves it. */
   private static final long FAILURE_RETENTION_NS = SECONDS.toNanos(5);
 
-  /** Older events indicate a backlog. Clock skew changes only how soon a client rebalances. */
-  private static final long BACKLOG_AGE_MS = 250;
+  /** A batch with this many events indicates a backlog, which two servers should not both send. */
+  private static final int BACKLOG_EVENT_COUNT = 128;
+
+  /** How long after the last sign of a backlog the stream counts as live. */
+  private static final long BACKLOG_RETENTION_NS = SECONDS.toNanos(1);
 
   private final int shard;
   private final StreamOptions options;
   private final StreamSink subscription;
   private final BatchSplitter splitter;
-  private final NodeSet nodes;
   private final TickClock clock;
   private final Executor eventLoop;
   private final CreditWindow window;
   private final long creditStepBytes;
   private final AtomicLong consumedBytes = new AtomicLong();
-  private final MoveLimiter moveLimiter = new MoveLimiter();
+  private NodeSet nodes;
   private RetryState retryState = new RetryState();
   private StartPosition resumePosition;
-  private @Nullable Connection connection;
-  private int subscriptionId;
+  private @Nullable StreamSource firstSource;
+  private @Nullable StreamSource secondSource;
+
+  /** A source whose own position is {@link #resumePosition}. */
+  private @Nullable StreamSource leadingSource;
+
   private boolean isConfirmed;
   private boolean hasFailed;
   private boolean isInSnapshot;
   private int expiredMask;
   private long receivedBytes;
-  private long serverCreditBytes;
-  private long lastActivityNs;
   private long nextActionNs;
+  private long nextSecondSourceNs;
 
-  /** Whether {@link #onFrame} is running, which ends by granting credit. */
+  /** Whether {@link #handleBatch} is running, which ends by granting credit. */
   private volatile boolean isDelivering;
 
   ShardStream(
@@ -83,43 +84,34 @@ final class ShardStream implements Connection.Exchange {
     creditStepBytes = Math.max(1, window.getSizeBytes() / GRANTS_PER_WINDOW);
   }
 
-  /** Returns the bit of the node that this stream uses, or 0. */
+  int getShard() {
+    return shard;
+  }
+
+  /** Returns the nodes that this stream uses. */
   int getNodeMask() {
-    return connection == null ? 0 : 1 << connection.getNode();
+    return toMask(firstSource) | toMask(secondSource);
   }
 
   void onTick() {
     window.decaySize(System.nanoTime());
-    updateNode();
+    updateFirstSource();
+    updateSecondSource();
     grantCredit();
   }
 
-  /** Subscribes at the selected node unless the stream is already there or must wait. */
-  private void updateNode() {
-    long nowNs = clock.getTimeNs();
-    if (connection != null) {
-      checkTimeouts(connection, nowNs);
-    } else if (hasFailed || nowNs < nextActionNs || subscription.whenTerminated().isDone()) {
-      return;
-    }
-    int node = retryState.selectNode(nodes.getSelector(), 0);
-    if (node == NodeSelector.NO_NODE) {
-      if (retryState.hasFailures() && (getNodeMask() & nodes.getSelector().getUsableMask()) == 0) {
-        nextActionNs = nowNs + retryState.endRound();
-      }
-    } else if (getNodeMask() != 1 << node
-        && computeFreeBytes() > 0
-        && (connection == null || moveLimiter.tryMove(nowNs))) {
-      cancelSubscription();
-      openSubscription(nodes.getConnection(node));
-    }
+  /** Continues on the servers of {@code newNodes} from the next tick. */
+  void moveTo(NodeSet newNodes) {
+    cancelSubscriptions();
+    nodes = newNodes;
+    retryState = new RetryState();
+    expiredMask = 0;
+    nextActionNs = 0;
   }
 
-  void cancelSubscription() {
-    if (connection != null) {
-      connection.cancelSubscription(subscriptionId);
-      connection = null;
-    }
+  void cancelSubscriptions() {
+    cancelSource(firstSource);
+    cancelSource(secondSource);
   }
 
   void fail(TidemarkException error) {
@@ -127,42 +119,37 @@ final class ShardStream implements Connection.Exchange {
     subscription.fail(error);
   }
 
-  @Override
-  public void onFrame(Connection source, ByteBuf frame) {
-    Connection.ReceivedBatch received = source.readEvents(frame);
-    int frameBytes = received.creditBytes();
-    EventBatch batch = EventCursors.attachCursors(dropDuplicates(received.batch(), resumePosition));
-    resumePosition = batch.getResumePosition();
-    receivedBytes += frameBytes;
-    serverCreditBytes -= frameBytes;
-    lastActivityNs = clock.getTimeNs();
-    nodes.recordToken(batch.resumeToken());
-    if (isBacklog(batch, System.currentTimeMillis())) {
-      nodes.getSelector().expediteRebalance();
+  void handleBatch(StreamSource source, EventBatch received, int frameBytes) {
+    Token delivered = resumePosition.getLogToken();
+    if (source != leadingSource
+        && delivered != null
+        && delivered.historyId() != received.resumeToken().historyId()) {
+      // Positions of two histories have no order. A new subscription has its start validated.
+      nextSecondSourceNs = clock.getTimeNs() + FAILURE_RETENTION_NS;
+      nextActionNs = source == firstSource ? 0 : nextActionNs;
+      cancelSource(source);
+      return;
     }
-    isInSnapshot = batch.snapshot() != null;
-    if (!isConfirmed) {
-      isConfirmed = true;
-      nextActionNs = lastActivityNs + FAILURE_RETENTION_NS;
-      // A replica that refuses a quarantined table's snapshot still serves all else.
-      if (!isInSnapshot) {
-        nodes.markLagging(retryState.getFailedMask() & ~expiredMask, source.getNode());
-      }
+    EventBatch batch = EventCursors.attachCursors(dropDuplicates(received, resumePosition));
+    boolean isNewer = delivered == null || batch.resumeToken().isAfter(delivered);
+    boolean isOwnHeartbeat = source == firstSource && received.events().isEmpty();
+    if (source == firstSource && !isConfirmed) {
+      confirmSource(source, batch);
     }
-    isDelivering = true;
-    splitter.addBatch(batch, () -> recordConsumed(frameBytes));
-    isDelivering = false;
+    if (isNewer || isOwnHeartbeat || source == leadingSource) {
+      leadingSource = isNewer ? source : leadingSource;
+      deliverBatch(source, batch, frameBytes);
+    }
     grantCredit(); // Shares a socket write with the reads that a listener has just started.
   }
 
-  @Override
-  public void onEffects(Message.Effects effects) {
-    requireNonNull(options.effectListener()).accept(effects.values());
-  }
-
-  @Override
-  public void onFailure(Connection source, TidemarkException error) {
-    connection = null;
+  void handleFailure(StreamSource source, TidemarkException error) {
+    if (source == secondSource) {
+      secondSource = null;
+      nextSecondSourceNs = clock.getTimeNs() + FAILURE_RETENTION_NS;
+      return;
+    }
+    firstSource = null;
     boolean isFinal = !error.isRetryable();
     if (error.getCode() == ErrorCode.POSITION_EXPIRED) {
       // Copies retain different amounts of log.
@@ -173,12 +160,13 @@ final class ShardStream implements Connection.Exchange {
     }
     if (isFinal) {
       hasFailed = true;
+      cancelSource(secondSource);
       splitter.flush();
       subscription.failShard(shard, error);
     } else {
       retryState.recordFailure(source.getNode(), error.getCode());
       nextActionNs = 0;
-      updateNode();
+      updateFirstSource();
     }
   }
 
@@ -199,22 +187,93 @@ final class ShardStream implements Connection.Exchange {
     return new EventBatch(events, resumeToken, batch.snapshot());
   }
 
-  /** Returns whether the newest event of {@code batch} was committed long before {@code nowMs}. */
-  static boolean isBacklog(EventBatch batch, long nowMs) {
-    List<ChangeEvent> events = batch.events();
-    return !events.isEmpty()
-        && nowMs - events.get(events.size() - 1).transaction().commitTimeMs() > BACKLOG_AGE_MS;
-  }
-
   private static boolean isDuplicate(ChangeEvent event, Token delivered) {
     return event.operation() != Operation.READ && !event.token().isAfter(delivered);
   }
 
-  private void checkTimeouts(Connection current, long nowNs) {
-    if (serverCreditBytes > 0 && nowNs - lastActivityNs >= SECONDS.toNanos(HEARTBEAT_TIMEOUT_S)) {
-      retryState.recordFailure(current.getNode(), ErrorCode.UNAVAILABLE);
+  private static int toMask(@Nullable StreamSource source) {
+    return source == null ? 0 : 1 << source.getNode();
+  }
+
+  private void confirmSource(StreamSource source, EventBatch batch) {
+    isConfirmed = true;
+    nextActionNs = clock.getTimeNs() + FAILURE_RETENTION_NS;
+    nextSecondSourceNs = Math.max(nextSecondSourceNs, clock.getTimeNs() + BACKLOG_RETENTION_NS);
+    // A replica that refuses a quarantined table's snapshot still serves all else.
+    if (batch.snapshot() == null) {
+      nodes.getHealth().markLagging(retryState.getRefusedMask() & ~expiredMask, source.getNode());
+    }
+  }
+
+  private void deliverBatch(StreamSource source, EventBatch batch, int frameBytes) {
+    resumePosition = batch.getResumePosition();
+    receivedBytes += frameBytes;
+    isInSnapshot = batch.snapshot() != null;
+    nodes.getHealth().recordToken(batch.resumeToken());
+    if (!batch.events().isEmpty()) {
+      nodes.recordEventSource(shard, source.getNode());
+    }
+    if (isInSnapshot
+        || batch.events().size() >= BACKLOG_EVENT_COUNT
+        || computeFreeBytes() < window.getSizeBytes() / 2) {
+      nextSecondSourceNs = Math.max(nextSecondSourceNs, clock.getTimeNs() + BACKLOG_RETENTION_NS);
+    }
+    isDelivering = true;
+    splitter.addBatch(batch, () -> recordConsumed(frameBytes));
+    isDelivering = false;
+  }
+
+  /** Subscribes at the selected node unless the stream is already there or must wait. */
+  private void updateFirstSource() {
+    long nowNs = clock.getTimeNs();
+    if (firstSource != null) {
+      checkTimeouts(firstSource, nowNs);
+    } else if (hasFailed || nowNs < nextActionNs || subscription.whenTerminated().isDone()) {
+      return;
+    }
+    int node = retryState.selectNode(nodes.getSelector(), 0, false);
+    if (node == NodeSelector.NO_NODE) {
+      if (retryState.hasFailures()
+          && (toMask(firstSource) & nodes.getSelector().getUsableMask()) == 0) {
+        nextActionNs = nowNs + retryState.endRound();
+      }
+    } else if (toMask(secondSource) == 1 << node) {
+      cancelSource(firstSource);
+      firstSource = secondSource;
+      secondSource = null;
+      isConfirmed = false;
+    } else if (toMask(firstSource) != 1 << node && computeFreeBytes() > 0) {
+      cancelSource(firstSource);
+      firstSource = openSource(node);
+      leadingSource = firstSource;
+      isConfirmed = false;
+    }
+  }
+
+  private void updateSecondSource() {
+    int node = nodes.getSelector().getSecondNode();
+    StreamSource source = secondSource;
+    if (source != null
+        && (source.getNode() != node || source.isTimedOut() || computeFreeBytes() <= 0)) {
+      cancelSource(source);
+    }
+    if (secondSource == null
+        && node != NodeSelector.NO_NODE
+        && firstSource != null
+        && firstSource.getNode() != node
+        && isConfirmed
+        && resumePosition instanceof StartPosition.AfterToken
+        && clock.getTimeNs() >= nextSecondSourceNs
+        && computeFreeBytes() > 0) {
+      secondSource = openSource(node);
+    }
+  }
+
+  private void checkTimeouts(StreamSource source, long nowNs) {
+    if (source.isTimedOut()) {
+      retryState.recordFailure(source.getNode(), ErrorCode.NOT_VISIBLE_YET);
       nextActionNs = 0;
-      cancelSubscription();
+      cancelSource(source);
     } else if (isConfirmed && !isInSnapshot && nowNs >= nextActionNs) {
       nextActionNs = Long.MAX_VALUE;
       retryState = new RetryState();
@@ -222,27 +281,18 @@ final class ShardStream implements Connection.Exchange {
     }
   }
 
-  private void openSubscription(Connection target) {
-    connection = target;
-    subscriptionId = target.registerExchange(this);
-    isConfirmed = false;
-    lastActivityNs = clock.getTimeNs();
-    serverCreditBytes = computeFreeBytes();
-    if (options.effectListener() != null) {
-      target.sendMessage(new Message.FollowEffects(subscriptionId));
+  private StreamSource openSource(int node) {
+    var source = new StreamSource(this, options, nodes.getConnection(node), clock);
+    source.subscribe(shard, resumePosition, computeFreeBytes());
+    return source;
+  }
+
+  private void cancelSource(@Nullable StreamSource source) {
+    if (source != null) {
+      source.cancel();
+      firstSource = source == firstSource ? null : firstSource;
+      secondSource = source == secondSource ? null : secondSource;
     }
-    String quotaKeyName = options.quotaKeyName();
-    if (quotaKeyName != null) {
-      target.sendMessage(new Message.QuotaKey(subscriptionId, quotaKeyName));
-    }
-    target.sendMessage(
-        new Message.Subscribe(
-            subscriptionId,
-            shard,
-            resumePosition,
-            options.tables(),
-            options.keysOnly(),
-            (int) serverCreditBytes));
   }
 
   private long computeFreeBytes() {
@@ -259,12 +309,13 @@ final class ShardStream implements Connection.Exchange {
   }
 
   private void grantCredit() {
-    long creditBytes = Math.min(computeFreeBytes() - serverCreditBytes, Integer.MAX_VALUE);
-    if (connection != null
-        && creditBytes >= Math.max(1, window.getSizeBytes() / GRANTS_PER_WINDOW)) {
-      serverCreditBytes += creditBytes;
-      lastActivityNs = clock.getTimeNs();
-      connection.sendMessage(new Message.Credit(subscriptionId, (int) creditBytes));
+    long freeBytes = computeFreeBytes();
+    long minGrantBytes = Math.max(1, window.getSizeBytes() / GRANTS_PER_WINDOW);
+    if (firstSource != null) {
+      firstSource.grantCredit(freeBytes, minGrantBytes);
+    }
+    if (secondSource != null) {
+      secondSource.grantCredit(freeBytes, minGrantBytes);
     }
   }
 }

@@ -18,13 +18,18 @@ public final class TickClock {
 
   public void advanceTime(long systemTimeNs) {
     previousTimeNs = timeNs;
-    timeNs += Math.min(systemTimeNs - lastTickNs, maxStepNs);
+    timeNs = interpolateTimeNs(systemTimeNs);
     lastTickNs = systemTimeNs;
   }
 
   /** Returns whether {@code durationNs}, and one whole tick, have passed since {@code startNs}. */
   boolean hasElapsed(long startNs, long durationNs) {
     return startNs < previousTimeNs && timeNs - startNs >= durationNs;
+  }
+
+  /** Returns the time that a tick at {@code systemTimeNs} would set. */
+  long interpolateTimeNs(long systemTimeNs) {
+    return timeNs + Math.min(systemTimeNs - lastTickNs, maxStepNs);
   }
 
   long getTimeNs() {

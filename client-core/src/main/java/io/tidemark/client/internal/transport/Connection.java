@@ -267,6 +267,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
         && type != FrameType.READ_RESULT
         && type != FrameType.MULTI_READ_RESULT
         && type != FrameType.WAIT_RESULT
+        && type != FrameType.PROBE_RESULT
         && type != FrameType.GROUP_RESULT) {
       handleMessage(MessageCodec.readMessage(frame));
       return;

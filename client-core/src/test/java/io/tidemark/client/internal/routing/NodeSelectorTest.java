@@ -1,149 +1,118 @@
 package io.tidemark.client.internal.routing;
 
 import static io.tidemark.client.internal.routing.NodeSelector.NO_NODE;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.client.Orders;
 import io.tidemark.client.internal.routing.NodeSelector.NodeState;
-import io.tidemark.protocol.ChangeEvent;
-import io.tidemark.protocol.EventBatch;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class NodeSelectorTest {
+  private static final int PRIMARY = 0;
+  private static final int REPLICA_MASK = 0b110;
+
+  private final NodeSelector selector = createSelector(new Random(1));
+
   @Example
-  void clientsSpreadOverTheReplicasAgainAfterAFailover() {
+  void clientsSpreadOverTheReplicas() {
     Random random = new Random(1);
-    List<NodeSelector> clients = Stream.generate(() -> createSelector(random)).limit(1000).toList();
-    assertThat(countClients(clients, 0)).isZero();
-    assertThat(countClients(clients, 1)).isBetween(450L, 550L);
-
-    for (NodeSelector client : clients) {
-      client.setState(0, NodeState.UNUSABLE, 0);
-      client.setState(1, NodeState.PRIMARY, 0);
-      client.setState(0, NodeState.REPLICA, 0);
-    }
-    assertThat(countClients(clients, 2)).isEqualTo(1000);
-
-    clients.forEach(client -> client.updateActiveNode(NodeSelector.MAX_REBALANCE_DELAY_NS));
-    assertThat(countClients(clients, 0)).isBetween(450L, 550L);
-    assertThat(countClients(clients, 1)).isZero();
-  }
-
-  @Example
-  void clientsReturnEarlyOnlyAfterAShortIsolatedOutage() {
-    assertThat(countEarlyReturns(1, 1)).isBetween(450L, 550L);
-    assertThat(countEarlyReturns(1, 3)).isZero();
-    assertThat(countEarlyReturns(2, 1)).isZero();
-  }
-
-  @Example
-  void clientsWithABacklogReturnEarlyAfterALongOutage() {
-    Random random = new Random(1);
-    List<NodeSelector> clients = Stream.generate(() -> createSelector(random)).limit(1000).toList();
-    for (NodeSelector client : clients) {
-      client.setState(1, NodeState.UNUSABLE, SECONDS.toNanos(40));
-      client.expediteRebalance();
-      client.setState(1, NodeState.REPLICA, SECONDS.toNanos(50));
-      client.updateActiveNode(SECONDS.toNanos(53));
-    }
-    assertThat(countClients(clients, 1)).as("backlog only during the outage").isZero();
-
-    for (NodeSelector client : clients) {
-      client.expediteRebalance();
-      client.updateActiveNode(SECONDS.toNanos(53));
-    }
-    assertThat(countClients(clients, 1)).isBetween(450L, 550L);
-    assertThat(countClients(clients, 0)).isZero();
-  }
-
-  @Example
-  void onlyOldEventsAreABacklog() {
-    ChangeEvent event = Orders.createEvent(0, 1, 1);
-    long commitTimeMs = event.transaction().commitTimeMs();
-    var batch = new EventBatch(List.of(event), event.token(), null);
-    var heartbeat = new EventBatch(List.of(), event.token(), null);
-
-    assertThat(ShardStream.isBacklog(batch, commitTimeMs + 100)).isFalse();
-    assertThat(ShardStream.isBacklog(batch, commitTimeMs + 500)).isTrue();
-    assertThat(ShardStream.isBacklog(heartbeat, commitTimeMs + 500)).isFalse();
+    List<Integer> activeNodes =
+        Stream.generate(() -> createSelector(random).getActiveNode()).limit(1000).toList();
+    assertThat(activeNodes).doesNotContain(PRIMARY);
+    assertThat(Collections.frequency(activeNodes, 1)).isBetween(450, 550);
   }
 
   @Example
   void waitsForTheReplicasFirstConnectionsBeforeUsingThePrimary() {
-    NodeSelector selector = new NodeSelector(3, new Random(1));
-    selector.setState(0, NodeState.PRIMARY, 0);
+    selector.setState(1, NodeState.FIRST_CONNECT);
+    selector.setState(2, NodeState.UNUSABLE);
     assertThat(selector.getActiveNode()).isEqualTo(NO_NODE);
-    selector.updateActiveNode(NodeSelector.FIRST_CONNECT_GRACE_NS);
-    assertThat(selector.getActiveNode()).isZero();
+    selector.setState(1, NodeState.UNUSABLE);
+    assertThat(selector.getActiveNode()).isEqualTo(PRIMARY);
   }
 
   @Example
   void resumedFormerPrimaryDoesNotReplaceTheCurrentOne() {
-    NodeSelector selector = createSelector(new Random(1));
-    selector.setState(0, NodeState.UNUSABLE, 0);
-    selector.setState(1, NodeState.PRIMARY, 0);
-    selector.setState(0, NodeState.PRIMARY, 0);
+    selector.setState(0, NodeState.UNUSABLE);
+    selector.setState(1, NodeState.PRIMARY);
+    selector.setState(0, NodeState.PRIMARY);
     assertThat(selector.getPrimaryNode()).isEqualTo(1);
   }
 
+  @Example
+  void primaryServesOnlyWhatEveryReplicaHasFailed() {
+    assertThat(selector.selectNode(0, REPLICA_MASK, false)).isEqualTo(NO_NODE);
+    assertThat(selector.selectNode(0b010, 0b100, false)).isEqualTo(NO_NODE);
+    assertThat(selector.selectNode(REPLICA_MASK, 0, false)).isEqualTo(PRIMARY);
+
+    selector.markLagging(REPLICA_MASK);
+    assertThat(selector.selectNode(0b010, 0, false)).isEqualTo(2);
+
+    selector.setState(2, NodeState.STALLED);
+    assertThat(selector.selectNode(0b010, 0, false)).isEqualTo(NO_NODE);
+  }
+
+  @Example
+  void gatewayOfAnotherZoneServesOnlyWithoutALocalOne() {
+    selector.setState(0, NodeState.REPLICA);
+    selector.setLowerTier(0, true);
+    selector.setUsesSecondNode(true);
+    assertThat(selector.getNodesInUseMask()).isEqualTo(REPLICA_MASK);
+
+    selector.setState(1, NodeState.UNUSABLE);
+    assertThat(selector.getNodesInUseMask()).isEqualTo(0b100);
+
+    selector.setState(2, NodeState.UNUSABLE);
+    assertThat(selector.getActiveNode()).isZero();
+  }
+
   @Property(seed = "1")
-  void activeNodeIsAHealthyReplicaWheneverOneExists(@ForAll Random random) {
+  void activeNodeIsInTheBestClassOfNodes(@ForAll Random random) {
     NodeSelector selector = createSelector(random);
     NodeState[] states = {NodeState.PRIMARY, NodeState.REPLICA, NodeState.REPLICA};
-    for (long nowNs = 0; nowNs < 100e9; nowNs += random.nextInt(Integer.MAX_VALUE)) {
+    for (int step = 0; step < 100; step++) {
       int node = random.nextInt(3);
-      switch (random.nextInt(3)) {
-        case 0 -> selector.markLagging(random.nextInt(8), node, nowNs);
-        case 1 -> selector.clearLagging(node, nowNs);
+      switch (random.nextInt(4)) {
+        case 0 -> selector.markLagging(random.nextInt(8));
+        case 1 -> selector.clearLagging(node);
+        case 2 -> selector.setSlow(node, random.nextBoolean());
         default -> {
-          states[node] = NodeState.values()[random.nextInt(1, 4)];
-          selector.setState(node, states[node], nowNs);
+          states[node] = NodeState.values()[random.nextInt(1, 5)];
+          selector.setState(node, states[node]);
         }
       }
-      List<Integer> healthyReplicas =
-          Stream.of(0, 1, 2)
-              .filter(index -> states[index] == NodeState.REPLICA && !selector.isLagging(index))
-              .toList();
-      List<Integer> usableNodes =
-          Stream.of(0, 1, 2).filter(index -> states[index] != NodeState.UNUSABLE).toList();
-      List<Integer> fallback = usableNodes.isEmpty() ? List.of(NO_NODE) : usableNodes;
-      assertThat(selector.getActiveNode())
-          .isIn(healthyReplicas.isEmpty() ? fallback : healthyReplicas);
+      int primaryMask =
+          toMask(states, NodeState.STALLED) == 0 ? toMask(states, NodeState.PRIMARY) : 0;
+      int expectedMask =
+          IntStream.of(
+                  selector.getHealthyReplicaMask(), toMask(states, NodeState.REPLICA), primaryMask)
+              .filter(mask -> mask != 0)
+              .findFirst()
+              .orElse(0);
+      int activeMask = selector.getNodesInUseMask();
+      assertThat(activeMask & ~expectedMask).isZero();
+      assertThat(activeMask == 0).isEqualTo(expectedMask == 0);
     }
   }
 
-  /** Returns how many of 1,000 clients use replica 1, 3 s after the last of its outages. */
-  private static long countEarlyReturns(int outageCount, long outageSeconds) {
-    Random random = new Random(1);
-    List<NodeSelector> clients = Stream.generate(() -> createSelector(random)).limit(1000).toList();
-    for (NodeSelector client : clients) {
-      long nowNs = NodeSelector.MAX_REBALANCE_DELAY_NS;
-      for (int index = 0; index < outageCount; index++) {
-        client.markLagging(1 << 1, 2, nowNs);
-        nowNs += SECONDS.toNanos(outageSeconds);
-        client.clearLagging(1, nowNs);
-        nowNs += SECONDS.toNanos(3);
-        client.updateActiveNode(nowNs);
-      }
-    }
-    return countClients(clients, 1);
+  private static int toMask(NodeState[] states, NodeState state) {
+    return IntStream.range(0, states.length)
+        .map(node -> states[node] == state ? 1 << node : 0)
+        .sum();
   }
 
   private static NodeSelector createSelector(Random random) {
-    NodeSelector selector = new NodeSelector(3, random);
-    selector.setState(0, NodeState.PRIMARY, 0);
-    selector.setState(1, NodeState.REPLICA, 0);
-    selector.setState(2, NodeState.REPLICA, 0);
+    NodeSelector selector = new NodeSelector(random);
+    IntStream.range(0, 3).forEach(node -> selector.setState(node, NodeState.FIRST_CONNECT));
+    selector.setState(PRIMARY, NodeState.PRIMARY);
+    selector.setState(1, NodeState.REPLICA);
+    selector.setState(2, NodeState.REPLICA);
     return selector;
-  }
-
-  private static long countClients(List<NodeSelector> clients, int node) {
-    return clients.stream().filter(client -> client.getActiveNode() == node).count();
   }
 }

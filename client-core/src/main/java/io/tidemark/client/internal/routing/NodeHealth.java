@@ -1,0 +1,386 @@
+package io.tidemark.client.internal.routing;
+
+import static io.tidemark.client.internal.routing.NodeSelector.NO_NODE;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.wire.Message;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the replicas or gateways of one {@link NodeSelector} by their measured delay, and moves
+ * the client between them. Only a comparison counts against a node, so a shard that is slow on
+ * every copy causes no move. There are three reasons for one:
+ *
+ * <ul>
+ *   <li>The active node has not served what another node has. The client moves at once.
+ *   <li>It is slower than a standby. The probability follows the gain and the standby's headroom.
+ *   <li>A standby is as fast, and has fewer clients or is a gateway of the client's zone.
+ * </ul>
+ *
+ * <p>The clock, the randomness and the network are parameters. See
+ * journal/decisions/routing-by-delay.md. Not thread-safe.
+ */
+final class NodeHealth implements ProbeRound.Listener {
+  private static final long DECISION_INTERVAL_NS = MILLISECONDS.toNanos(100);
+  private static final long RECOVERY_INTERVAL_NS = MILLISECONDS.toNanos(250);
+  private static final long MAX_URGENT_TIME_NS = MILLISECONDS.toNanos(4000);
+  private static final int RECOVERY_TIMEOUT_MS = 100;
+
+  /** The moves per second at the highest gain and headroom. */
+  private static final double MAX_MOVE_RATE = 5;
+
+  /** The time constant with which a difference between client counts decays. */
+  private static final double BALANCE_TIME_S = 8;
+
+  /** Client counts within this ratio are equal. */
+  private static final double BALANCE_TOLERANCE = 1.05;
+
+  /** A replica of the client's zone may have this many times the clients of a remote one. */
+  private static final double REMOTE_REPLICA_WEIGHT = 1.2;
+
+  // The headroom falls from 1 to its minimum between these utilizations of the node's I/O thread.
+  private static final double BUSY_PERCENT = 70;
+  private static final double SATURATED_PERCENT = 95;
+  private static final double MIN_HEADROOM = 0.05;
+
+  // A delay that follows the client to another node is its own. So a second move for the same
+  // episode waits for a backoff, and a move for a node's pauses or lag for a fraction of it.
+  private static final long MIN_BACKOFF_NS = MINUTES.toNanos(1);
+  private static final long MAX_BACKOFF_NS = MINUTES.toNanos(32);
+  private static final int STALL_BACKOFF_DIVISOR = 16;
+
+  /** This many samples without a suspicion end an episode. */
+  private static final int NORMAL_SAMPLE_COUNT = 5;
+
+  /** What the client knows of one connected node. */
+  private static final class NodeRecord {
+    LoadLimit loadLimit = new LoadLimit();
+    DelayComparison comparison = new DelayComparison();
+    Message.@Nullable Load load;
+    boolean isRemoteReplica;
+
+    int getClientCount() {
+      return load == null ? 0 : load.clientCount();
+    }
+  }
+
+  private final NodeSelector selector;
+  private final ProbeTransport transport;
+  private final LongSupplier clockNs;
+  private final RandomGenerator random;
+  private final ProbeSchedule schedule;
+  private final ProbeRound round;
+  private final NodeRecord[] records = new NodeRecord[NodeSelector.MAX_NODE_COUNT];
+  private @Nullable Token trafficToken;
+  private int activeNode = NO_NODE;
+  private int lastProbedNode;
+  private int recoveringMask;
+  private long nextRecoveryNs;
+  private long nextDecisionNs;
+  private long lastNormalNs;
+  private long lastDelayMoveNs;
+  private long backoffNs;
+  private int normalSampleCount;
+
+  NodeHealth(
+      NodeSelector selector,
+      ProbeTransport transport,
+      LongSupplier clockNs,
+      RandomGenerator random) {
+    this.selector = selector;
+    this.transport = transport;
+    this.clockNs = clockNs;
+    this.random = random;
+    schedule = new ProbeSchedule(random);
+    round = new ProbeRound(transport, clockNs, this);
+    for (int node = 0; node < records.length; node++) {
+      records[node] = new NodeRecord();
+    }
+  }
+
+  /** Discards the samples of {@code node}, which has a new connection. */
+  void resetNode(int node, LoadLimit loadLimit) {
+    records[node].loadLimit = loadLimit;
+    records[node].comparison = new DelayComparison();
+    records[node].load = null;
+    selector.setSlow(node, false);
+  }
+
+  void setRemoteReplica(int node, boolean isRemoteReplica) {
+    records[node].isRemoteReplica = isRemoteReplica;
+  }
+
+  /** Records a position that some node has served. */
+  void recordToken(Token token) {
+    Token previous = trafficToken;
+    if (previous == null
+        || token.shard() != previous.shard()
+        || token.historyId() != previous.historyId()
+        || token.position() > previous.position()) {
+      trafficToken = token;
+      schedule.recordProgress();
+    }
+  }
+
+  void recordBytes(int node) {
+    round.recordBytes(node);
+  }
+
+  /** Records that {@code servingNode} served what the nodes of {@code nodeMask} did not. */
+  void markLagging(int nodeMask, int servingNode) {
+    if (nodeMask != 0 && (selector.getHealthyMask() & (1 << servingNode)) != 0) {
+      selector.markLagging(nodeMask & ~(1 << servingNode));
+      followSelector();
+    }
+  }
+
+  /** Returns whether the client has events or reads to which the choice of a node matters. */
+  boolean hasTraffic(boolean hasStreams) {
+    return trafficToken != null && !schedule.isInactive(hasStreams, clockNs.getAsLong());
+  }
+
+  /** Probes and moves; {@code readWaitNs} is the age of the client's oldest unanswered read. */
+  void onTick(boolean hasStreams, long readWaitNs) {
+    long nowNs = clockNs.getAsLong();
+    followSelector();
+    schedule.onTick(hasStreams, readWaitNs, nowNs);
+    round.onTick(nowNs);
+    Token token = trafficToken;
+    if (token == null) {
+      return;
+    }
+    if (nowNs >= nextRecoveryNs) {
+      nextRecoveryNs = nowNs + RECOVERY_INTERVAL_NS;
+      probeLaggingNodes(token);
+    }
+    if (getStandbyMask() == 0 || schedule.isInactive(hasStreams, nowNs)) {
+      return;
+    }
+    if (nowNs >= nextDecisionNs) {
+      nextDecisionNs = nowNs + DECISION_INTERVAL_NS;
+      decideMove(nowNs);
+    }
+    if (!round.isRunning()) {
+      startDueRound(token, hasStreams, nowNs);
+    }
+  }
+
+  /** Follows a change of the selector's nodes. */
+  void followSelector() {
+    if (selector.getActiveNode() != activeNode) {
+      activeNode = selector.getActiveNode();
+      round.setActiveNode(activeNode);
+      lastNormalNs = clockNs.getAsLong();
+      for (NodeRecord record : records) {
+        record.comparison.restart();
+      }
+    }
+    round.retainNodes(getStandbyMask());
+  }
+
+  @Override
+  public void onLoad(int node, Message.Load load) {
+    records[node].load = load;
+  }
+
+  @Override
+  public void onLag(int node, int servingNode) {
+    markLagging(1 << node, servingNode);
+  }
+
+  @Override
+  public void onSample(int standbyNode, DelayComparison.Sample sample) {
+    long nowNs = clockNs.getAsLong();
+    NodeRecord standby = records[standbyNode];
+    DelayComparison comparison = standby.comparison;
+    boolean wasSlow = comparison.isStandbySlow();
+    comparison.addSample(sample);
+    schedule.recordSample(nowNs);
+    selector.setSlow(standbyNode, comparison.isStandbySlow());
+    if (comparison.isStandbySlow() && !wasSlow) {
+      standby.loadLimit.recordOnset(
+          standby.getClientCount(), records[activeNode].getClientCount(), nowNs);
+    } else if (comparison.isStandbyStillSlow()) {
+      standby.loadLimit.recordContinuedDelay(standby.getClientCount(), nowNs);
+    }
+    normalSampleCount = findSuspectingStandby() == NO_NODE ? normalSampleCount + 1 : 0;
+    if (normalSampleCount > 0) {
+      lastNormalNs = nowNs;
+    }
+    if (normalSampleCount >= NORMAL_SAMPLE_COUNT) {
+      backoffNs = 0;
+    }
+  }
+
+  /** Returns the healthy replicas other than the active node, if that is one too. */
+  private int getStandbyMask() {
+    int replicaMask = selector.getHealthyReplicaMask();
+    return activeNode == NO_NODE || (replicaMask & (1 << activeNode)) == 0
+        ? 0
+        : replicaMask & ~(1 << activeNode);
+  }
+
+  /** Returns the standby with the most evidence against the active node, or NO_NODE. */
+  private int findSuspectingStandby() {
+    int bestNode = NO_NODE;
+    for (int mask = getStandbyMask(); mask != 0; mask &= mask - 1) {
+      int node = Integer.numberOfTrailingZeros(mask);
+      DelayComparison comparison = records[node].comparison;
+      if (comparison.isActiveSuspect()
+          && (bestNode == NO_NODE
+              || comparison.getActiveEvidence()
+                  > records[bestNode].comparison.getActiveEvidence())) {
+        bestNode = node;
+      }
+    }
+    return bestNode;
+  }
+
+  private void startDueRound(Token token, boolean hasStreams, long nowNs) {
+    int standbyMask = getStandbyMask();
+    int node = findSuspectingStandby();
+    // An episode that lasts without a move is the client's own, and regular rounds suffice for it.
+    boolean needsSamples =
+        node != NO_NODE && (nowNs - lastNormalNs < MAX_URGENT_TIME_NS || mayLeaveFor(node, nowNs));
+    ProbeSchedule.Round kind = schedule.takeDueRound(hasStreams, needsSamples, nowNs);
+    if (kind == ProbeSchedule.Round.NONE) {
+      return;
+    }
+    if (kind == ProbeSchedule.Round.REGULAR) {
+      int laterMask = standbyMask & (-2 << lastProbedNode);
+      lastProbedNode = Integer.numberOfTrailingZeros(laterMask == 0 ? standbyMask : laterMask);
+      node = lastProbedNode;
+    } else if (node == NO_NODE) {
+      node = selector.findPreferred(standbyMask);
+    }
+    round.start(node, token, hasStreams, kind == ProbeSchedule.Round.LAG_CHECK);
+  }
+
+  private void probeLaggingNodes(Token token) {
+    int laggingMask = selector.getUsableMask() & ~selector.getHealthyMask() & ~recoveringMask;
+    recoveringMask |= laggingMask;
+    for (; laggingMask != 0; laggingMask &= laggingMask - 1) {
+      int node = Integer.numberOfTrailingZeros(laggingMask);
+      transport.sendWait(
+          node,
+          token,
+          RECOVERY_TIMEOUT_MS,
+          isVisible -> {
+            recoveringMask &= ~(1 << node);
+            if (isVisible) {
+              records[node].comparison.revokeGoodVerdict();
+              selector.clearLagging(node);
+              followSelector();
+            }
+          });
+    }
+  }
+
+  private void decideMove(long nowNs) {
+    int fasterNode = findSuspectingStandby();
+    if (fasterNode != NO_NODE
+        && mayLeaveFor(fasterNode, nowNs)
+        && drawMove(computeDelayMoveRate(records[fasterNode]))) {
+      leaveSlowNode(fasterNode, nowNs);
+      return;
+    }
+    int secondNode = selector.getSecondNode();
+    for (int mask = getStandbyMask(); mask != 0; mask &= mask - 1) {
+      int node = Integer.numberOfTrailingZeros(mask);
+      if (node == secondNode || !records[node].comparison.isStandbyGood()) {
+        continue;
+      }
+      if (drawMove(computeBalanceRate(activeNode, node, nowNs))) {
+        moveActiveNode(node);
+        return;
+      }
+      if (secondNode != NO_NODE && drawMove(computeBalanceRate(secondNode, node, nowNs))) {
+        selector.setSecondNode(node);
+        return;
+      }
+    }
+  }
+
+  /**
+   * A delay in the connection's queue is the node's if its other clients have it too. Otherwise it
+   * comes from the client's link or backlog, or from this one path, which only a late trial shows.
+   */
+  private boolean mayLeaveFor(int node, long nowNs) {
+    DelayComparison comparison = records[node].comparison;
+    long sinceMoveNs = nowNs - lastDelayMoveNs;
+    if (comparison.isActiveStalling()) {
+      return sinceMoveNs >= backoffNs / STALL_BACKOFF_DIVISOR;
+    }
+    Message.Load load = records[activeNode].load;
+    boolean isShared =
+        load != null && comparison.exceedsStandbyDelay(MICROSECONDS.toNanos(load.medianDelayUs()));
+    return comparison.isActiveSlow()
+        && sinceMoveNs >= backoffNs
+        && (isShared || nowNs - lastNormalNs >= MIN_BACKOFF_NS);
+  }
+
+  private void leaveSlowNode(int fasterNode, long nowNs) {
+    int slowNode = activeNode;
+    NodeRecord slow = records[slowNode];
+    slow.comparison.markStandbySlow();
+    slow.loadLimit.recordOnset(slow.getClientCount(), records[fasterNode].getClientCount(), nowNs);
+    selector.setSlow(slowNode, true);
+    moveActiveNode(fasterNode);
+    lastDelayMoveNs = nowNs;
+    normalSampleCount = 0;
+    backoffNs = Math.max(MIN_BACKOFF_NS, Math.min(MAX_BACKOFF_NS, 2 * backoffNs));
+  }
+
+  private void moveActiveNode(int node) {
+    records[node].comparison = new DelayComparison();
+    selector.setSlow(node, false);
+    selector.setActiveNode(node);
+    followSelector();
+  }
+
+  private static double computeDelayMoveRate(NodeRecord target) {
+    DelayComparison comparison = target.comparison;
+    return MAX_MOVE_RATE
+        * comparison.computeGain()
+        * comparison.computeStandbyHeadroom()
+        * computeAdvertisedHeadroom(target);
+  }
+
+  private double computeBalanceRate(int sourceNode, int targetNode, long nowNs) {
+    NodeRecord source = records[sourceNode];
+    NodeRecord target = records[targetNode];
+    int sourceCount = source.getClientCount();
+    int targetCount = target.getClientCount() + 1;
+    if (sourceCount == 0
+        || target.load == null
+        || targetCount > target.loadLimit.computeLimit(sourceCount, nowNs)) {
+      return 0;
+    }
+    double fraction;
+    if (selector.isInLowerTier(sourceNode) != selector.isInLowerTier(targetNode)) {
+      fraction = selector.isInLowerTier(sourceNode) ? 1 : 0;
+    } else {
+      double sourceCost = sourceCount * (source.isRemoteReplica ? REMOTE_REPLICA_WEIGHT : 1);
+      double targetCost = targetCount * (target.isRemoteReplica ? REMOTE_REPLICA_WEIGHT : 1);
+      fraction = Math.max(0, 1 - BALANCE_TOLERANCE * targetCost / sourceCost) / 2;
+    }
+    return fraction * computeAdvertisedHeadroom(target) / BALANCE_TIME_S;
+  }
+
+  private static double computeAdvertisedHeadroom(NodeRecord record) {
+    int busyPercent = record.load == null ? 0 : record.load.busyPercent();
+    double headroom = (SATURATED_PERCENT - busyPercent) / (SATURATED_PERCENT - BUSY_PERCENT);
+    return Math.max(MIN_HEADROOM, Math.min(1, headroom));
+  }
+
+  /** Returns whether an event with {@code ratePerSecond} occurs in this decision interval. */
+  private boolean drawMove(double ratePerSecond) {
+    return ratePerSecond > 0
+        && random.nextDouble() < -Math.expm1(-ratePerSecond * DECISION_INTERVAL_NS / 1e9);
+  }
+}

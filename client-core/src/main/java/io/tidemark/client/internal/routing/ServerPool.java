@@ -1,0 +1,133 @@
+package io.tidemark.client.internal.routing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns servers to the node indexes of a {@link NodeSet}. Every node of a shard has an index. Of
+ * the gateways, three of the client's zone and one of another zone have one, and the rest are
+ * spares. It performs no I/O and reads no clock. Not thread-safe.
+ */
+final class ServerPool {
+  private static final int LOCAL_GATEWAY_COUNT = 3;
+
+  /** For this long after its connection has ended, a gateway ranks below all other spares. */
+  private static final long AVOIDANCE_NS = SECONDS.toNanos(10);
+
+  /** A server, with what the client remembers of it between connections. */
+  static final class Member {
+    final Server server;
+    final LoadLimit loadLimit = new LoadLimit();
+    private long avoidanceEndNs;
+
+    private Member(Server server) {
+      this.server = server;
+    }
+  }
+
+  private final @Nullable Member[] assigned = new Member[NodeSelector.MAX_NODE_COUNT];
+  private final List<Member> spares = new ArrayList<>();
+  private final Random random;
+  private @Nullable String clientZone;
+
+  ServerPool(Random random) {
+    this.random = random;
+  }
+
+  /** Returns the mask of the indexes whose server is not in {@code servers}, and frees them. */
+  int setServers(List<Server> servers, @Nullable String newClientZone) {
+    clientZone = newClientZone;
+    Set<Server> addedServers = new HashSet<>(servers);
+    int removedMask = 0;
+    for (int node = 0; node < assigned.length; node++) {
+      Member member = assigned[node];
+      if (member != null && !addedServers.remove(member.server)) {
+        assigned[node] = null;
+        removedMask |= 1 << node;
+      }
+    }
+    spares.removeIf(member -> !addedServers.remove(member.server));
+    servers.stream().filter(addedServers::remove).map(Member::new).forEach(spares::add);
+    Collections.shuffle(spares, random);
+    return removedMask;
+  }
+
+  /** Assigns spares to free indexes, up to the pool's connection count, and returns their mask. */
+  int assignSpares(long nowNs) {
+    int assignedMask = 0;
+    int connectionCount = countConnections();
+    for (int node = 0; node < connectionCount && !spares.isEmpty(); node++) {
+      if (assigned[node] == null) {
+        assigned[node] = removeBestSpare(node, nowNs);
+        assignedMask |= 1 << node;
+      }
+    }
+    return assignedMask;
+  }
+
+  Member getMember(int node) {
+    return Objects.requireNonNull(assigned[node]);
+  }
+
+  /** Returns whether both the client and the server have a zone, and these differ. */
+  boolean isRemote(Member member) {
+    String zone = member.server.zone();
+    return clientZone != null && zone != null && !zone.equals(clientZone);
+  }
+
+  boolean hasSpares() {
+    return !spares.isEmpty();
+  }
+
+  /** Returns whether a spare is as suitable for {@code node} as its current server. */
+  boolean hasEqualSpare(int node, long nowNs) {
+    int currentRank = isInPreferredZone(getMember(node), node) ? 0 : 1;
+    return spares.stream().anyMatch(spare -> computeRank(spare, node, nowNs) <= currentRank);
+  }
+
+  /** Exchanges the server of {@code node}, whose connection has ended, for the best spare. */
+  void replaceServer(int node, long nowNs) {
+    Member previous = getMember(node);
+    previous.avoidanceEndNs = nowNs + AVOIDANCE_NS;
+    spares.add(previous);
+    assigned[node] = removeBestSpare(node, nowNs);
+  }
+
+  private int countConnections() {
+    List<Member> members = new ArrayList<>(spares);
+    Arrays.stream(assigned).filter(Objects::nonNull).forEach(members::add);
+    if (members.stream().anyMatch(member -> member.server.kind() == Server.Kind.NODE)) {
+      return assigned.length;
+    }
+    return LOCAL_GATEWAY_COUNT + (members.stream().anyMatch(this::isRemote) ? 1 : 0);
+  }
+
+  /** Among equals, takes the spare that has been one for the longest time. */
+  private Member removeBestSpare(int node, long nowNs) {
+    Member best =
+        Collections.min(spares, Comparator.comparingInt(spare -> computeRank(spare, node, nowNs)));
+    spares.remove(best);
+    return best;
+  }
+
+  private int computeRank(Member member, int node, long nowNs) {
+    if (nowNs < member.avoidanceEndNs) {
+      return 2;
+    }
+    return isInPreferredZone(member, node) ? 0 : 1;
+  }
+
+  private boolean isInPreferredZone(Member member, int node) {
+    return isRemote(member) == (node >= LOCAL_GATEWAY_COUNT);
+  }
+}
