@@ -179,7 +179,9 @@ final class MockNode implements AutoCloseable {
           sendMessage(new Message.Failure(group.id(), e.getCode(), e.getMessage()));
         }
       } else if (message instanceof Message.Probe probe) {
-        sendMessage(new Message.ProbeResult(probe.id(), logPosition, 0, new Message.Load(1, 0, 0)));
+        sendMessage(
+            new Message.ProbeResult(
+                probe.id(), logPosition, 0, new Message.Load(1, Integer.MAX_VALUE, 0, 0)));
       } else if (message instanceof Message.Cancel) {
         subscription = null;
       } else if (message instanceof Message.WaitForToken wait) {

@@ -132,12 +132,8 @@ public sealed interface Message {
   /**
    * Requests a {@link ProbeResult} once the server can deliver the shard's events up to {@code
    * position}, or after {@link #TIMEOUT_MS}, or when the connection's next probe arrives.
-   *
-   * @param isInUse whether the client sends its reads here although it has no subscription
-   * @param lastDelayUs how long the client waited for its previous probe's result
    */
-  record Probe(int id, int shard, long position, boolean isInUse, int lastDelayUs)
-      implements Message {
+  record Probe(int id, int shard, long position, ClientReport report) implements Message {
     public static final int TIMEOUT_MS = 250;
   }
 
@@ -147,13 +143,23 @@ public sealed interface Message {
   record ProbeResult(int id, long position, int waitUs, Load load) implements Message {}
 
   /**
+   * What a client tells a server in a {@link Probe}.
+   *
+   * @param isInUse whether the client sends its reads here although it has no subscription
+   * @param isSlow whether the client avoids the server, because it is slower than another one
+   * @param lastDelayUs how long the client waited for its previous probe's result
+   */
+  record ClientReport(boolean isInUse, boolean isSlow, int lastDelayUs) {}
+
+  /**
    * The load of a server.
    *
    * @param clientCount the connections that have a subscription or have declared to be in use
+   * @param clientLimit the count up to which it is not known to be slow; 2^31 - 1 for no limit
    * @param busyPercent the recent CPU utilization of the connection's I/O thread
    * @param medianDelayUs the lower median of the probe delays that those clients have reported
    */
-  record Load(int clientCount, int busyPercent, int medianDelayUs) {}
+  record Load(int clientCount, int clientLimit, int busyPercent, int medianDelayUs) {}
 
   /** Requests a {@link GroupResult} from the shard's primary. */
   record Group(int id, GroupRequest request) implements Message {}

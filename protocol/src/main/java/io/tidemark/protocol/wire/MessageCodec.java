@@ -78,14 +78,14 @@ public final class MessageCodec {
               id,
               input.readUnsignedShort(),
               input.readLong(),
-              input.readBoolean(),
-              input.readInt());
+              new Message.ClientReport(input.readBoolean(), input.readBoolean(), input.readInt()));
       case FrameType.PROBE_RESULT ->
           new Message.ProbeResult(
               id,
               input.readLong(),
               input.readInt(),
-              new Message.Load(input.readInt(), input.readUnsignedByte(), input.readInt()));
+              new Message.Load(
+                  input.readInt(), input.readInt(), input.readUnsignedByte(), input.readInt()));
       case FrameType.WELCOME ->
           new Message.Welcome(
               input.readUnsignedShort(), readString(input), NodeRole.parse(readString(input)));
@@ -197,7 +197,11 @@ public final class MessageCodec {
       return FrameType.WAIT_FOR_GTID;
     } else if (message instanceof Message.Probe probe) {
       output.writeShort(probe.shard()).writeLong(probe.position());
-      output.writeBoolean(probe.isInUse()).writeInt(probe.lastDelayUs());
+      Message.ClientReport report = probe.report();
+      output
+          .writeBoolean(report.isInUse())
+          .writeBoolean(report.isSlow())
+          .writeInt(report.lastDelayUs());
       return FrameType.PROBE;
     } else if (message instanceof Message.Group group) {
       Fields.writeBytes(output, Json.toBytes(group.request()));
@@ -235,10 +239,8 @@ public final class MessageCodec {
     } else if (message instanceof Message.ProbeResult result) {
       Message.Load load = result.load();
       output.writeLong(result.position()).writeInt(result.waitUs());
-      output
-          .writeInt(load.clientCount())
-          .writeByte(load.busyPercent())
-          .writeInt(load.medianDelayUs());
+      output.writeInt(load.clientCount()).writeInt(load.clientLimit());
+      output.writeByte(load.busyPercent()).writeInt(load.medianDelayUs());
       return FrameType.PROBE_RESULT;
     } else if (message instanceof Message.GroupResult result) {
       Fields.writeBytes(output, Json.toBytes(result.groups()));

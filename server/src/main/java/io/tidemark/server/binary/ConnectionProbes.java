@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * ServerLoad.Client}.
  */
 final class ConnectionProbes implements ServerLoad.Client {
-  /** Clients probe each server that they use about once a second. */
+  /** Clients probe each of their servers every few seconds. */
   private static final long REPORT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(5);
 
-  private record Report(long timeNs, boolean isInUse, int delayUs) {}
+  private record Report(long timeNs, Message.ClientReport content) {}
 
   /** A probe that waits for the event gate. */
   private final class WaitingProbe implements Runnable {
@@ -55,7 +55,7 @@ final class ConnectionProbes implements ServerLoad.Client {
 
   void handleProbe(Message.Probe request) {
     EventSource events = group.getShard(request.shard()).events();
-    lastReport = new Report(System.nanoTime(), request.isInUse(), request.lastDelayUs());
+    lastReport = new Report(System.nanoTime(), request.report());
     finishProbe(waitingProbe);
     if (events.getGatePosition() >= request.position()) {
       sendResult(request, events, 0);
@@ -72,20 +72,14 @@ final class ConnectionProbes implements ServerLoad.Client {
   }
 
   @Override
-  public boolean isInUse(long nowNs) {
-    Report report = findRecentReport(nowNs);
-    return subscriptions.hasSubscriptions() || (report != null && report.isInUse());
+  public boolean hasSubscriptions() {
+    return subscriptions.hasSubscriptions();
   }
 
   @Override
-  public int getDelayUs(long nowNs) {
-    Report report = findRecentReport(nowNs);
-    return report == null ? 0 : report.delayUs();
-  }
-
-  private @Nullable Report findRecentReport(long nowNs) {
+  public Message.@Nullable ClientReport findRecentReport(long nowNs) {
     Report report = lastReport;
-    return report != null && nowNs - report.timeNs() < REPORT_LIFETIME_NS ? report : null;
+    return report != null && nowNs - report.timeNs() < REPORT_LIFETIME_NS ? report.content() : null;
   }
 
   private void finishProbe(@Nullable WaitingProbe probe) {

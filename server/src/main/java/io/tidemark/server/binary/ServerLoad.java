@@ -1,12 +1,16 @@
 package io.tidemark.server.binary;
 
+import io.tidemark.client.internal.routing.LoadLimit;
 import io.tidemark.protocol.wire.Message;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the load that a listener reports to its clients, on demand. Thread-safe. */
 final class ServerLoad {
@@ -16,14 +20,12 @@ final class ServerLoad {
 
   /** An authenticated connection. Thread-safe. */
   interface Client {
-    /** Returns whether the client gets its events or reads here, and is not only on standby. */
-    boolean isInUse(long nowNs);
+    boolean hasSubscriptions();
 
-    /** Returns the probe delay that the client has recently reported, or 0. */
-    int getDelayUs(long nowNs);
+    Message.@Nullable ClientReport findRecentReport(long nowNs);
   }
 
-  private record Summary(long timeNs, int clientCount, int medianDelayUs) {}
+  private record Summary(long timeNs, int clientCount, int clientLimit, int medianDelayUs) {}
 
   private record CpuSample(long timeNs, long cpuTimeNs, int busyPercent) {}
 
@@ -32,7 +34,8 @@ final class ServerLoad {
           () -> new CpuSample(System.nanoTime(), THREADS.getCurrentThreadCpuTime(), 0));
 
   private final Set<Client> clients = ConcurrentHashMap.newKeySet();
-  private volatile Summary summary = new Summary(System.nanoTime() - SUMMARY_LIFETIME_NS, 0, 0);
+  private volatile Summary summary = new Summary(System.nanoTime() - SUMMARY_LIFETIME_NS, 0, 0, 0);
+  private final LoadLimit limit = new LoadLimit(System.nanoTime());
 
   void addClient(Client client) {
     clients.add(client);
@@ -47,23 +50,41 @@ final class ServerLoad {
     long nowNs = System.nanoTime();
     Summary current = summary;
     if (nowNs - current.timeNs() >= SUMMARY_LIFETIME_NS) {
-      current = summarizeClients(nowNs);
-      summary = current;
+      current = updateSummary();
     }
     return new Message.Load(
-        current.clientCount(), measureBusyPercent(nowNs), current.medianDelayUs());
+        current.clientCount(),
+        current.clientLimit(),
+        measureBusyPercent(nowNs),
+        current.medianDelayUs());
   }
 
-  private Summary summarizeClients(long nowNs) {
-    int[] delaysUs =
-        clients.stream()
-            .filter(client -> client.isInUse(nowNs))
-            .mapToInt(client -> client.getDelayUs(nowNs))
-            .sorted()
-            .toArray();
-    int reportCount = (int) Arrays.stream(delaysUs).filter(delayUs -> delayUs > 0).count();
-    int medianDelayUs = reportCount == 0 ? 0 : delaysUs[delaysUs.length - 1 - reportCount / 2];
-    return new Summary(nowNs, delaysUs.length, medianDelayUs);
+  private synchronized Summary updateSummary() {
+    long nowNs = System.nanoTime();
+    int clientCount = 0;
+    int connectionCount = 0;
+    int slowVerdictCount = 0;
+    List<Integer> delaysUs = new ArrayList<>();
+    for (Client client : clients) {
+      Message.ClientReport report = client.findRecentReport(nowNs);
+      boolean isInUse = client.hasSubscriptions() || (report != null && report.isInUse());
+      clientCount += isInUse ? 1 : 0;
+      connectionCount += isInUse || report != null ? 1 : 0;
+      if (report != null) {
+        slowVerdictCount += report.isSlow() ? 1 : 0;
+        if (isInUse) {
+          delaysUs.add(report.lastDelayUs());
+        }
+      }
+    }
+    Collections.sort(delaysUs);
+    summary =
+        new Summary(
+            nowNs,
+            clientCount,
+            limit.updateLimit(clientCount, connectionCount, slowVerdictCount, nowNs),
+            delaysUs.isEmpty() ? 0 : delaysUs.get((delaysUs.size() - 1) / 2));
+    return summary;
   }
 
   private static int measureBusyPercent(long nowNs) {

@@ -2,7 +2,6 @@ package io.tidemark.client.internal.routing;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.transport.Connection;
@@ -20,11 +19,7 @@ import org.jspecify.annotations.Nullable;
 record ConnectionProbeTransport(IntFunction<Connection> connections) implements ProbeTransport {
   @Override
   public void sendProbe(
-      int node,
-      Token token,
-      boolean isInUse,
-      long lastDelayNs,
-      Consumer<@Nullable Result> listener) {
+      int node, Token token, Message.ClientReport report, Consumer<@Nullable Result> listener) {
     Connection connection = connections.apply(node);
     var timedOut = new Result(0, MILLISECONDS.toNanos(Message.Probe.TIMEOUT_MS), null);
     int id =
@@ -32,11 +27,10 @@ record ConnectionProbeTransport(IntFunction<Connection> connections) implements 
             new Response(
                 message -> listener.accept(toResult(message)),
                 code -> listener.accept(code == ErrorCode.NOT_VISIBLE_YET ? timedOut : null)));
-    int lastDelayUs = (int) Math.min(Integer.MAX_VALUE, NANOSECONDS.toMicros(lastDelayNs));
     // During an upgrade from e2265c8d, a wait gives the same measurement without the load.
     connection.sendMessage(
         connection.getServerCapabilities().hasCapability(Capability.LOAD_REPORTS)
-            ? new Message.Probe(id, token.shard(), token.position(), isInUse, lastDelayUs)
+            ? new Message.Probe(id, token.shard(), token.position(), report)
             : new Message.WaitForToken(id, token, Message.Probe.TIMEOUT_MS));
   }
 

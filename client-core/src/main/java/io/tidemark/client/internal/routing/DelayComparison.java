@@ -110,9 +110,15 @@ final class DelayComparison {
     return !isStandbySlow && standbyEvidence < GOOD_STANDBY_EVIDENCE;
   }
 
-  /** Returns whether the last sample of a slow standby confirmed that. */
+  /** Returns whether the latest samples of a slow standby confirm that. */
   boolean isStandbyStillSlow() {
-    return standbyEvidence >= MAX_EVIDENCE;
+    return isStandbySlow && standbyEvidence >= DECISIVE_EVIDENCE;
+  }
+
+  /** Returns whether the active node's clients wait longer than this one would on the standby. */
+  boolean isDelayShared(long activeMedianNs, long standbyMedianNs) {
+    return computeLogRatio(activeMedianNs, Math.max(standbyAverageNs, (double) standbyMedianNs))
+        > TOLERANCE;
   }
 
   /** Returns whether {@code delayNs} is significantly longer than the standby's recent delays. */

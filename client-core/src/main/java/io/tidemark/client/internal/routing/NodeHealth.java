@@ -34,6 +34,16 @@ final class NodeHealth implements ProbeRound.Listener {
   /** The moves per second at the highest gain and headroom. */
   private static final double MAX_MOVE_RATE = 5;
 
+  // Clients that leave a queue fill a node up to a little above its limit in about this time.
+  // Beyond
+  // that, a small fraction moves per second.
+  private static final double LIMIT_SLACK = 1.1;
+  private static final double FILL_TIME_S = 2;
+  private static final double MIN_MOVE_FRACTION = 0.03;
+
+  /** A standby with less headroom has a queue too, and gets clients only up to an equal share. */
+  private static final double CONGESTED_HEADROOM = 0.25;
+
   /** The time constant with which a difference between client counts decays. */
   private static final double BALANCE_TIME_S = 8;
 
@@ -49,24 +59,26 @@ final class NodeHealth implements ProbeRound.Listener {
   private static final double MIN_HEADROOM = 0.05;
 
   // A delay that follows the client to another node is its own. So a second move for the same
-  // episode waits for a backoff, and a move for a node's pauses or lag for a fraction of it.
+  // episode waits for a backoff, or for a fraction of it if the node is the evident cause.
   private static final long MIN_BACKOFF_NS = MINUTES.toNanos(1);
   private static final long MAX_BACKOFF_NS = MINUTES.toNanos(32);
-  private static final int STALL_BACKOFF_DIVISOR = 16;
+  private static final int CONFIRMED_BACKOFF_DIVISOR = 16;
+
+  /** With fewer clients, the median delay of a node can be this client's own. */
+  private static final int MIN_CONFIRMING_CLIENT_COUNT = 3;
 
   /** This many samples without a suspicion end an episode. */
   private static final int NORMAL_SAMPLE_COUNT = 5;
 
+  /** The load of a node that has reported none. */
+  private static final Message.Load UNKNOWN_LOAD = new Message.Load(0, LoadLimit.UNLIMITED, 0, 0);
+
   /** What the client knows of one connected node. */
   private static final class NodeRecord {
-    LoadLimit loadLimit = new LoadLimit();
     DelayComparison comparison = new DelayComparison();
-    Message.@Nullable Load load;
+    Message.Load load = UNKNOWN_LOAD;
+    boolean hasLoad;
     boolean isRemoteReplica;
-
-    int getClientCount() {
-      return load == null ? 0 : load.clientCount();
-    }
   }
 
   private final NodeSelector selector;
@@ -104,10 +116,10 @@ final class NodeHealth implements ProbeRound.Listener {
   }
 
   /** Discards the samples of {@code node}, which has a new connection. */
-  void resetNode(int node, LoadLimit loadLimit) {
-    records[node].loadLimit = loadLimit;
+  void resetNode(int node) {
     records[node].comparison = new DelayComparison();
-    records[node].load = null;
+    records[node].load = UNKNOWN_LOAD;
+    records[node].hasLoad = false;
     selector.setSlow(node, false);
   }
 
@@ -184,8 +196,14 @@ final class NodeHealth implements ProbeRound.Listener {
   }
 
   @Override
+  public boolean isAvoided(int node) {
+    return node != activeNode && records[node].comparison.isStandbyStillSlow();
+  }
+
+  @Override
   public void onLoad(int node, Message.Load load) {
     records[node].load = load;
+    records[node].hasLoad = true;
   }
 
   @Override
@@ -196,18 +214,10 @@ final class NodeHealth implements ProbeRound.Listener {
   @Override
   public void onSample(int standbyNode, DelayComparison.Sample sample) {
     long nowNs = clockNs.getAsLong();
-    NodeRecord standby = records[standbyNode];
-    DelayComparison comparison = standby.comparison;
-    boolean wasSlow = comparison.isStandbySlow();
+    DelayComparison comparison = records[standbyNode].comparison;
     comparison.addSample(sample);
     schedule.recordSample(nowNs);
     selector.setSlow(standbyNode, comparison.isStandbySlow());
-    if (comparison.isStandbySlow() && !wasSlow) {
-      standby.loadLimit.recordOnset(
-          standby.getClientCount(), records[activeNode].getClientCount(), nowNs);
-    } else if (comparison.isStandbyStillSlow()) {
-      standby.loadLimit.recordContinuedDelay(standby.getClientCount(), nowNs);
-    }
     normalSampleCount = findSuspectingStandby() == NO_NODE ? normalSampleCount + 1 : 0;
     if (normalSampleCount > 0) {
       lastNormalNs = nowNs;
@@ -295,11 +305,11 @@ final class NodeHealth implements ProbeRound.Listener {
       if (node == secondNode || !records[node].comparison.isStandbyGood()) {
         continue;
       }
-      if (drawMove(computeBalanceRate(activeNode, node, nowNs))) {
+      if (drawMove(computeBalanceRate(activeNode, node))) {
         moveActiveNode(node);
         return;
       }
-      if (secondNode != NO_NODE && drawMove(computeBalanceRate(secondNode, node, nowNs))) {
+      if (secondNode != NO_NODE && drawMove(computeBalanceRate(secondNode, node))) {
         selector.setSecondNode(node);
         return;
       }
@@ -314,21 +324,26 @@ final class NodeHealth implements ProbeRound.Listener {
     DelayComparison comparison = records[node].comparison;
     long sinceMoveNs = nowNs - lastDelayMoveNs;
     if (comparison.isActiveStalling()) {
-      return sinceMoveNs >= backoffNs / STALL_BACKOFF_DIVISOR;
+      return sinceMoveNs >= backoffNs / CONFIRMED_BACKOFF_DIVISOR;
     }
     Message.Load load = records[activeNode].load;
     boolean isShared =
-        load != null && comparison.exceedsStandbyDelay(MICROSECONDS.toNanos(load.medianDelayUs()));
+        comparison.isDelayShared(
+            MICROSECONDS.toNanos(load.medianDelayUs()),
+            MICROSECONDS.toNanos(records[node].load.medianDelayUs()));
+    boolean isConfirmed = isShared && load.clientCount() >= MIN_CONFIRMING_CLIENT_COUNT;
     return comparison.isActiveSlow()
-        && sinceMoveNs >= backoffNs
-        && (isShared || nowNs - lastNormalNs >= MIN_BACKOFF_NS);
+        && sinceMoveNs >= backoffNs / (isConfirmed ? CONFIRMED_BACKOFF_DIVISOR : 1)
+        && (isShared
+            || (nowNs - lastNormalNs >= MIN_BACKOFF_NS
+                && !comparison.exceedsStandbyDelay(
+                    MICROSECONDS.toNanos(records[node].load.medianDelayUs()))));
   }
 
   private void leaveSlowNode(int fasterNode, long nowNs) {
     int slowNode = activeNode;
     NodeRecord slow = records[slowNode];
     slow.comparison.markStandbySlow();
-    slow.loadLimit.recordOnset(slow.getClientCount(), records[fasterNode].getClientCount(), nowNs);
     selector.setSlow(slowNode, true);
     moveActiveNode(fasterNode);
     lastDelayMoveNs = nowNs;
@@ -343,22 +358,30 @@ final class NodeHealth implements ProbeRound.Listener {
     followSelector();
   }
 
-  private static double computeDelayMoveRate(NodeRecord target) {
+  private double computeDelayMoveRate(NodeRecord target) {
     DelayComparison comparison = target.comparison;
-    return MAX_MOVE_RATE
-        * comparison.computeGain()
-        * comparison.computeStandbyHeadroom()
-        * computeAdvertisedHeadroom(target);
+    double rate =
+        MAX_MOVE_RATE * comparison.computeStandbyHeadroom() * computeAdvertisedHeadroom(target);
+    if (!comparison.isActiveStalling()) {
+      // Load causes a queue, so the clients that leave must not cause one on the target.
+      int sourceCount = Math.max(1, records[activeNode].load.clientCount());
+      int targetCount = target.load.clientCount();
+      double freeCount = LIMIT_SLACK * target.load.clientLimit() + 1 - targetCount;
+      if (comparison.computeStandbyHeadroom() < CONGESTED_HEADROOM) {
+        freeCount = Math.min(freeCount, (sourceCount - targetCount) / 2.0);
+      }
+      double minCount = MIN_MOVE_FRACTION * Math.max(1, Math.min(sourceCount, targetCount));
+      rate = Math.min(rate, Math.max(freeCount / FILL_TIME_S, minCount) / sourceCount);
+    }
+    return rate * comparison.computeGain();
   }
 
-  private double computeBalanceRate(int sourceNode, int targetNode, long nowNs) {
+  private double computeBalanceRate(int sourceNode, int targetNode) {
     NodeRecord source = records[sourceNode];
     NodeRecord target = records[targetNode];
-    int sourceCount = source.getClientCount();
-    int targetCount = target.getClientCount() + 1;
-    if (sourceCount == 0
-        || target.load == null
-        || targetCount > target.loadLimit.computeLimit(sourceCount, nowNs)) {
+    int sourceCount = source.load.clientCount();
+    int targetCount = target.load.clientCount() + 1;
+    if (sourceCount == 0 || !target.hasLoad || targetCount > target.load.clientLimit()) {
       return 0;
     }
     double fraction;
@@ -373,7 +396,7 @@ final class NodeHealth implements ProbeRound.Listener {
   }
 
   private static double computeAdvertisedHeadroom(NodeRecord record) {
-    int busyPercent = record.load == null ? 0 : record.load.busyPercent();
+    int busyPercent = record.load.busyPercent();
     double headroom = (SATURATED_PERCENT - busyPercent) / (SATURATED_PERCENT - BUSY_PERCENT);
     return Math.max(MIN_HEADROOM, Math.min(1, headroom));
   }

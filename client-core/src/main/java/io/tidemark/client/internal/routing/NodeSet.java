@@ -207,7 +207,7 @@ final class NodeSet {
     }
     newLinkMask &= ~(1 << node);
     ServerPool.Member member = pool.getMember(node);
-    health.resetNode(node, member.loadLimit);
+    health.resetNode(node);
     applyZone(node);
     var endpoint = new Connector.Endpoint(member.server.address(), member.server.usesTls());
     return connector.openConnection(endpoint, node, listener);

@@ -1,6 +1,7 @@
 package io.tidemark.client.internal.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.wire.Message;
@@ -25,6 +26,11 @@ final class ProbeRound {
 
   /** Receives a round's outcomes. */
   interface Listener {
+    /**
+     * Returns whether the last samples have shown {@code node} to be slower than the active node.
+     */
+    boolean isAvoided(int node);
+
     void onLoad(int node, Message.Load load);
 
     void onSample(int standbyNode, DelayComparison.Sample sample);
@@ -159,12 +165,11 @@ final class ProbeRound {
       probe.sendNs = clockNs.getAsLong();
       probe.maxSilenceNs = 0;
       Token requested = token;
-      transport.sendProbe(
-          node,
-          requested,
-          node == activeNode && !hasStreams,
-          probe.lastDelayNs,
-          result -> handleResult(node, requested, result));
+      int lastDelayUs = (int) Math.min(Integer.MAX_VALUE, NANOSECONDS.toMicros(probe.lastDelayNs));
+      var report =
+          new Message.ClientReport(
+              node == activeNode && !hasStreams, listener.isAvoided(node), lastDelayUs);
+      transport.sendProbe(node, requested, report, result -> handleResult(node, requested, result));
     }
   }
 

@@ -19,16 +19,10 @@ interface ProbeTransport {
   /**
    * Asks {@code node} to respond once it can deliver the events up to {@code token}.
    *
-   * @param isInUse whether the node should count this client although it has no subscription
-   * @param lastDelayNs the duration of the previous probe of this node
    * @param listener receives null if the request fails; never called before this method returns
    */
   void sendProbe(
-      int node,
-      Token token,
-      boolean isInUse,
-      long lastDelayNs,
-      Consumer<@Nullable Result> listener);
+      int node, Token token, Message.ClientReport report, Consumer<@Nullable Result> listener);
 
   /**
    * Passes to {@code listener} whether the node's MySQL showed {@code token} within the timeout.

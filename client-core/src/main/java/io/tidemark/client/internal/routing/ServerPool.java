@@ -24,10 +24,9 @@ final class ServerPool {
   /** For this long after its connection has ended, a gateway ranks below all other spares. */
   private static final long AVOIDANCE_NS = SECONDS.toNanos(10);
 
-  /** A server, with what the client remembers of it between connections. */
+  /** A server of the pool. */
   static final class Member {
     final Server server;
-    final LoadLimit loadLimit = new LoadLimit();
     private long avoidanceEndNs;
 
     private Member(Server server) {

@@ -47,7 +47,13 @@ final class SimulatedFleet {
     private double fairShare = 1;
 
     private int clientCount;
-    private Message.Load load = new Message.Load(0, 0, 0);
+    private Message.Load load = new Message.Load(0, LoadLimit.UNLIMITED, 0, 0);
+    private final LoadLimit limit = new LoadLimit(0);
+
+    void setDutyCycle(long stoppedMs, long periodMs) {
+      stoppedNs = MILLISECONDS.toNanos(stoppedMs);
+      periodNs = MILLISECONDS.toNanos(periodMs);
+    }
 
     /** Returns the first time from {@code timeNs} on at which the process runs. */
     private long findRunTime(long timeNs) {
@@ -65,15 +71,15 @@ final class SimulatedFleet {
 
     int moveCount;
     private double backlogNs;
-    private final long[] reportedDelaysNs = new long[servers.size()];
+    private final Message.ClientReport[] reports = new Message.ClientReport[servers.size()];
     private int node = NodeSelector.NO_NODE;
 
     @Override
     public void sendProbe(
-        int target, Token token, boolean isInUse, long lastDelayNs, Consumer<Result> listener) {
+        int target, Token token, Message.ClientReport report, Consumer<Result> listener) {
       ServerModel server = servers.get(target);
       probeCount++;
-      reportedDelaysNs[target] = lastDelayNs;
+      reports[target] = report;
       long arrivalNs = server.findRunTime(nowNs + drawOneWayDelay(server));
       long waitNs = token.position() * POSITION_INTERVAL_NS + server.lagNs - arrivalNs;
       waitNs = Math.max(0, Math.min(MILLISECONDS.toNanos(Message.Probe.TIMEOUT_MS), waitNs));
@@ -156,7 +162,7 @@ final class SimulatedFleet {
 
   void setState(int node, NodeState state) {
     for (ClientModel client : clients) {
-      client.health.resetNode(node, new LoadLimit());
+      client.health.resetNode(node);
       client.selector.setState(node, state);
       client.health.followSelector();
     }
@@ -204,15 +210,25 @@ final class SimulatedFleet {
   private void updateServer(int node) {
     ServerModel server = servers.get(node);
     if (nowNs % (10 * TICK_NS) == 0) {
-      long[] delaysNs =
+      int[] delaysUs =
           clients.stream()
               .filter(client -> usesNode(client, node))
-              .mapToLong(client -> client.reportedDelaysNs[node])
+              .mapToInt(
+                  client -> client.reports[node] == null ? 0 : client.reports[node].lastDelayUs())
               .sorted()
               .toArray();
-      int medianUs = delaysNs.length == 0 ? 0 : (int) (delaysNs[(delaysNs.length - 1) / 2] / 1000);
-      server.clientCount = delaysNs.length;
-      server.load = new Message.Load(delaysNs.length, server.busyPercent, medianUs);
+      int slowCount =
+          (int)
+              clients.stream()
+                  .filter(client -> client.reports[node] != null && client.reports[node].isSlow())
+                  .count();
+      server.clientCount = delaysUs.length;
+      server.load =
+          new Message.Load(
+              server.clientCount,
+              server.limit.updateLimit(server.clientCount, clients.size(), slowCount, nowNs),
+              server.busyPercent,
+              delaysUs.length == 0 ? 0 : delaysUs[(delaysUs.length - 1) / 2]);
     }
     transmitEvents(server, clients.stream().filter(client -> client.node == node).toList());
   }
