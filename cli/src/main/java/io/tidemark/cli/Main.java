@@ -31,6 +31,7 @@ import io.tidemark.cli.operator.ReplaceNodeCommand;
 import io.tidemark.cli.operator.RollingRestartCommand;
 import io.tidemark.cli.operator.StatusCommand;
 import io.tidemark.cli.operator.SwitchoverCommand;
+import io.tidemark.cli.operator.UpdateTimeZonesCommand;
 import io.tidemark.client.internal.transport.NettyTransport;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
@@ -85,6 +86,7 @@ public final class Main {
           AccountsCommand.class,
           CertificatesCommand.class,
           PasswordsCommand.class,
+          UpdateTimeZonesCommand.class,
           CheckConfigCommand.class,
           HaproxyConfigCommand.class,
           PrometheusConfigCommand.class,

@@ -17,6 +17,7 @@ class SessionDefaultsIT {
         TestCluster.builder()
             .mysqlOption("autocommit", "0")
             .mysqlOption("max_join_size", "1000")
+            .mysqlOption("default_time_zone", "Asia/Tokyo")
             .mysqlOption("sql_mode", "ANSI_QUOTES,NO_BACKSLASH_ESCAPES,STRICT_ALL_TABLES")
             .mysqlOption("terminology_use_previous", "BEFORE_8_0_26")
             .start()) {
@@ -29,6 +30,10 @@ class SessionDefaultsIT {
               "--output=" + directory.resolve("checkout.json"))
           .assertSuccess();
       cluster.runCommand("passwords", "rotate", "--application-only").assertSuccess();
+      cluster.runCommand("update-time-zones").assertSuccess();
+      cluster.assertAllCopiesReturn(
+          "SELECT CONCAT(CONVERT_TZ('2027-01-10 12:00:00', 'UTC', @@time_zone))",
+          "2027-01-10 21:00:00");
       cluster.runCommand("check").assertSuccess();
 
       cluster.executeSql(

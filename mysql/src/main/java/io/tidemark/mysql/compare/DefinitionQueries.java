@@ -43,6 +43,9 @@ public final class DefinitionQueries {
   public record Aspect(String name, Kind kind, String view, String columnNames) {
     /** Selects database, name, item count and checksum of {@code scope}, or of each object. */
     public String formatQuery(@Nullable TableName scope) {
+      if (equals(TIME_ZONES)) {
+        return TIME_ZONES_SQL.formatted(scope == null || scope.equals(new TableName("mysql", "")));
+      }
       List<String> names = List.of(columnNames.split(" ", -1));
       String checksums =
           names.stream()
@@ -63,8 +66,23 @@ public final class DefinitionQueries {
   private static final String TABLE_COLUMNS_VIEW =
       "COLUMNS JOIN (" + formatTableQuery(null) + ") base_tables USING (TABLE_SCHEMA, TABLE_NAME)";
 
+  /** Each node fills the tables of new data from its own JDK. They count as the database mysql. */
+  private static final Aspect TIME_ZONES = new Aspect("time zones", Kind.STRUCTURE, "", "");
+
+  private static final String TIME_ZONES_SQL =
+      """
+      SELECT 'mysql', '', COUNT(*), SUM(CRC32(item)) FROM (
+        SELECT CONCAT_WS(',', Time_zone_id, Name) FROM mysql.time_zone_name
+        UNION ALL SELECT CONCAT_WS(',', Time_zone_id, Transition_time, Transition_type_id)
+          FROM mysql.time_zone_transition
+        UNION ALL SELECT CONCAT_WS(',', Time_zone_id, Transition_type_id, `Offset`, Is_DST)
+          FROM mysql.time_zone_transition_type
+      ) AS items (item) WHERE %s
+      """;
+
   public static final List<Aspect> ASPECTS =
       List.of(
+          TIME_ZONES,
           new Aspect(
               "database options",
               Kind.STRUCTURE,

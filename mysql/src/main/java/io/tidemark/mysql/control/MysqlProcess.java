@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,7 @@ public final class MysqlProcess {
   private static final String PAGE_CORRUPTION_ERROR_CODE = "[MY-011906]";
   private static final String MISSING_TABLESPACE_WARNING_CODE = "[MY-012351]";
   private static final String INVALID_TABLESPACE_ERROR_CODE = "[MY-012131]";
+  private static final String UNKNOWN_TIME_ZONE_ERROR_CODE = "[MY-010361]";
   private static final String INNODB_STARTED_CODE = "[MY-013577]";
   private static final Pattern UPGRADE_ERROR = Pattern.compile("(?i) upgrad");
 
@@ -57,7 +59,10 @@ public final class MysqlProcess {
     this.logOffset = logOffset;
   }
 
-  /** Creates a database in {@code dataDirectory} whose only usable accounts are Tidemark's. */
+  /**
+   * Creates a database in {@code dataDirectory} with the named time zones, whose only usable
+   * accounts are Tidemark's.
+   */
   public static void initialize(MysqlServerConfig config, Path dataDirectory)
       throws IOException, InterruptedException {
     Path initFile = appendSuffix(dataDirectory, ".sql");
@@ -66,13 +71,15 @@ public final class MysqlProcess {
         initFile,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
-      Files.writeString(
-          initFile,
-          String.join(";\n", config.accounts().getCreationStatements())
-              + ";\nDROP USER root@localhost;\n");
+      List<String> statements = new ArrayList<>(config.accounts().getCreationStatements());
+      statements.add("DROP USER root@localhost");
+      statements.addAll(TimeZoneTables.formatStatements());
+      Files.writeString(initFile, String.join(";\n", statements) + ";\n");
       Map<String, String> options = config.createInitializationOptions(dataDirectory);
       options.put("init_file", initFile.toString());
       options.put("initialize_insecure", "1");
+      // MySQL would look up a named zone before it has the tables.
+      options.keySet().removeIf(name -> name.endsWith("default_time_zone"));
       MysqlProcess initializer = start(config.installation(), dataDirectory, options);
       try {
         if (initializer.process.waitFor() != 0) {
@@ -205,6 +212,11 @@ public final class MysqlProcess {
     // An earlier error, such as that of one query, does not explain the end of the process.
     return lines.subList(Math.max(0, lines.size() - EXIT_LINE_COUNT), lines.size()).stream()
         .anyMatch(RESOURCE_ERROR.asPredicate());
+  }
+
+  /** Returns whether the time zone tables lack the {@code default_time_zone}. */
+  public boolean hasLoggedUnknownTimeZone() throws IOException {
+    return !readLogLines(UNKNOWN_TIME_ZONE_ERROR_CODE).isEmpty();
   }
 
   /** Returns whether InnoDB has read a page with a wrong checksum in this process. */

@@ -89,6 +89,7 @@ public final class AdminServices implements AutoCloseable {
             () -> control.getStatus().role() == NodeRole.PRIMARY && synchronizer.isCurrent());
     accountReconciler = reconciler;
     new AccountRoutes(keyRoutes, passwordRoutes, reconciler).addTo(router);
+    TimeZoneRoute.addTo(router, passwordRoutes, mysql);
     var rotation = new PasswordRotation(mysql);
     passwordRoutes.addTo(router, rotation);
     oldPasswordCopier =

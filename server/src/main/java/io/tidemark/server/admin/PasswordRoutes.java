@@ -44,7 +44,7 @@ final class PasswordRoutes implements AutoCloseable {
     void run() throws SQLException;
   }
 
-  private interface AccountRequest {
+  interface AccountRequest {
     Map<String, String> call() throws SQLException;
   }
 
@@ -150,7 +150,7 @@ final class PasswordRoutes implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<ApiResponse> submitRequest(AccountRequest request) {
+  CompletableFuture<ApiResponse> submitRequest(AccountRequest request) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {

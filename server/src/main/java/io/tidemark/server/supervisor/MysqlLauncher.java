@@ -63,6 +63,9 @@ final class MysqlLauncher {
     if (failed == null || !failed.hasFailed() || failed.hasLoggedResourceError()) {
       return DatabaseException.Kind.FAILED;
     }
+    if (failed.hasLoggedUnknownTimeZone()) {
+      return DatabaseException.Kind.FAILED; // Only empty data would have the zone.
+    }
     if (failed.hasLoggedPageCorruption()) {
       return DatabaseException.Kind.DIVERGED;
     }
