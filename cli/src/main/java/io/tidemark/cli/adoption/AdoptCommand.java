@@ -6,6 +6,7 @@ import io.tidemark.cli.support.CommandException;
 import io.tidemark.mysql.adoption.Adoption;
 import io.tidemark.mysql.adoption.AdoptionOptions;
 import io.tidemark.mysql.adoption.Findings;
+import io.tidemark.mysql.compare.UnsafePrivileges;
 import io.tidemark.mysql.compare.UnsafePrograms;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
@@ -26,6 +27,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -100,7 +102,9 @@ public final class AdoptCommand extends BaseCommand {
       }
       findings.getChanges().forEach(change -> printResult("Change: " + change));
       try (Connection connection = source.openConnection()) {
-        UnsafePrograms.listWarnings(connection)
+        Stream.concat(
+                UnsafePrograms.listWarnings(connection).stream(),
+                UnsafePrivileges.listWarnings(connection).stream())
             .forEach(warning -> printResult("Warning: " + warning));
       }
       List<String> blockers = findings.getBlockers();

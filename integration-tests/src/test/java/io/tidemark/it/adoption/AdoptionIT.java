@@ -127,6 +127,7 @@ class AdoptionIT {
             "REVOKE REPLICATION SLAVE ON *.* FROM `replicator`@`%`",
             "REVOKE OPTIMIZE_LOCAL_TABLE, REPLICATION_APPLIER ON *.* FROM `maintenance`@`%`",
             "Warning: function shop.undo runs ROLLBACK TO",
+            "Warning: account root@localhost may run LOCK TABLES",
             "INSTALL PLUGIN clone",
             "default_time_zone: '+02:00'",
             "pattern `sh%`",

@@ -84,9 +84,9 @@ class AccountsIT {
       executeSql(writer, "INSERT shop.orders SET id = 1");
       executeSql(reader, "SELECT * FROM shop.orders");
       assertDenied(reader, "DELETE FROM shop.orders");
-      assertDenied(reader, "LOCK TABLES shop.orders READ");
       for (String sql :
           List.of(
+              "LOCK TABLES shop.orders READ",
               "DROP TABLE shop.orders",
               "SELECT * FROM mysql.user",
               "DELETE FROM mysql.db",
@@ -101,6 +101,13 @@ class AccountsIT {
         assertDenied(writer, sql);
       }
     }
+  }
+
+  @Test
+  void checkNamesTheHoldersOfLockTables() throws Exception {
+    assertThat(cluster.runCommand("check", "--shard=0").stdout())
+        .contains("account tidemark_app@% may run LOCK TABLES")
+        .doesNotContain("check-out.v2", "tidemark_node");
   }
 
   @ParameterizedTest

@@ -123,6 +123,20 @@ class RepairIT {
   }
 
   @Test
+  void replacesACopyWithOtherTimeZones() throws Exception {
+
+    shard.damageCopy(
+        cluster.getReplicas(0).get(0).id(),
+        "DELETE FROM mysql.time_zone_name WHERE Name = 'Asia/Tokyo'");
+
+    assertThat(shard.runCommand("check").stdout()).contains("time zones");
+
+    shard.waitUntilEqual();
+    cluster.assertAllCopiesReturn(
+        "SELECT HOUR(CONVERT_TZ('2027-01-10', 'UTC', 'Asia/Tokyo'))", "9");
+  }
+
+  @Test
   void findsEqualCopiesEqualUnderWritesAndDdl() throws Exception {
     createOrders("id INT PRIMARY KEY, total INT", "PARTITION BY HASH (id) PARTITIONS 3");
     cluster.executeSql(
@@ -484,8 +498,10 @@ class RepairIT {
     do {
       status = client.sendAdminRequest(primaryId, RepairRoutes.CHECK_PATH, request);
     } while (!status.hasNonNull("result"));
-    assertThat(Json.MAPPER.treeToValue(status.path("result"), CheckReport.class))
-        .isEqualTo(new CheckReport(primaryId, 2, 1, List.of(), List.of(), List.of()));
+    CheckReport report = Json.MAPPER.treeToValue(status.path("result"), CheckReport.class);
+    assertThat(report.warnings()).singleElement().asString().contains("may run LOCK TABLES");
+    assertThat(report)
+        .isEqualTo(new CheckReport(primaryId, 2, 1, List.of(), List.of(), report.warnings()));
   }
 
   @Test

@@ -7,8 +7,9 @@ import java.util.Locale;
 public enum AccountRole {
   /** Lacks EXECUTE, because a routine can write with the privileges of its definer. */
   READER("SHOW VIEW", "REPLICATION CLIENT"),
+  /** Lacks LOCK TABLES, under which a failed statement makes MySQL commit unlogged rows. */
   WRITER(
-      "SHOW VIEW, INSERT, UPDATE, DELETE, EXECUTE, CREATE TEMPORARY TABLES, LOCK TABLES",
+      "SHOW VIEW, INSERT, UPDATE, DELETE, EXECUTE, CREATE TEMPORARY TABLES",
       "REPLICATION CLIENT, XA_RECOVER_ADMIN");
 
   private final String schemaPrivileges;

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param primary the node with which the others were compared
  * @param failures what could not be compared, and why
- * @param warnings the triggers and functions that can make the copies differ
+ * @param warnings the triggers, functions and accounts that can make the copies differ
  */
 public record CheckReport(
     String primary,

@@ -1,6 +1,7 @@
 package io.tidemark.server.repair;
 
 import io.tidemark.mysql.compare.RowKey;
+import io.tidemark.mysql.compare.UnsafePrivileges;
 import io.tidemark.mysql.compare.UnsafePrograms;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.apply.ReplicationTask;
@@ -198,9 +199,11 @@ final class ShardCheck {
 
   private List<String> listWarnings() {
     try (Connection connection = ReplicationTask.openTimedConnection(shard.context().mysql())) {
-      return UnsafePrograms.listWarnings(connection);
+      List<String> warnings = new ArrayList<>(UnsafePrograms.listWarnings(connection));
+      warnings.addAll(UnsafePrivileges.listWarnings(connection));
+      return warnings;
     } catch (SQLException e) {
-      return List.of("the triggers and functions were not examined: " + e.getMessage());
+      return List.of("the triggers, functions and accounts were not examined: " + e.getMessage());
     }
   }
 
