@@ -238,6 +238,7 @@ public final class ChangeReader implements AutoCloseable {
       case EventType.XID, EventType.XA_PREPARE -> reportMissingRows();
       case EventType.QUERY -> {
         statements.addQuery();
+        statements.addCreatedTable(event);
         if (!QueryEvent.isBegin(event)) {
           QueryEvent query = QueryEvent.parse(event);
           StatementDecoder.decodeChanges(query, catalog, pendingChanges);
@@ -267,8 +268,13 @@ public final class ChangeReader implements AutoCloseable {
       tableMap = TableMapParser.parseTableMap(new ByteCursor(body, 0, body.length));
     }
     recentCascades.setStatementIndex(statements.getStatementIndex());
+    CachePolicy cachePolicy =
+        statements.hasCreatedTable()
+            ? CachePolicy.NONE
+            : catalog.restrictPolicy(tableMap.schema(), tableMap.cachePolicy());
     var reader =
-        new RowsEventReader(cursor, tableMap, catalog, statements.getSuspects(), recentCascades);
+        new RowsEventReader(
+            cursor, tableMap, cachePolicy, catalog, statements.getSuspects(), recentCascades);
     if (selection != null) {
       reader.selectColumns(selection);
     }

@@ -45,6 +45,7 @@ final class RowsEventReader {
   RowsEventReader(
       RowCursor rows,
       TableMap tableMap,
+      CachePolicy cachePolicy,
       Catalog catalog,
       SuspectTracker suspects,
       RecentCascades recentCascades) {
@@ -56,7 +57,7 @@ final class RowsEventReader {
     beforeImage = rows.getBeforeImage();
     afterImage = rows.getAfterImage();
     mayCascade = suspects.mayCascade(rows);
-    cachePolicy = catalog.restrictPolicy(tableMap.schema(), tableMap.cachePolicy());
+    this.cachePolicy = cachePolicy;
   }
 
   /** Returns the change which tells that unknown rows of a table can have changed. */

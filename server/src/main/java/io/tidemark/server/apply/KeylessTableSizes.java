@@ -25,9 +25,12 @@ final class KeylessTableSizes {
     this.applier = applier;
   }
 
-  /** Forgets all counts, because DDL can empty or exchange tables. */
-  void clearCounts() {
+  /**
+   * Forgets all counts, because DDL can empty or exchange tables. {@code createdTables} are empty.
+   */
+  void resetCounts(Set<TableName> createdTables) {
     rowCountBounds.clear();
+    createdTables.forEach(table -> rowCountBounds.put(table, 0L));
   }
 
   /** Returns the tables that are small after the next transaction's {@code insertCounts}. */

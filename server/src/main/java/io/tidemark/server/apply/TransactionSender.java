@@ -145,7 +145,7 @@ final class TransactionSender {
   private void sendContent(Plan plan, LoggedTransaction content) throws IOException, SQLException {
     LoggedTransaction transaction = plan.transaction;
     if (transaction.getKind() == TransactionKind.DDL) {
-      tableSizes.clearCounts();
+      tableSizes.resetCounts(plan.analysis.keylessInsertCounts().keySet());
     }
     Set<TableName> smallTables = tableSizes.selectSmallTables(plan.analysis.keylessInsertCounts());
     applier.setIdempotent(!isStrict(plan.analysis, plan.mode));

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class RowsRewriter implements AutoCloseable {
   private static final long MAX_LOADED_IMAGE_BYTES = 1 << 20;
 
-  private final Catalog catalog;
   private final RewriteOptions options;
   private final BinlogEventSink sink;
   private final StatementTracker statements;
@@ -35,7 +34,7 @@ final class RowsRewriter implements AutoCloseable {
       TransactionAnalysis analysis,
       RewriteOptions options,
       BinlogEventSink sink) {
-    this.catalog = catalog;
+
     this.options = options;
     this.sink = sink;
     statements = new StatementTracker(catalog, cache);
@@ -47,14 +46,18 @@ final class RowsRewriter implements AutoCloseable {
   }
 
   /** Returns whether the table of {@code rows} needs a rewrite of such events in any statement. */
-  static boolean isRequiredByTable(RowCursor rows, Catalog catalog) {
+  static boolean isRequiredByTable(RowCursor rows, StatementTracker statements) {
     if (RepairTables.getRole(rows.getTable()) != RepairTables.Role.NONE) {
       return true;
     }
     return rows.getTableMap().schema().hasPrimaryKey()
         ? rows.getAfterImage() != null
-            && !catalog.getTableDefinition(rows.getTable()).unindexedStoredColumns().isEmpty()
+            && !statements.getTableDefinition(rows.getTable()).unindexedStoredColumns().isEmpty()
         : rows.getBeforeImage() != null;
+  }
+
+  void addCreatedTable(BinlogEvent queryEvent) {
+    statements.addCreatedTable(queryEvent);
   }
 
   void addTableMap(BinlogEvent event) {
@@ -84,7 +87,7 @@ final class RowsRewriter implements AutoCloseable {
     RowChangeWriter writer =
         new RowChangeWriter(
             rows,
-            catalog.getTableDefinition(table),
+            statements.getTableDefinition(table),
             options.smallTables().contains(table),
             () -> new StatementBuilder(event, eventIndex, columns, tableMapBody, copier, sink));
     while (rows.nextRow(MAX_LOADED_IMAGE_BYTES)) {

@@ -2,11 +2,13 @@ package io.tidemark.mysql.binlog.rewrite;
 
 import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.EventStream;
+import io.tidemark.mysql.binlog.QueryEvent;
 import io.tidemark.mysql.binlog.row.ByteCursor;
 import io.tidemark.mysql.binlog.row.RowCursor;
 import io.tidemark.mysql.binlog.row.TableMapCache;
 import io.tidemark.mysql.binlog.row.TransactionTableMaps;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.TableDefinition;
 import io.tidemark.protocol.row.TableName;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * table maps without rows, or rows without an end.
  */
 public final class StatementTracker {
+  private final Catalog catalog;
   private final TransactionTableMaps tableMaps;
   private final SuspectTracker suspects;
   private final List<TableName> mappedTables = new ArrayList<>(2);
@@ -33,8 +36,10 @@ public final class StatementTracker {
   private @Nullable TableName repairTarget;
   private boolean isFirstRowsEvent;
   private boolean lacksTableMap;
+  private @Nullable TableDefinition createdTable;
 
   public StatementTracker(Catalog catalog, TableMapCache cache) {
+    this.catalog = catalog;
     tableMaps = new TransactionTableMaps(cache);
     suspects = new SuspectTracker(catalog);
   }
@@ -57,6 +62,26 @@ public final class StatementTracker {
     if (isInsideStatement()) {
       malformedTables.addAll(mappedTables);
     }
+  }
+
+  /** Records the definition in a query event of {@code CREATE TABLE ... SELECT}. */
+  public void addCreatedTable(BinlogEvent queryEvent) {
+    if (!QueryEvent.isBegin(queryEvent)) {
+      QueryEvent query = QueryEvent.parse(queryEvent);
+      if (query.mayBeGeneratedCreateTable()) {
+        createdTable = CreatedTableParser.parseDefinition(query.createTokenizer());
+      }
+    }
+  }
+
+  /** Returns whether the rows are those of a table that the catalog does not have yet. */
+  public boolean hasCreatedTable() {
+    return createdTable != null;
+  }
+
+  /** Returns the definition of {@code table} for the rewrite of its rows. */
+  TableDefinition getTableDefinition(TableName table) {
+    return createdTable == null ? catalog.getTableDefinition(table) : createdTable;
   }
 
   /** Returns a cursor over a rows event, or null if the transaction has no table map for it. */

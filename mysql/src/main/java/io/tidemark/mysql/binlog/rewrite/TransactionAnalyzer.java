@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Analyzes one transaction, in memory that grows only with its table count. Not thread-safe. */
 final class TransactionAnalyzer {
-  private final Catalog catalog;
+
   private final StatementTracker statements;
   private final SuspectTracker suspects;
   private final Set<TableName> tables = new HashSet<>();
@@ -39,7 +39,7 @@ final class TransactionAnalyzer {
   private boolean hasUncheckedRows;
 
   TransactionAnalyzer(Catalog catalog, TableMapCache cache) {
-    this.catalog = catalog;
+
     statements = new StatementTracker(catalog, cache);
     suspects = statements.getSuspects();
   }
@@ -55,6 +55,8 @@ final class TransactionAnalyzer {
         if (event.getType() == EventType.QUERY) {
           statements.addQuery();
         }
+      } else if (event.getType() == EventType.QUERY) {
+        statements.addCreatedTable(event);
       }
     }
     statements
@@ -93,7 +95,7 @@ final class TransactionAnalyzer {
       repairedTables.add(repairTarget);
       tables.add(repairTarget);
     }
-    needsRewrite |= RowsRewriter.isRequiredByTable(rows, catalog);
+    needsRewrite |= RowsRewriter.isRequiredByTable(rows, statements);
     countKeylessInserts(rows);
     addRows(rows);
     if (rows.isChecked()) {
@@ -113,7 +115,7 @@ final class TransactionAnalyzer {
         RepairTables.getRole(rows.getTable()) == RepairTables.Role.ROWS
             ? statements.getRepairTarget()
             : rows.getTable();
-    if (table != null && !catalog.getTableDefinition(table).unindexedStoredColumns().isEmpty()) {
+    if (table != null && !statements.getTableDefinition(table).unindexedStoredColumns().isEmpty()) {
       long insertCount = 0;
       while (rows.getBeforeImage() == null && rows.nextRow(0)) {
         insertCount++;

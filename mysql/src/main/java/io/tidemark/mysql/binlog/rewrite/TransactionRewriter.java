@@ -82,6 +82,9 @@ public final class TransactionRewriter {
         }
         if (type == EventType.QUERY) {
           hasQuery = true;
+          if (rows != null) {
+            rows.addCreatedTable(event);
+          }
           writeQuery(event, timeZone, options, sink);
           timeZone = null; // CREATE TABLE ... SELECT keeps the zone of its BEGIN.
         } else if (type == EventType.XA_PREPARE) {
