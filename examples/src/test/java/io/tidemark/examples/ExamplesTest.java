@@ -89,8 +89,8 @@ class ExamplesTest {
   }
 
   @Test
-  void indexFollowsUpdatesAndDeletes() {
-    SearchIndexer indexer = new SearchIndexer();
+  void indexFollowsUpdatesAndDeletes() throws InterruptedException {
+    SearchIndexer indexer = new SearchIndexer(client);
     indexer.applyEvent(client.putRow(0, "shop.orders", 1, "Red lamp", 20, "NEW"));
     indexer.applyEvent(client.putRow(0, "shop.orders", 2, "red chair", 20, "NEW"));
     assertThat(indexer.findOrderIds("red")).containsExactly(1L, 2L);

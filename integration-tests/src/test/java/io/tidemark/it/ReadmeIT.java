@@ -29,6 +29,11 @@ import org.junit.jupiter.api.io.TempDir;
 class ReadmeIT {
   private static final String TUTORIAL_SECTION = "\n## Your first consumer\n(.*?)\n## ";
 
+  private static final String CASCADE_SQL =
+      "USE shop; CREATE TABLE carts (id BIGINT KEY) SELECT 7 id;"
+          + " ALTER TABLE orders ADD FOREIGN KEY (id) REFERENCES carts (id) ON DELETE CASCADE;"
+          + " DELETE FROM carts";
+
   @TempDir private Path workingDirectory;
   private Path dataDirectory;
   private String tutorial;
@@ -60,10 +65,17 @@ class ReadmeIT {
         findCodeBlocks("java").get(0));
 
     String output = runUntilPrinted(String.join("", findCodeBlocks("sh")), "PAID");
+    String cascadeOutput =
+        runUntilPrinted(
+            findMatches("(export .*?\n)", tutorial).get(0)
+                + "bin/tidemark sql '%s'\n".formatted(CASCADE_SQL)
+                + findMatches("\n(java -cp .*?\n)", tutorial).get(0),
+            "(7): null\n(7): null");
     JsonNode event = runInlineCommand("tail", " --limit 3 | tail -n 1").parseJson();
     runInlineCommand("cluster stop", "").assertSuccess();
 
     assertThat(output).containsPattern("id=7, status=.?PAID");
+    assertThat(cascadeOutput).as("the insert and the cascade").contains("(7): null\n(7): null");
     assertThat(maskVaryingFields(event))
         .isEqualTo(maskVaryingFields(Json.MAPPER.readTree(findCodeBlocks("json").get(0))));
     assertThat(LocalCluster.open(dataDirectory).getStatuses())

@@ -20,6 +20,15 @@ class ExamplesIT {
   private static final Path SOURCES = EXAMPLES.resolve("src/main/java/io/tidemark/examples");
   private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
 
+  /** Deletes order 1 at the second level of a cascade, whose event has no values. */
+  private static final String[] CASCADE_SQL = {
+    "CREATE TABLE shop.regions (id INT KEY) SELECT 1 id",
+    "CREATE TABLE shop.carts (id BIGINT KEY, region_id INT, FOREIGN KEY (region_id) REFERENCES shop.regions (id) ON DELETE CASCADE)",
+    "INSERT shop.carts VALUES (1, 1), (2, NULL), (3, NULL)",
+    "ALTER TABLE shop.orders ADD FOREIGN KEY (id) REFERENCES shop.carts (id) ON DELETE CASCADE",
+    "DELETE FROM shop.regions"
+  };
+
   private record Example(Process process, Path outputFile) {}
 
   private final List<Process> processes = new ArrayList<>();
@@ -70,6 +79,9 @@ class ExamplesIT {
     waitForLine(dispatch, "hold order 3");
     cluster.executeSql(0, "UPDATE shop.items SET in_stock = TRUE");
     waitForLine(dispatch, "dispatch order 3");
+
+    cluster.executeSql(0, CASCADE_SQL);
+    waitForLine(indexer, "lamp: [2]");
   }
 
   private Example startExample(Object... command) throws Exception {

@@ -216,7 +216,7 @@ class ReadBackIT {
         "false | INT | INT | %1$s_middle (id) ON DELETE CASCADE",
         "false | INT | INT | %1$s_parent (id) ON DELETE CASCADE, FOREIGN KEY (id) REFERENCES %1$s_middle (id) ON DELETE SET NULL",
         "false | ENUM('a', 'b') | ENUM('b', 'a') | %1$s_parent (id) ON DELETE CASCADE",
-        "false | CHAR(1) | CHAR(1) | %1$s_parent (id) ON DELETE CASCADE"
+        "true | CHAR(1) | CHAR(1) | %1$s_parent (id) ON DELETE CASCADE"
       })
   void givesValuesOnlyForAnExactCascade(
       boolean isExact, String parentType, String childType, String reference) throws Exception {

@@ -80,6 +80,14 @@ public final class KeyText {
     return labelCount < Long.bitCount(memberBits) ? formatSuffix(memberBits) : "";
   }
 
+  /**
+   * Returns false if {@code text} can stand for bytes that key and other columns print differently.
+   */
+  public static boolean isAlikeOutsideKeys(String text) {
+    return text.codePoints()
+        .noneMatch(code -> code == '?' || code == 0xFFFD || code >= NUMBER_MARK);
+  }
+
   /** Returns the key text of an ENUM or SET without its suffix. */
   public static String getLabels(String text) {
     int markIndex = text.indexOf(NUMBER_MARK);

@@ -4,6 +4,7 @@ import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ForeignKey;
 import io.tidemark.mysql.catalog.ReferentialAction;
+import io.tidemark.mysql.charset.KeyText;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Row;
@@ -68,7 +69,7 @@ final class CascadeResolver {
               parent.isLoggedRow
                   && child.before != null
                   && hasParentTypes(foreignKey, parent.columns);
-          boolean isExact = isComparable && isExact(catalog, foreignKey);
+          boolean isExact = isComparable && isExact(catalog, foreignKey, child);
           changes.putIfAbsent(
               createChange(child, null, false),
               createChange(child, isExact ? foreignKey.parentTable() : null, isComparable));
@@ -93,13 +94,34 @@ final class CascadeResolver {
   }
 
   /**
-   * Returns whether the columns compare by bytes, and the action reaches all matching rows. Only
-   * the first level can be exact, because a later one skips orphans.
+   * Returns whether the values name the matching rows, and the action reaches all of them. Only the
+   * first level can be exact, because a later one skips orphans.
    */
-  private static boolean isExact(Catalog catalog, ForeignKey foreignKey) {
-    return foreignKey.childColumns().getColumns().stream()
-            .noneMatch(column -> column.type().isCollated() || column.type().isFloatingPoint())
+  private static boolean isExact(Catalog catalog, ForeignKey foreignKey, Effect effect) {
+    return hasChildValues(effect.before)
+        && hasChildValues(effect.after)
         && reachesAllMatches(catalog, foreignKey);
+  }
+
+  /**
+   * Returns whether the child's rows show the parent's {@code values} alike. InnoDB matches the
+   * number of an ENUM or SET, whose labels can differ.
+   */
+  private static boolean hasChildValues(@Nullable Row values) {
+    for (int index = 0; values != null && index < values.getSchema().getColumnCount(); index++) {
+      boolean isAlike =
+          switch (values.getSchema().getColumn(index).type()) {
+            case ENUM, SET, FLOAT, DOUBLE -> false;
+            case CHAR, VARCHAR ->
+                values.isNull(index)
+                    || KeyText.isAlikeOutsideKeys(Objects.requireNonNull(values.getString(index)));
+            default -> true;
+          };
+      if (!isAlike) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether no other cascade can change the columns first, and every server runs this. */

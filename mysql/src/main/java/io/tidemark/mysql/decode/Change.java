@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param after the new row; for a cascade, the new foreign key values, or null if rows were deleted
  * @param ddl the statement of a DDL change
  * @param cachePolicy what a cache may keep of a row change
- * @param exactParent for a cascade that changed exactly the rows with the bytes of {@code before},
- *     the table from which its values come. Otherwise null, and the values only bound the changed
- *     rows
+ * @param exactParent for a cascade that changed exactly the rows that equal {@code before} in their
+ *     collation, the table from which its values come. Otherwise null, and the values only bound
+ *     the changed rows
  * @param hasParentTypes whether a cascade is of the first level and its columns have the types of
  *     the parent's, so that {@code before} can be compared with child rows
  */

@@ -34,6 +34,30 @@ class CascadeIT extends RecordingTest {
     assertThat(cascade.after()).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"b7c1, true", "José, true", "a?, false"})
+  void givesExactValuesForATextKey(String code, boolean isExact) throws Exception {
+    createTable("cart (id CHAR(36) PRIMARY KEY)");
+    createTable("entry (c CHAR(36), FOREIGN KEY (c) REFERENCES cart (id) ON DELETE CASCADE)");
+    session.recordChanges("INSERT INTO cart VALUES ('" + code + "')");
+
+    Change cascade = session.recordChanges("DELETE FROM cart").get(1);
+
+    assertThat(cascade.before()).hasToString("shop.entry{c=" + code + "}");
+    assertThat(cascade.exactParent() != null).isEqualTo(isExact);
+  }
+
+  @Test
+  void cachesNoRowOfCreateTableSelect() throws Exception {
+    assertThat(
+            session.recordChanges(
+                "SET time_zone = '+09:00'",
+                "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMP NULL, day DATE AS (DATE(at)))"
+                    + " SELECT 1 id, '2027-01-02 01:00:00' at"))
+        .extracting(Change::cachePolicy)
+        .containsExactly(CachePolicy.NONE, CachePolicy.NONE);
+  }
+
   @Test
   void refusesOnlyTheChangesOfARowThatIsTooLarge() throws Exception {
     createTable("item (o INT, FOREIGN KEY (o) REFERENCES orders (id) ON UPDATE CASCADE)");

@@ -91,11 +91,16 @@ public final class CacheEffects {
       return createInvalidation(change.table(), InvalidateTable.Cause.UNLOGGED_CHANGE);
     }
     Cascade.Action exactAction = after == null ? Cascade.Action.DELETE : Cascade.Action.SET_NULL;
+    // The cache compares the bytes, and text of other bytes can be equal.
+    boolean isExact =
+        change.exactParent() != null
+            && change.schema().getColumns().stream()
+                .noneMatch(column -> column.type().isCollated());
     return new Cascade(
         change.table(),
         Key.wrap(
             before.toByteArray(), change.schema().getColumns().stream().map(Column::name).toList()),
-        change.exactParent() == null ? Cascade.Action.UNCERTAIN : exactAction);
+        isExact ? exactAction : Cascade.Action.UNCERTAIN);
   }
 
   /** Returns the effect of unknown changes to {@code table}, whose table part can be empty. */
