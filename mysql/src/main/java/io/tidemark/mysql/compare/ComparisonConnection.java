@@ -2,6 +2,7 @@ package io.tidemark.mysql.compare;
 
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.mysql.sql.ServerDefaults;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -25,7 +26,7 @@ public final class ComparisonConnection implements AutoCloseable {
   private static final Duration NETWORK_TIMEOUT_MARGIN = Duration.ofSeconds(10);
   private static final String SETTINGS_SQL =
       """
-      SET sql_mode = 'ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO', time_zone = '+00:00',
+      SET time_zone = '+00:00',
         autocommit = 1, transaction_isolation = 'REPEATABLE-READ', lock_wait_timeout = 2,
         innodb_lock_wait_timeout = 1, sql_safe_updates = 0, sql_big_selects = 1,
         sql_select_limit = 18446744073709551615, range_optimizer_max_mem_size = 0,
@@ -51,6 +52,7 @@ public final class ComparisonConnection implements AutoCloseable {
       statement = connection.createStatement();
       statement.setEscapeProcessing(false);
       execute(SETTINGS_SQL + queryTimeout.toMillis());
+      useServerModes();
       connectionId = queryRows("SELECT CONNECTION_ID()").get(0).getLong(0);
     } catch (SQLException e) {
       close();
@@ -60,6 +62,17 @@ public final class ComparisonConnection implements AutoCloseable {
 
   public void execute(String sql) throws SQLException {
     statement.execute(sql);
+  }
+
+  /** Sets the initial {@code sql_mode}, which is the only one that may open a user's table. */
+  void useServerModes() throws SQLException {
+    execute(
+        "SET sql_mode = CONCAT('NO_AUTO_VALUE_ON_ZERO,', " + ServerDefaults.TABLE_MODES_SQL + ")");
+  }
+
+  /** Sets the {@code sql_mode} under which a column stores every date. */
+  public void allowInvalidDates() throws SQLException {
+    execute("SET sql_mode = 'ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO'");
   }
 
   public List<RawRow> queryRows(String sql) throws SQLException {

@@ -2,6 +2,7 @@ package io.tidemark.mysql.compare;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.charset.CharacterSet;
+import io.tidemark.mysql.sql.DateSql;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
@@ -20,15 +21,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prefixLength the length of the prefix, or 0 for the whole value
  * @param expression the SQL that stands for the column, or null
+ * @param isUtcSession whether the table's queries run in UTC
  */
-public record Operand(ColumnDefinition definition, int prefixLength, @Nullable String expression) {
+public record Operand(
+    ColumnDefinition definition,
+    int prefixLength,
+    @Nullable String expression,
+    boolean isUtcSession) {
   private static final Pattern PLAIN_TEXT = Pattern.compile("[ -~&&[^'\\\\]]*");
   private static final Set<String> ASCII_SUPERSETS =
       Set.of("ascii", "latin1", "utf8mb3", "utf8mb4");
-
-  public Operand(ColumnDefinition definition, int prefixLength) {
-    this(definition, prefixLength, null);
-  }
 
   /**
    * Returns the sort key of {@code expression}, which is binary whatever its type and collation.
@@ -45,11 +47,31 @@ public record Operand(ColumnDefinition definition, int prefixLength, @Nullable S
             /* isVisible= */ false,
             /* isInPrimaryKey= */ false,
             /* isAutoIncrement= */ false);
-    return new Operand(definition, 0, "WEIGHT_STRING(RTRIM(" + expression + "))");
+    return new Operand(definition, 0, "WEIGHT_STRING(RTRIM(" + expression + "))", true);
   }
 
   public String getQuotedName() {
     return TableName.quoteIdentifier(definition.column().name());
+  }
+
+  /**
+   * Returns the condition that the operand has the relation {@code operator} to a result of {@link
+   * #formatLiteral}.
+   */
+  String formatComparison(String operator, String literal) {
+    return isDate() && !literal.equals("NULL")
+        ? createDateSql().formatComparison(operator, DateSql.unquoteValue(literal))
+        : formatExpression() + " " + operator + " " + literal;
+  }
+
+  /** Returns the expression that an INSERT stores as the column's own value. */
+  String formatCopiedValue() {
+    return createDateSql().formatCopiedValue();
+  }
+
+  /** Returns whether the column is a DATE, DATETIME or TIMESTAMP. */
+  boolean isDate() {
+    return DateSql.supportsColumn(definition.column());
   }
 
   /** Returns the expression that equals {@link #formatLiteral} of its value. */
@@ -77,7 +99,7 @@ public record Operand(ColumnDefinition definition, int prefixLength, @Nullable S
     if (getType().isCollated()) {
       return "CONVERT(" + getQuotedName() + " USING utf8mb4)";
     }
-    return getType().isFloatingPoint() ? formatValue() : getQuotedName();
+    return getType().isFloatingPoint() || isDate() ? formatValue() : getQuotedName();
   }
 
   /** Returns a short text that identifies the value. {@code hashFormat} shortens a string. */
@@ -149,8 +171,13 @@ public record Operand(ColumnDefinition definition, int prefixLength, @Nullable S
     return switch (getType()) {
       case FLOAT, DOUBLE -> "CAST(" + getQuotedName() + " AS DOUBLE)";
       case ENUM, SET, BIT -> "CAST(" + getQuotedName() + " AS UNSIGNED)";
+      case TIMESTAMP -> createDateSql().formatUtcValue();
       default -> formatExpression();
     };
+  }
+
+  private DateSql createDateSql() {
+    return new DateSql(getQuotedName(), definition.column(), isUtcSession);
   }
 
   private String getCharacterSetName() {

@@ -1,7 +1,9 @@
 package io.tidemark.mysql.compare;
 
+import com.mysql.cj.exceptions.MysqlErrorNumbers;
 import io.tidemark.mysql.binlog.rewrite.RepairTables;
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.sql.DateSql;
 import io.tidemark.protocol.row.TableName;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -84,24 +86,36 @@ public final class ScratchTables implements AutoCloseable {
       ComparisonConnection logged, String condition, Map<String, Long> missingCountsByDigest)
       throws SQLException {
     flushInserts();
-    String primaryRows =
-        queries.formatQuery(TableLayout.formatNames(layout.columns()), condition) + " FOR SHARE";
+    String values =
+        layout.columns().stream().map(Operand::formatCopiedValue).collect(Collectors.joining(", "));
+    String primaryRows = queries.formatQuery(values, condition) + " FOR SHARE";
+    // The appliers use the sql_mode of the first change.
     logged.execute(
         "INSERT INTO %s VALUES (%s, %s)"
             .formatted(
                 TARGET,
                 DefinitionQueries.formatText(layout.table().database()),
                 DefinitionQueries.formatText(layout.table().table())));
-    logged.execute("INSERT" + formatTarget(KEYS) + formatSource(STAGING));
-    if (layout.isKeyless()) {
-      // An upsert cannot replace a keyless row, so the replicas first delete each copy of it.
-      logged.execute("INSERT" + formatTarget(KEYS) + primaryRows);
-    }
-    logged.execute("INSERT" + formatTarget(ROWS) + primaryRows);
-    if (layout.isKeyless()) {
-      writeKeylessEvents(logged, missingCountsByDigest);
-    } else {
-      writeKeyedEvents(logged);
+    boolean hasInvalidDate = hasInvalidDate(logged, condition);
+    try {
+      logged.allowInvalidDates();
+      logged.execute("INSERT" + formatTarget(KEYS) + formatSource(STAGING));
+      if (!hasInvalidDate) {
+        logged.useServerModes();
+      }
+      if (layout.isKeyless()) {
+        // An upsert cannot replace a keyless row, so the replicas first delete each copy of it.
+        logged.execute("INSERT" + formatTarget(KEYS) + primaryRows);
+      }
+      logged.execute("INSERT" + formatTarget(ROWS) + primaryRows);
+      logged.allowInvalidDates();
+      if (layout.isKeyless()) {
+        writeKeylessEvents(logged, missingCountsByDigest);
+      } else {
+        writeKeyedEvents(logged);
+      }
+    } finally {
+      logged.useServerModes();
     }
   }
 
@@ -110,6 +124,19 @@ public final class ScratchTables implements AutoCloseable {
     try (connection) {
       connection.execute(DROP_SQL);
     }
+  }
+
+  /** Returns whether the server's modes would change a date of the rows of {@code condition}. */
+  private boolean hasInvalidDate(ComparisonConnection logged, String condition)
+      throws SQLException {
+    List<Operand> dates = layout.columns().stream().filter(Operand::isDate).toList();
+    return !dates.isEmpty()
+        && logged.queryRows(queries.formatSelectionQuery(dates, condition) + " FOR SHARE").stream()
+            .flatMap(row -> RowKey.readKey(dates, row).literals().stream())
+            .anyMatch(
+                literal ->
+                    !literal.equals("NULL")
+                        && DateSql.isInvalidDate(DateSql.unquoteValue(literal)));
   }
 
   private void createTables() throws SQLException {
@@ -128,12 +155,22 @@ public final class ScratchTables implements AutoCloseable {
       primaryKey.add(
           part.getQuotedName() + (part.prefixLength() > 0 ? "(" + part.prefixLength() + ")" : ""));
     }
-    connection.execute(
+    String createSql =
         "CREATE TABLE %s %s ROW_FORMAT = DYNAMIC %s"
             .formatted(
                 ROWS,
                 primaryKey,
-                queries.formatQuery(TableLayout.formatNames(layout.columns()), "FALSE")));
+                queries.formatQuery(TableLayout.formatNames(layout.columns()), "FALSE"));
+    try {
+      connection.execute(createSql);
+    } catch (SQLException e) {
+      if (e.getErrorCode() != MysqlErrorNumbers.ER_INVALID_DEFAULT) {
+        throw e;
+      }
+      connection.allowInvalidDates();
+      connection.execute(createSql);
+    }
+    connection.allowInvalidDates(); // No later statement opens the user's table.
     ColumnDefinition first = layout.columns().get(0).definition();
     if (first.isAutoIncrement()
         && !first.isVisible()

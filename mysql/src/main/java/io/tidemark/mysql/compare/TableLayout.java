@@ -1,8 +1,10 @@
 package io.tidemark.mysql.compare;
 
+import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.query.KeyPartitioning;
 import io.tidemark.mysql.query.PrimaryIndex;
+import io.tidemark.mysql.sql.ServerDefaults;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -25,6 +27,8 @@ import java.util.stream.Collectors;
  * @param uniqueKeys the parts of each other unique index that a query can search
  * @param hasUnsearchableKey whether there is a further unique index
  * @param mayHaveEqualKeys whether different partitions can hold equal keys
+ * @param zoneHint sets the server's zone for virtual columns and index expressions; empty if the
+ *     queries run in UTC
  */
 public record TableLayout(
     TableName table,
@@ -33,7 +37,8 @@ public record TableLayout(
     List<Operand> primaryKey,
     List<List<Operand>> uniqueKeys,
     boolean hasUnsearchableKey,
-    boolean mayHaveEqualKeys) {
+    boolean mayHaveEqualKeys,
+    String zoneHint) {
   /** No query can select a multi-valued part, and the dictionary garbles text beyond ASCII. */
   private static final Pattern UNSEARCHABLE_EXPRESSION = Pattern.compile(" array\\)$|\\P{ASCII}");
 
@@ -53,17 +58,25 @@ public record TableLayout(
       statement.execute("SELECT 1 FROM " + table.toSql() + " LIMIT 0");
       List<ColumnDefinition> columns = ColumnDefinition.readColumns(connection, table);
       PrimaryIndex primaryIndex = PrimaryIndex.readIndex(statement, table, columns);
-      Map<String, List<Operand>> uniqueKeys = readUniqueKeys(connection, table, columns);
+      String serverZoneHint = ServerDefaults.readZoneHint(statement);
+      String zoneHint =
+          !serverZoneHint.isEmpty()
+                  && CatalogReader.readDefinition(connection, table).hasExpressions()
+              ? serverZoneHint
+              : "";
+      Map<String, List<Operand>> uniqueKeys =
+          readUniqueKeys(connection, table, columns, zoneHint.isEmpty());
       List<Operand> primaryKey = uniqueKeys.remove(primaryIndex.name());
       boolean hasUnsearchableKey = uniqueKeys.values().removeIf(List::isEmpty);
       return new TableLayout(
           table,
-          columns.stream().map(column -> new Operand(column, 0)).toList(),
+          columns.stream().map(column -> new Operand(column, 0, null, zoneHint.isEmpty())).toList(),
           primaryIndex,
           primaryKey == null ? List.of() : primaryKey,
           List.copyOf(uniqueKeys.values()),
           hasUnsearchableKey,
-          KeyPartitioning.readMaxEqualKeyCount(connection, table, primaryIndex) > 1);
+          KeyPartitioning.readMaxEqualKeyCount(connection, table, primaryIndex) > 1,
+          zoneHint);
     }
   }
 
@@ -102,7 +115,8 @@ public record TableLayout(
 
   /** Returns the parts of each unique index, or an empty list for one that no query can search. */
   private static Map<String, List<Operand>> readUniqueKeys(
-      Connection connection, TableName table, List<ColumnDefinition> columns) throws SQLException {
+      Connection connection, TableName table, List<ColumnDefinition> columns, boolean isUtcSession)
+      throws SQLException {
     Map<String, List<Operand>> keys = new TreeMap<>();
     Set<String> unsearchableNames = new HashSet<>();
     try (PreparedStatement statement = connection.prepareStatement(UNIQUE_INDEXES_SQL)) {
@@ -116,7 +130,7 @@ public record TableLayout(
               keys.computeIfAbsent(result.getString(1), name -> new ArrayList<>());
           if (columnName != null) {
             int index = ColumnDefinition.getColumnIndex(columns, columnName);
-            parts.add(new Operand(columns.get(index), result.getInt(3)));
+            parts.add(new Operand(columns.get(index), result.getInt(3), null, isUtcSession));
           } else if (UNSEARCHABLE_EXPRESSION.matcher(expression).find()) {
             unsearchableNames.add(result.getString(1));
           } else {

@@ -1,5 +1,6 @@
 package io.tidemark.mysql.compare;
 
+import io.tidemark.mysql.sql.ServerDefaults;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import java.nio.charset.StandardCharsets;
@@ -162,8 +163,9 @@ public final class TableQueries {
    * Selects the keys of the rows outside {@code condition} whose {@code parts} have {@code values}.
    */
   public String formatConflictQuery(List<Operand> parts, List<RowKey> values, String condition) {
-    return "SELECT %s FROM %s WHERE %s AND NOT (%s)"
+    return "%s%s FROM %s WHERE %s AND NOT (%s)"
         .formatted(
+            ServerDefaults.formatSelect(layout.zoneHint()),
             layout.isKeyless()
                 ? keyChecksum
                 : joinOperands(layout.primaryKey(), Operand::formatSelection),
@@ -213,7 +215,12 @@ public final class TableQueries {
   }
 
   public String formatQuery(String selection, String condition) {
-    return "SELECT " + selection + " FROM " + source + " WHERE " + condition;
+    return ServerDefaults.formatSelect(layout.zoneHint())
+        + selection
+        + " FROM "
+        + source
+        + " WHERE "
+        + condition;
   }
 
   /** Returns a collision-resistant hash of the stored columns. */
@@ -228,12 +235,15 @@ public final class TableQueries {
     List<Operand> parts = layout.getRangeKey();
     String condition = isUpper ? "TRUE" : "FALSE";
     for (int index = parts.size() - 1; index >= 0; index--) {
-      String name = parts.get(index).getQuotedName();
+      Operand part = parts.get(index);
       String literal = bound.literals().get(index);
-      String operator = isUpper == isDescending(parts.get(index)) ? ">" : "<";
+      String operator = isUpper == isDescending(part) ? ">" : "<";
       condition =
-          "(%s %s %s OR %s = %s AND %s)"
-              .formatted(name, operator, literal, name, literal, condition);
+          "(%s OR %s AND %s)"
+              .formatted(
+                  part.formatComparison(operator, literal),
+                  part.formatComparison("=", literal),
+                  condition);
     }
     return condition;
   }
@@ -244,7 +254,7 @@ public final class TableQueries {
 
   private static String formatEquality(List<Operand> parts, RowKey key) {
     return IntStream.range(0, parts.size())
-        .mapToObj(index -> parts.get(index).formatExpression() + " = " + key.literals().get(index))
+        .mapToObj(index -> parts.get(index).formatComparison("=", key.literals().get(index)))
         .collect(Collectors.joining(" AND "));
   }
 

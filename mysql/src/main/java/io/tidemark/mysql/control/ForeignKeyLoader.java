@@ -1,5 +1,6 @@
 package io.tidemark.mysql.control;
 
+import io.tidemark.mysql.sql.ServerDefaults;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -34,6 +35,7 @@ final class ForeignKeyLoader {
   static void loadForeignKeys(MysqlEndpoint endpoint) throws SQLException {
     try (AdminSession session = new AdminSession(endpoint)) {
       Connection connection = session.connect(TIMEOUT);
+      session.execute(TIMEOUT, "SET sql_mode = " + ServerDefaults.TABLE_MODES_SQL);
       for (AdminSession.ResultRow row : session.execute(TIMEOUT, TABLES_SQL)) {
         openTable(connection, new TableName(row.get("schema_name"), row.get("name")));
       }

@@ -3,6 +3,7 @@ package io.tidemark.mysql.ddl;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.mysql.sql.ServerDefaults;
 import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
@@ -22,7 +23,9 @@ import java.util.regex.Pattern;
  */
 public final class CreateTableReader {
   private static final String SESSION_SQL =
-      "SET sql_mode = '', sql_quote_show_create = 1, character_set_results = NULL,"
+      "SET sql_mode = "
+          + ServerDefaults.VALUE_MODES_SQL
+          + ", sql_quote_show_create = 1, character_set_results = NULL,"
           + " time_zone = '+00:00'";
   private static final String UTC_OFFSET = "+00:00";
   private static final String OPTIONS_SQL =

@@ -66,8 +66,7 @@ final class KeyLookup {
   /** Matches rows to keys by their bytes. */
   private void selectWithInList(Statement statement, List<Key> keys) throws SQLException {
     String sql =
-        "SELECT "
-            + selectList.toSql()
+        description.formatSelect("")
             + " FROM "
             + description.getTableReference()
             + " WHERE "
@@ -86,7 +85,7 @@ final class KeyLookup {
       selectWithJoin(
           statement,
           keys,
-          "/*+ MAX_EXECUTION_TIME(" + FORMER_KEY_TIMEOUT_MS + ") */",
+          "MAX_EXECUTION_TIME(" + FORMER_KEY_TIMEOUT_MS + ")",
           "JOIN " + schema.getTable().toSql() + " AS t");
     } catch (SQLException e) {
       if (e.getErrorCode() == MysqlErrorNumbers.ER_QUERY_TIMEOUT) {
@@ -104,8 +103,7 @@ final class KeyLookup {
   private void selectWithJoin(Statement statement, List<Key> keys, String hint, String join)
       throws SQLException {
     String sql =
-        "SELECT %s %s, k.column_0 FROM %s"
-            .formatted(hint, selectList.toSql(), matcher.formatJoin(keys, join));
+        description.formatSelect(hint) + ", k.column_0 FROM " + matcher.formatJoin(keys, join);
     try (ResultSet result = description.executeQuery(statement, sql, 1)) {
       while (result.next()) {
         Row row = readRow(result);

@@ -2,6 +2,7 @@ package io.tidemark.mysql.query;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.charset.KeyText;
+import io.tidemark.mysql.sql.DateSql;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
@@ -15,15 +16,19 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /** Formats the SQL that compares some columns of the table {@code t} with keys. Immutable. */
 final class KeyMatcher {
+  private final TableDescription description;
   private final TableSchema schema;
   private final List<ColumnDefinition> keyColumns;
   private final List<Boolean> hasEmptyLabels;
 
   KeyMatcher(TableDescription description, List<String> columnNames) {
+    this.description = description;
     schema = description.getSchema();
     keyColumns =
         columnNames.stream()
@@ -47,7 +52,7 @@ final class KeyMatcher {
     StringJoiner columns = new StringJoiner(",", "(", ")");
     keyColumns.forEach(definition -> columns.add(SqlText.formatColumn(definition)));
     StringJoiner tuples = new StringJoiner("),(", "((", "))");
-    keys.forEach(key -> tuples.add(String.join(",", formatLiterals(key))));
+    keys.forEach(key -> tuples.add(String.join(",", formatLiterals(key, false))));
     return columns + " IN " + tuples;
   }
 
@@ -55,17 +60,35 @@ final class KeyMatcher {
    * Returns a join of {@code keys} with the table, in which {@code k.column_0} is a key's index.
    */
   String formatJoin(List<Key> keys, String joinedTable) {
+    boolean joinsByNumber = keys.stream().anyMatch(this::needsDateNumbers);
     StringJoiner tuples = new StringJoiner(",");
     for (int index = 0; index < keys.size(); index++) {
-      tuples.add("ROW(" + index + "," + String.join(",", formatLiterals(keys.get(index))) + ")");
+      List<String> literals = formatLiterals(keys.get(index), joinsByNumber);
+      tuples.add("ROW(" + index + "," + String.join(",", literals) + ")");
     }
-    return "(VALUES %s) AS k %s ON %s"
-        .formatted(tuples, joinedTable, formatCondition(index -> "k.column_" + (index + 1)));
+    String condition =
+        formatCondition(
+            index -> "k.column_" + (index + 1),
+            (dates, index) ->
+                (joinsByNumber ? dates.formatNumber() : dates.reference())
+                    + " = k.column_"
+                    + (index + 1));
+    if (joinsByNumber) {
+      // No index has the numbers, so the keys also select the index ranges.
+      condition +=
+          keys.stream()
+              .map(this::formatEquality)
+              .collect(Collectors.joining(" OR ", " AND (", ")"));
+    }
+    return "(VALUES %s) AS k %s ON %s".formatted(tuples, joinedTable, condition);
   }
 
-  /** Returns the condition for one key, which must have matched a row in {@link #formatJoin}. */
+  /** Returns the condition for one key. */
   String formatEquality(Key key) {
-    return formatCondition(formatLiterals(key)::get);
+    List<String> literals = formatLiterals(key, false);
+    return formatCondition(
+        literals::get,
+        (dates, index) -> dates.formatComparison("=", DateSql.unquoteValue(literals.get(index))));
   }
 
   /** Rejects matches through MySQL's coercions, such as an invalid date to the zero date. */
@@ -91,11 +114,30 @@ final class KeyMatcher {
     return !type.isCollated() && !type.isFloatingPoint();
   }
 
-  private String formatCondition(IntFunction<String> values) {
+  private boolean needsDateNumbers(Key key) {
+    ValueReader reader = key.openReader();
+    for (ColumnDefinition definition : keyColumns) {
+      reader.next();
+      DateSql dates = description.findDateSql(definition.column());
+      if (dates != null && dates.needsNumber(reader.getString())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Both functions take an index into the result of {@link #formatLiterals}. */
+  private String formatCondition(
+      IntFunction<String> values, BiFunction<DateSql, Integer, String> dateConditions) {
     StringJoiner condition = new StringJoiner(") AND (", "(", ")");
     int valueIndex = 0;
     for (int index = 0; index < keyColumns.size(); index++) {
       ColumnDefinition definition = keyColumns.get(index);
+      DateSql dates = description.findDateSql(definition.column());
+      if (dates != null) {
+        condition.add(dateConditions.apply(dates, valueIndex++));
+        continue;
+      }
       String column = SqlText.formatOperand(definition);
       String value = values.apply(valueIndex++);
       if (definition.column().type().isCollated()) {
@@ -109,12 +151,16 @@ final class KeyMatcher {
   }
 
   /** Text is passed as its stored bytes. A column with the label '' also gets its member number. */
-  private List<String> formatLiterals(Key key) {
+  private List<String> formatLiterals(Key key, boolean usesDateNumbers) {
     List<String> literals = new ArrayList<>();
     ValueReader reader = key.openReader();
     for (int index = 0; index < keyColumns.size(); index++) {
       ColumnDefinition definition = keyColumns.get(index);
-      if (!definition.column().type().isCollated()) {
+      DateSql dates = description.findDateSql(definition.column());
+      if (dates != null) {
+        String value = reader.readString(); // Normalized, so it has only digits and separators.
+        literals.add(usesDateNumbers ? dates.formatNumberLiteral(value) : "'" + value + "'");
+      } else if (!definition.column().type().isCollated()) {
         String literal = SqlText.readLiteral(reader);
         literals.add(exceedsDigits(definition.column(), reader) ? "NULL" : literal);
       } else if (hasEmptyLabels.get(index)) {

@@ -1,6 +1,7 @@
 package io.tidemark.mysql.query;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.sql.DateSql;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Column;
@@ -102,8 +103,14 @@ final class KeyScan {
       if (type == ColumnType.CHAR || type == ColumnType.VARCHAR || type == ColumnType.TEXT) {
         value = SqlText.formatConversion(value, definition);
       }
-      String operator = description.isDescending(definition) ? " < " : " > ";
-      ranges.add(0, equalPrefix + column + operator + value);
+      String operator = description.isDescending(definition) ? "<" : ">";
+      DateSql dates = description.findDateSql(definition.column());
+      if (dates != null) {
+        ranges.add(0, equalPrefix + dates.formatComparison(operator, reader.getString()));
+        equalPrefix.append(dates.formatComparison("=", reader.getString())).append(" AND ");
+        continue;
+      }
+      ranges.add(0, equalPrefix + column + " " + operator + " " + value);
       // MySQL sorts the whole range if ORDER BY names an ENUM or TIME that is compared with "=".
       String equality =
           type == ColumnType.ENUM || type == ColumnType.TIME
@@ -131,9 +138,9 @@ final class KeyScan {
     }
     extraValues.forEach(cursorValues::add);
     String sql =
-        "SELECT %s, %s FROM %s WHERE %s ORDER BY %s LIMIT %s"
+        "%s, %s FROM %s WHERE %s ORDER BY %s LIMIT %s"
             .formatted(
-                description.getSelectList().toSql(),
+                description.formatSelect(""),
                 cursorValues,
                 description.getTableReference(),
                 condition,
@@ -292,7 +299,10 @@ final class KeyScan {
       case CHAR, VARCHAR, TEXT -> "CAST(" + column + " AS BINARY)";
       case ENUM, SET -> "CAST(" + column + " AS UNSIGNED)";
       case FLOAT, DOUBLE -> "CAST(" + column + " AS DOUBLE)";
-      default -> column;
+      default -> {
+        DateSql dates = description.findDateSql(definition.column());
+        yield dates == null ? column : dates.formatUtcValue();
+      }
     };
   }
 }

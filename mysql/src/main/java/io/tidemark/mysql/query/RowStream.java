@@ -21,11 +21,7 @@ public final class RowStream implements AutoCloseable {
   RowStream(Statement statement, TableDescription description) throws SQLException {
     this.statement = statement;
     this.description = description;
-    String sql =
-        "SELECT "
-            + description.getSelectList().toSql()
-            + " FROM "
-            + description.getTableReference();
+    String sql = description.formatSelect("") + " FROM " + description.getTableReference();
     this.result = description.executeQuery(statement, sql, 0);
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.charset.KeyText;
+import io.tidemark.mysql.sql.DateSql;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Row;
@@ -29,7 +30,7 @@ final class SelectList {
   private final List<ColumnDefinition> columns;
   private final BitSet emptyLabelColumns = new BitSet();
 
-  SelectList(List<ColumnDefinition> columns) {
+  SelectList(List<ColumnDefinition> columns, boolean isUtcSession) {
     this.columns = columns;
     StringBuilder expressions = new StringBuilder("t.*");
     resultIndexes = new int[columns.size()];
@@ -38,6 +39,7 @@ final class SelectList {
     for (int index = 0; index < columns.size(); index++) {
       ColumnDefinition definition = columns.get(index);
       String reference = SqlText.formatColumn(definition);
+      DateSql dates = new DateSql(reference, definition.column(), isUtcSession);
       if (definition.isVisible()) {
         resultIndexes[index] = ++visibleIndex;
       }
@@ -53,8 +55,8 @@ final class SelectList {
           expressions.append(", CAST(").append(reference).append(" AS UNSIGNED)");
           lastIndex++;
         }
-      } else if (!definition.isVisible()) {
-        expressions.append(", ").append(reference);
+      } else if (!definition.isVisible() || dates.isLocalTime()) {
+        expressions.append(", ").append(dates.formatUtcValue());
         resultIndexes[index] = ++lastIndex;
       }
     }

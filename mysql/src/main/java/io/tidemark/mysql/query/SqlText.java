@@ -1,12 +1,9 @@
 package io.tidemark.mysql.query;
 
 import io.tidemark.mysql.catalog.ColumnDefinition;
-import io.tidemark.protocol.row.Column;
-import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.ValueReader;
 import java.util.HexFormat;
-import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
 /** Formats column references and literals. Strings are hexadecimal, so they need no escaping. */
@@ -50,16 +47,6 @@ final class SqlText {
   static String formatConversion(String expression, ColumnDefinition definition) {
     return "CONVERT(%s USING `%s`) COLLATE `%s`"
         .formatted(expression, definition.characterSet().getSqlName(), definition.collation());
-  }
-
-  /** Returns the condition that each column of {@code values} has its value. */
-  static String formatEquality(Row values) {
-    StringJoiner condition = new StringJoiner(" AND ");
-    ValueReader reader = values.openReader();
-    for (Column column : values.getSchema().getColumns()) {
-      condition.add("t." + TableName.quoteIdentifier(column.name()) + " = " + readLiteral(reader));
-    }
-    return condition.toString();
   }
 
   /** Reads the next value of {@code reader} as a literal that MySQL parses to the same value. */

@@ -8,6 +8,7 @@ import io.tidemark.mysql.catalog.ColumnDefinition;
 import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.mysql.charset.Collation;
 import io.tidemark.mysql.query.TableDescription.FieldSignature;
+import io.tidemark.mysql.sql.ServerDefaults;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.sql.Connection;
@@ -83,7 +84,9 @@ final class TableDescriber {
     CachePolicy cachePolicy =
         CachePolicy.of(schema, index -> Collation.fromSqlName(columns.get(index).collation()))
             .withCascadeColumns(CascadeColumnReader.readColumns(connection, table));
+    String zoneHint = "";
     if (columns.stream().anyMatch(ColumnDefinition::isVirtual)) {
+      zoneHint = ServerDefaults.readZoneHint(statement);
       cachePolicy =
           cachePolicy.withVirtualColumns(schema, CatalogReader.readDefinition(connection, table));
     }
@@ -94,6 +97,7 @@ final class TableDescriber {
         primaryIndex,
         BtreeIndexes.readIndexes(statement, table),
         signatures,
-        KeyPartitioning.readMaxEqualKeyCount(connection, table, primaryIndex));
+        KeyPartitioning.readMaxEqualKeyCount(connection, table, primaryIndex),
+        zoneHint);
   }
 }

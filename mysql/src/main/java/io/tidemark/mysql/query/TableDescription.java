@@ -5,16 +5,24 @@ import com.mysql.cj.jdbc.result.ResultSetMetaData;
 import com.mysql.cj.result.Field;
 import io.tidemark.mysql.catalog.CachePolicy;
 import io.tidemark.mysql.catalog.ColumnDefinition;
+import io.tidemark.mysql.sql.DateSql;
+import io.tidemark.mysql.sql.ServerDefaults;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.row.ValueKind;
+import io.tidemark.protocol.row.ValueReader;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A table's definition at one time, with what is needed to query its rows. Immutable. */
 public final class TableDescription {
@@ -44,6 +52,9 @@ public final class TableDescription {
   private final List<FieldSignature> signatures;
   private final int maxEqualKeyCount;
 
+  /** Sets the server's zone for the virtual columns; empty if the queries run in UTC. */
+  private final String zoneHint;
+
   TableDescription(
       TableSchema schema,
       CachePolicy cachePolicy,
@@ -51,7 +62,8 @@ public final class TableDescription {
       PrimaryIndex primaryIndex,
       BtreeIndexes indexes,
       List<FieldSignature> signatures,
-      int maxEqualKeyCount) {
+      int maxEqualKeyCount,
+      String zoneHint) {
     this.schema = schema;
     this.cachePolicy = cachePolicy;
     this.storedColumnNames =
@@ -61,7 +73,8 @@ public final class TableDescription {
             .toList();
     this.primaryIndex = primaryIndex;
     this.indexes = indexes;
-    this.selectList = new SelectList(columns);
+    this.zoneHint = zoneHint;
+    this.selectList = new SelectList(columns, zoneHint.isEmpty());
     this.signatures = signatures;
     this.maxEqualKeyCount = maxEqualKeyCount;
     String indexHint = " FORCE INDEX (" + TableName.quoteIdentifier(primaryIndex.name()) + ")";
@@ -132,6 +145,33 @@ public final class TableDescription {
 
   SelectList getSelectList() {
     return selectList;
+  }
+
+  /** Returns the start of a query that selects whole rows, with further optimizer {@code hints}. */
+  String formatSelect(String hints) {
+    return ServerDefaults.formatSelect(hints + " " + zoneHint) + selectList.toSql();
+  }
+
+  /** Returns the SQL of {@code column} for this table's queries, or null if it holds no dates. */
+  @Nullable DateSql findDateSql(Column column) {
+    return DateSql.supportsColumn(column)
+        ? new DateSql("t." + TableName.quoteIdentifier(column.name()), column, zoneHint.isEmpty())
+        : null;
+  }
+
+  /** Returns the condition that each column of {@code values} has its value. */
+  String formatEquality(Row values) {
+    StringJoiner condition = new StringJoiner(" AND ");
+    ValueReader reader = values.openReader();
+    for (Column column : values.getSchema().getColumns()) {
+      String literal = SqlText.readLiteral(reader);
+      DateSql dates = findDateSql(column);
+      condition.add(
+          dates != null && reader.getKind() == ValueKind.TEXT
+              ? dates.formatComparison("=", reader.getString())
+              : "t." + TableName.quoteIdentifier(column.name()) + " = " + literal);
+    }
+    return condition.toString();
   }
 
   /** Returns the table for a FROM clause, with the alias {@code t}. */

@@ -23,11 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableReader {
   /**
-   * The session settings that make values independent of the server's defaults, keep long key lists
-   * on the primary index, and sort keys with an index prefix by their whole prefix.
+   * The session settings that print stored values as events have them, compute virtual columns
+   * under the server's {@code sql_mode}, keep long key lists on the primary index, and sort keys
+   * with an index prefix by their whole prefix.
    */
   public static final String SESSION_SQL =
-      "SET SESSION time_zone = '+00:00', sql_mode = 'ALLOW_INVALID_DATES',"
+      "SET SESSION time_zone = '+00:00',"
+          + " sql_mode = REPLACE(@@global.sql_mode, 'PAD_CHAR_TO_FULL_LENGTH', ''),"
           + " character_set_results = utf8mb4, transaction_isolation = 'REPEATABLE-READ',"
           + " sql_select_limit = 18446744073709551615, sql_big_selects = ON,"
           + " show_gipk_in_create_table_and_information_schema = ON,"
@@ -154,11 +156,11 @@ public final class TableReader {
       long maxBytes)
       throws SQLException {
     String sql =
-        "SELECT %s FROM %s AS t WHERE %s LIMIT %s"
+        "%s FROM %s AS t WHERE %s LIMIT %s"
             .formatted(
-                description.getSelectList().toSql(),
+                description.formatSelect(""),
                 description.getSchema().getTable().toSql(),
-                String.join(" OR ", partialRows.stream().map(SqlText::formatEquality).toList()),
+                String.join(" OR ", partialRows.stream().map(description::formatEquality).toList()),
                 maxRows + 1L);
     List<Row> rows = new ArrayList<>();
     RowWriter writer = new RowWriter();

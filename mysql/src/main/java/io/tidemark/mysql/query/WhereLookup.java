@@ -28,7 +28,7 @@ final class WhereLookup {
    * Admits an invisible index, and lets a sort hold large JSON values. The buffer grows on demand.
    */
   private static final String HINTS =
-      "/*+ SET_VAR(optimizer_switch = 'use_invisible_indexes=on') SET_VAR(sort_buffer_size = 1G) */";
+      "SET_VAR(optimizer_switch = 'use_invisible_indexes=on') SET_VAR(sort_buffer_size = 1G)";
 
   private final TableDescription description;
   private final TableSchema schema;
@@ -110,10 +110,7 @@ final class WhereLookup {
   }
 
   private String formatQuery(String source) {
-    return "SELECT "
-        + HINTS
-        + " "
-        + selectList.toSql()
+    return description.formatSelect(HINTS)
         + source
         + " LIMIT "
         + (ReadRequest.MAX_WHERE_ROW_COUNT + 1);

@@ -231,6 +231,7 @@ class TableQueriesIT {
     server.execute("CREATE TABLE " + TABLE.toSql() + " (id INT PRIMARY KEY, document JSON)");
     TableQueries queries = new TableQueries(connection.readLayout(TABLE));
     Operand column = queries.getLayout().columns().get(1);
+    connection.allowInvalidDates(); // As on the connection that fills the scratch tables.
     for (long seed = 0; seed < 300; seed++) {
       String original = new RandomValues(seed).nextJson(2);
       server.execute(
@@ -389,6 +390,7 @@ class TableQueriesIT {
   private void reinsertFromLiterals(TableQueries queries) throws SQLException {
     List<Operand> columns = queries.getLayout().columns();
     List<RawRow> rows = connection.queryRows(queries.formatSelectionQuery(columns, "TRUE"));
+    connection.allowInvalidDates();
     connection.execute("DELETE FROM compared.t");
     for (RawRow row : rows) {
       connection.execute(
@@ -397,6 +399,7 @@ class TableQueriesIT {
               + ") VALUES "
               + RowKey.readKey(columns, row));
     }
+    connection.useServerModes();
     assertThat(connection.queryRows(queries.formatSelectionQuery(columns, "TRUE")))
         .containsExactlyInAnyOrderElementsOf(rows);
   }
