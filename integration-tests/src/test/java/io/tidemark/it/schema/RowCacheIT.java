@@ -82,6 +82,24 @@ class RowCacheIT {
   }
 
   @Test
+  void readsNoRowOfAPrefixKeyThatARollbackChanged() throws Exception {
+    executeSql(
+        "CREATE TABLE pages (path VARCHAR(100), title VARCHAR(9), PRIMARY KEY (path(5)))",
+        "INSERT INTO pages VALUES ('/docs/index.html', 'old')",
+        "ALTER TABLE pages ADD view_count INT, ALGORITHM = INSTANT");
+    assertResult(selectKey("pages", "/docs/index.html"), "[[/docs/index.html, old, null]]");
+
+    executeSql(
+        "BEGIN",
+        "UPDATE pages SET path = UPPER(path)",
+        "ROLLBACK",
+        "UPDATE pages SET title = 'new'");
+
+    assertResult(selectKey("pages", "/docs"), "[[/docs, new, null]]");
+    assertResult(selectKey("pages", "/docs/index.html"), "[]");
+  }
+
+  @Test
   void cachesTheAbsenceOfATextKeyUntilAnEqualKeyIsInserted() throws Exception {
     executeSql(
         "CREATE TABLE tags (name VARCHAR(9) PRIMARY KEY)",

@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record CachePolicy(
     List<Collation> collations, boolean hasExactImages, Set<List<String>> cascadeColumns) {
-  /** Every read goes to MySQL. */
+  /**
+   * Every read goes to MySQL. A primary key with an index prefix needs this: a rollback can change
+   * such a key without a row event, and nothing would remove the former key's row.
+   */
   public static final CachePolicy NONE = new CachePolicy(List.of(), false, Set.of());
 
   public CachePolicy {

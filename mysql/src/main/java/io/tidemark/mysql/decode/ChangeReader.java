@@ -269,7 +269,7 @@ public final class ChangeReader implements AutoCloseable {
     }
     recentCascades.setStatementIndex(statements.getStatementIndex());
     CachePolicy cachePolicy =
-        statements.hasCreatedTable()
+        statements.hasCreatedTable() || tableMap.hasKeyPrefix()
             ? CachePolicy.NONE
             : catalog.restrictPolicy(tableMap.schema(), tableMap.cachePolicy());
     var reader =

@@ -84,6 +84,9 @@ final class TableDescriber {
     CachePolicy cachePolicy =
         CachePolicy.of(schema, index -> Collation.fromSqlName(columns.get(index).collation()))
             .withCascadeColumns(CascadeColumnReader.readColumns(connection, table));
+    if (!primaryIndex.prefixLengths().isEmpty()) {
+      cachePolicy = CachePolicy.NONE;
+    }
     String zoneHint = "";
     if (columns.stream().anyMatch(ColumnDefinition::isVirtual)) {
       zoneHint = ServerDefaults.readZoneHint(statement);

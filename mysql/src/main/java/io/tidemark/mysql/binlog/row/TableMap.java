@@ -8,6 +8,7 @@ import io.tidemark.protocol.row.TableSchema;
  *
  * @param id the number by which the statement's rows events refer to the table
  * @param cachePolicy the policy without regard to virtual columns, which only the catalog knows
+ * @param hasKeyPrefix whether the primary index holds only a prefix of a column
  * @param isSystemTable whether the table is in one of MySQL's own databases
  */
 public record TableMap(
@@ -15,6 +16,7 @@ public record TableMap(
     TableSchema schema,
     ColumnFormat[] columns,
     CachePolicy cachePolicy,
+    boolean hasKeyPrefix,
     boolean isSystemTable) {
   public static final int ID_BYTES = 6;
 }

@@ -57,6 +57,7 @@ public final class TableMapParser {
   private final List<ColumnBuilder> columns = new ArrayList<>();
   private final List<ColumnBuilder> vectorColumns = new ArrayList<>();
   private final List<Integer> primaryKeyIndexes = new ArrayList<>();
+  private boolean hasKeyPrefix;
 
   private TableMapParser() {}
 
@@ -126,7 +127,8 @@ public final class TableMapParser {
           primaryKeyIndexes.add(index);
           columns.get(index).isKey = true;
           if (fieldType == PRIMARY_KEY_WITH_PREFIX) {
-            field.readPackedInteger(); // A key holds the whole value, which is unique too.
+            // A key holds the whole value, which is unique too.
+            hasKeyPrefix |= field.readPackedInteger() > 0;
           }
         }
       }
@@ -201,6 +203,7 @@ public final class TableMapParser {
         schema,
         formats.toArray(ColumnFormat[]::new),
         CachePolicy.of(schema, index -> columns.get(index).collation),
+        hasKeyPrefix,
         SystemDatabases.contains(table.database()));
   }
 
