@@ -65,9 +65,7 @@ public final class Adoption implements AutoCloseable {
     Adoption adoption = new Adoption(sourceEndpoint, nodeConfig, workDirectory, options);
     try {
       // The connection is idle during the clone, and a pending read-only change blocks writers.
-      adoption.source.execute(
-          "SET wait_timeout = 31536000, lock_wait_timeout = 10, autocommit = 1,"
-              + " sql_select_limit = 18446744073709551615, sql_big_selects = 1, max_execution_time = 0");
+      adoption.source.execute("SET lock_wait_timeout = 10");
       adoption.initialXids = adoption.readPreparedXids();
       adoption.staging.startEmpty();
       adoption.builtInVariableNames = VariableCheck.readVariables(adoption.copy).keySet();

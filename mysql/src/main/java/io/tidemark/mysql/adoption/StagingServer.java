@@ -57,6 +57,7 @@ final class StagingServer implements AutoCloseable {
             nodeConfig.installation(),
             MysqlAccounts.LOOPBACK_HOST,
             port.getFirstPort(),
+            port.getFirstPort(),
             SERVER_ID,
             nodeConfig.accounts(),
             nodeConfig.tlsFiles(),

@@ -27,9 +27,8 @@ public final class ComparisonConnection implements AutoCloseable {
   private static final String SETTINGS_SQL =
       """
       SET time_zone = '+00:00',
-        autocommit = 1, transaction_isolation = 'REPEATABLE-READ', lock_wait_timeout = 2,
-        innodb_lock_wait_timeout = 1, sql_safe_updates = 0, sql_big_selects = 1,
-        sql_select_limit = 18446744073709551615, range_optimizer_max_mem_size = 0,
+        transaction_isolation = 'REPEATABLE-READ', lock_wait_timeout = 2,
+        innodb_lock_wait_timeout = 1, range_optimizer_max_mem_size = 0,
         max_execution_time =
       """;
   private static final Set<String> LOCK_WAIT_STATES =

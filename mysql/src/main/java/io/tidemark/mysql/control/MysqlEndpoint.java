@@ -20,6 +20,9 @@ public record MysqlEndpoint(
    */
   private static final String SESSION_VARIABLES =
       "completion_type=NO_CHAIN,autocommit=1,sql_big_selects=1,terminology_use_previous=NONE,"
+          + "max_execution_time=0,sql_select_limit=18446744073709551615,sql_safe_updates=0,"
+          + "transaction_read_only=0,wait_timeout=31536000,net_read_timeout=30,net_write_timeout=60,"
+          + "lock_wait_timeout=31536000,"
           + "sql_mode=REPLACE(@@sql_mode,'NO_BACKSLASH_ESCAPES','')";
 
   /** Creates an endpoint whose connections use no TLS. */

@@ -48,6 +48,8 @@ public final class MysqlOptions {
   static final Map<String, String> STARTUP_OPTIONS =
       Map.ofEntries(
           entry("offline_mode", "1"),
+          // The node's connections then do not queue behind those of applications.
+          entry("create_admin_listener_thread", "1"),
           entry("skip_replica_start", "1"),
           // The feed changes the mode for single transactions and during a quarantine.
           entry("replica_exec_mode", "STRICT"),
@@ -107,7 +109,7 @@ public final class MysqlOptions {
               + "|init_(file|replica|slave)|initialize.*|innodb_(force_recovery|read_only)"
               + "|innodb_(data_home_dir|log_group_home_dir|undo_directory)|(log_bin|relay_log)_index"
               + "|datadir|basedir|port|bind_address|server_id|user|daemonize|log_error|chroot"
-              + "|ssl_(ca|cert|key)|defaults_.*|mysqlx"
+              + "|admin_.*|ssl_(ca|cert|key)|defaults_.*|mysqlx"
               + "|tc_heuristic_recover|innodb_native_foreign_keys");
 
   private static final int RESERVED_CONNECTION_COUNT = 32;
@@ -163,7 +165,7 @@ public final class MysqlOptions {
     return options;
   }
 
-  /** Keeps one account from taking the connections that token reads, snapshots and clones need. */
+  /** Keeps one account from taking the connections that other accounts and a peer's clone need. */
   private static String chooseMaxUserConnections(Map<String, String> options) {
     String maxConnections = options.getOrDefault("max_connections", "");
     if (!maxConnections.matches("[0-9]{1,9}")) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that one server needs to start, except for its data directory. Immutable.
  *
+ * @param adminPort the port of the administrative interface on {@value #ADMIN_HOST}
  * @param tlsFiles the server's certificate, or null to let MySQL generate a self-signed one
  * @param userOptions tuning options, subject to {@link MysqlOptions#checkUserOption}
  */
@@ -15,10 +16,18 @@ public record MysqlServerConfig(
     MysqlInstallation installation,
     String bindHost,
     int port,
+    int adminPort,
     long serverId,
     MysqlAccounts accounts,
     @Nullable TlsFiles tlsFiles,
     Map<String, String> userOptions) {
+  /**
+   * The address of MySQL's administrative interface, whose connections no limit counts. On a
+   * loopback address of its own, it can reuse the number of a port that the node has on {@value
+   * MysqlAccounts#LOOPBACK_HOST}. Linux gives its clients that source address.
+   */
+  static final String ADMIN_HOST = "127.0.33.62";
+
   private static final Set<String> HOSTS_WITH_LOOPBACK =
       Set.of(MysqlAccounts.LOOPBACK_HOST, "localhost", "0.0.0.0", "::", "*");
 
@@ -27,15 +36,15 @@ public record MysqlServerConfig(
 
   /** Returns the endpoint of the node's administrative account. */
   public MysqlEndpoint getNodeEndpoint() {
-    return createNodeEndpoint(port, accounts.nodePassword(), userOptions);
+    return createNodeEndpoint(adminPort, accounts.nodePassword(), userOptions);
   }
 
-  /** Returns the endpoint of the node's administrative account on the local {@code port}. */
+  /** Returns the endpoint of the node's administrative account on the local {@code adminPort}. */
   public static MysqlEndpoint createNodeEndpoint(
-      int port, String nodePassword, Map<String, String> userOptions) {
+      int adminPort, String nodePassword, Map<String, String> userOptions) {
     return new MysqlEndpoint(
-        MysqlAccounts.LOOPBACK_HOST,
-        port,
+        ADMIN_HOST,
+        adminPort,
         MysqlAccounts.NODE_USER,
         nodePassword,
         MysqlOptions.requiresSecureTransport(userOptions));
@@ -75,6 +84,8 @@ public record MysqlServerConfig(
     PerformanceSchemaOptions.addOptions(options);
     options.put("event_scheduler", "OFF");
     options.put("port", Integer.toString(port));
+    options.put("admin_address", ADMIN_HOST);
+    options.put("admin_port", Integer.toString(adminPort));
     options.put("server_id", Long.toString(serverId));
     options.put(
         "bind_address",

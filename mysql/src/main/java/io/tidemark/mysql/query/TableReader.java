@@ -31,7 +31,6 @@ public final class TableReader {
       "SET SESSION time_zone = '+00:00',"
           + " sql_mode = REPLACE(@@global.sql_mode, 'PAD_CHAR_TO_FULL_LENGTH', ''),"
           + " character_set_results = utf8mb4, transaction_isolation = 'REPEATABLE-READ',"
-          + " sql_select_limit = 18446744073709551615, sql_big_selects = ON,"
           + " show_gipk_in_create_table_and_information_schema = ON,"
           + " range_optimizer_max_mem_size = 0, eq_range_index_dive_limit = 1,"
           + " max_sort_length = 65536, sort_buffer_size = 8388608";

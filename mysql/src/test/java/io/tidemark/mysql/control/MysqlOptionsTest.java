@@ -99,6 +99,7 @@ class MysqlOptionsTest {
             new MysqlInstallation(Path.of("mysql/bin/mysqld"), MysqlPackageCache.DEFAULT_VERSION),
             "127.0.0.1",
             3306,
+            7104,
             1,
             new MysqlAccounts("node-password", "application", "application-password"),
             null,

@@ -15,7 +15,7 @@ class MysqlStartupIT {
           "ALTER USER tidemark_node@'127.0.0.1' IDENTIFIED BY 'old', tidemark_clone IDENTIFIED BY 'old'",
           "FLUSH ENGINE LOGS");
       server.kill();
-      MysqlEndpoint node = server.getConfig().getNodeEndpoint();
+      MysqlEndpoint node = server.getEndpoint();
       MysqlEndpoint donor =
           new MysqlEndpoint(
               node.host(), node.port(), MysqlAccounts.CLONE_USER, node.password(), true);

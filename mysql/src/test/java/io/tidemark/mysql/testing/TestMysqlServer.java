@@ -31,7 +31,9 @@ public final class TestMysqlServer implements AutoCloseable {
     int port = TestPorts.reservePort();
     MysqlAccounts accounts =
         new MysqlAccounts(UUID.randomUUID().toString(), "app", UUID.randomUUID().toString());
-    config = new MysqlServerConfig(installation, "127.0.0.1", port, port, accounts, null, Map.of());
+    config =
+        new MysqlServerConfig(
+            installation, "127.0.0.1", port, port, port, accounts, null, Map.of());
     session = new AdminSession(getEndpoint());
   }
 
@@ -75,9 +77,10 @@ public final class TestMysqlServer implements AutoCloseable {
     return config;
   }
 
-  /** Returns the endpoint of the account with all privileges. */
+  /** Returns the endpoint of the account with all privileges, on the ordinary interface. */
   public MysqlEndpoint getEndpoint() {
-    return config.getNodeEndpoint();
+    return new MysqlEndpoint(
+        "127.0.0.1", config.port(), MysqlAccounts.NODE_USER, config.accounts().nodePassword());
   }
 
   public MysqlEndpoint getApplicationEndpoint() {

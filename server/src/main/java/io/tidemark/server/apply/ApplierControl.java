@@ -109,10 +109,7 @@ final class ApplierControl {
     }
   }
 
-  /**
-   * Returns an idle applier to STRICT, and undoes a change of the mode by another session. Regular
-   * calls also keep the connection within {@code wait_timeout}.
-   */
+  /** Returns an idle applier to STRICT, and undoes a change of the mode by another session. */
   void refreshMode() throws SQLException {
     writeMode(isIdempotent && !gtidReader.readExecuted().containsAll(receivedGtids));
   }

@@ -19,7 +19,7 @@ final class PurgePause implements AutoCloseable {
   PurgePause(MysqlEndpoint endpoint) throws SQLException {
     connection = ReplicationTask.openTimedConnection(endpoint);
     try (Statement statement = connection.createStatement()) {
-      statement.execute("SET wait_timeout = 31536000, lock_wait_timeout = 10");
+      statement.execute("SET lock_wait_timeout = 10");
       // The export of any table with a tablespace of its own stops the purge of all tables.
       statement.execute("FLUSH LOCAL TABLES sys.sys_config FOR EXPORT");
     } catch (SQLException e) {

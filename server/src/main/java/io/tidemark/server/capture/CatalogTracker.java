@@ -82,7 +82,7 @@ final class CatalogTracker {
     this.readConnection = readConnection;
     this.lockSession = lockSession;
     gtidReader = new ExecutedGtidReader(readConnection);
-    BackgroundSession.executeSql(readConnection, BackgroundSession.SESSION_SQL);
+
     readConnection.setNetworkTimeout(Runnable::run, (int) READ_TIMEOUT.toMillis());
     catalog =
         catalogReader

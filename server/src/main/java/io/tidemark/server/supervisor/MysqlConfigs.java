@@ -23,7 +23,7 @@ public final class MysqlConfigs {
   /** Returns the endpoint of the administrative account on the server of {@code node}. */
   public static MysqlEndpoint createNodeEndpoint(NodeConfig node) {
     return MysqlServerConfig.createNodeEndpoint(
-        node.self().ports().mysql(), node.credentials().nodePassword(), node.getMysqlOptions());
+        node.self().ports().feed(), node.credentials().nodePassword(), node.getMysqlOptions());
   }
 
   /** Derives the configuration for the data of {@code node}, and installs MySQL if needed. */
@@ -52,6 +52,7 @@ public final class MysqlConfigs {
         installation,
         node.self().bindHost(),
         node.self().ports().mysql(),
+        node.self().ports().feed(),
         node.self().shard() * 10L + node.getShardSpec().nodes().indexOf(node.self()) + 1,
         node.credentials().toMysqlAccounts(),
         new MysqlServerConfig.TlsFiles(

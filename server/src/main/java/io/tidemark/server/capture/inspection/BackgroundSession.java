@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe, except that only the owner of the monitor connection may wait.
  */
 public final class BackgroundSession implements AutoCloseable {
-  /** A connection can be idle for long, so it gets the longest wait_timeout. */
-  public static final String SESSION_SQL = "SET wait_timeout = 31536000, autocommit = 1";
 
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
@@ -119,7 +117,6 @@ public final class BackgroundSession implements AutoCloseable {
         current.close();
       }
       connectionId = current.unwrap(JdbcConnection.class).getId();
-      executeSql(current, SESSION_SQL);
     }
     return current;
   }
