@@ -42,8 +42,16 @@ run_sql() { "$mysql_directory/bin/mysql" --no-defaults -h127.0.0.1 -P"$1" -uroot
 
 get_start_ns() { "${java_command[@]}" -Xms32m baseline.Support "$1"; }
 
+# The statements that follow would otherwise change another server on one of these ports.
+check_ports() {
+  local listeners
+  listeners=$(ss --no-header --listening --tcp --numeric 'sport >= :13400 and sport <= :13420')
+  [[ -z $listeners ]] || { echo "ports 13400 to 13420 must be free, but these are in use: $listeners" >&2; return 1; }
+}
+
 # The tuning matches a node's (MysqlOptions), so that the comparison measures the pipelines.
 start_shard() {
+  check_ports
   local names=(primary replica1 replica2) index
   local mysqld=("$mysql_directory/bin/mysqld" --no-defaults --user="$(id -un)" --basedir="$mysql_directory")
   for index in 0 1 2; do
