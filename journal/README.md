@@ -216,6 +216,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Open faults in restoring prepared XA transactions](bugs/restored-xa-transactions.md)
 - [Resume positions that were still `latest`](bugs/resume-positions.md)
 - [A retained snapshot cursor expired at a keyless table](bugs/retained-snapshot-cursor-expires.md)
+- [Retention deleted what MySQL had not synced](bugs/retention-passes-unsynced-commits.md)
 - [A node that missed a fork served the discarded writes](bugs/returning-node-serves-discarded-writes.md)
 - [A node that missed a recovery could vote it away](bugs/returning-node-undoes-fork.md)
 - [A duplicate key error beside an unsafe trigger causes a failover](bugs/rolled-back-rows-cause-failover.md)

@@ -107,6 +107,27 @@ public final class PersistentLog implements Closeable {
     return getLast(checkpoints).state().lastId();
   }
 
+  /** Returns the highest position up to which retention could delete the log. */
+  public long getNewestCheckpointPosition() {
+    return getLast(checkpoints).state().getPosition();
+  }
+
+  /**
+   * Returns the position up to which the size limit would delete the log if MySQL had synced
+   * nothing, with the given {@code maxDeletablePosition} of {@link #maintainCheckpoints}.
+   */
+  public synchronized long findOversizePosition(long maxDeletablePosition) {
+    int expiredCount =
+        RetentionPolicy.countExpiredCheckpoints(
+            checkpoints,
+            settings,
+            getStore()::getSizeBytesFrom,
+            CommittedLog.NO_POSITION,
+            maxDeletablePosition,
+            clock.millis());
+    return checkpoints.get(expiredCount).state().getPosition();
+  }
+
   /** Returns the entry just before the retained log. */
   public EntryId getBaseId() {
     return seekIndex.getBase().lastId();

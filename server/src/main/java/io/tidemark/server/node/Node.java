@@ -42,6 +42,7 @@ import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.snapshot.SnapshotService;
 import io.tidemark.server.supervisor.BinlogRotator;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
+import io.tidemark.server.supervisor.RedoLogSyncer;
 import io.tidemark.server.supervisor.SupervisedMysql;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
@@ -162,7 +163,8 @@ public final class Node implements AutoCloseable {
             config.self().dataDirectory(),
             watermarks,
             settings.consensus().toLogSettings());
-    startTimer("binlog-rotation", BinlogRotator.CHECK_INTERVAL, rotator::rotateIfDue);
+    var syncer = new RedoLogSyncer(mysql.getEndpoint(), watermarks, rotator);
+    startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
     LocalNodeControl control =
         new LocalNodeControl(
             config.self(), consensus, mysql, roles, repairs, flow, watermarks, servingState);

@@ -24,11 +24,14 @@ public final class Watermarks {
   private final Watermark submitted = new Watermark(0);
   private final FeedGate feedGate = new FeedGate(submitted);
   private final Watermark visible = new Watermark(Watermark.UNKNOWN);
+  private final Watermark synced = new Watermark(Watermark.UNKNOWN);
+  private final Watermark syncTarget = new Watermark(0);
   private final Watermark requested = new Watermark(0);
   private final QuarantineSet quarantine = new QuarantineSet();
   private final List<VisibilityObserver> observers = new CopyOnWriteArrayList<>();
   private volatile Runnable decoder = () -> publishDecoded(durable.get());
   private volatile boolean isPrimary;
+  private long visibleEpoch;
 
   public Watermarks() {
     quarantine.addInvalidationListener(
@@ -134,8 +137,32 @@ public final class Watermarks {
 
   /** Closes the read gate until {@link #publishVisible} reports a new server process's position. */
   public synchronized void invalidateVisible() {
+    visibleEpoch++;
     visible.invalidate();
+    synced.invalidate();
     observers.forEach(VisibilityObserver::handleInvalidation);
+  }
+
+  /** The last position that this node's MySQL has fsynced, or {@link Watermark#UNKNOWN}. */
+  public Watermark synced() {
+    return synced;
+  }
+
+  /** The position up to which retention needs {@link #synced} to advance. */
+  public Watermark syncTarget() {
+    return syncTarget;
+  }
+
+  /** Returns how often {@link #invalidateVisible} was called. */
+  public synchronized long getVisibleEpoch() {
+    return visibleEpoch;
+  }
+
+  /** Advances {@link #synced}, unless MySQL can have restarted since {@code epoch} was read. */
+  public synchronized void publishSynced(long epoch, long position) {
+    if (epoch == visibleEpoch) {
+      synced.advance(position);
+    }
   }
 
   public boolean isPrimary() {

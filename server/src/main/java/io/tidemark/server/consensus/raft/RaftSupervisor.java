@@ -9,11 +9,8 @@ import io.tidemark.server.log.PersistentLog;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.SegmentStore;
 import io.tidemark.server.log.store.UnsupportedFormatException;
-import io.tidemark.server.watermark.Watermark;
+import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -48,10 +45,6 @@ final class RaftSupervisor {
   private final StateTracker tracker;
   private final RetentionGuard retentionGuard;
   private final ScheduledExecutorService executor = new GuardedScheduler("raft-supervisor", 1);
-
-  /** The {@code visible} watermark at each of the last deletion times, oldest first. */
-  private final Queue<Long> visibleSamples =
-      new ArrayDeque<>(Collections.nCopies(3, Watermark.UNKNOWN));
 
   private volatile @Nullable Session session;
   private long restartTimeNs = System.nanoTime();
@@ -192,21 +185,18 @@ final class RaftSupervisor {
       current.store().truncatePrefix(deletableIndex);
       deletableIndex = log.getBaseId().index();
       current.votes().invalidateMarkerCopies();
-      visibleSamples.remove();
-      visibleSamples.add(context.watermarks().visible().get());
-      retentionGuard.storeSyncedPosition(getSyncedMysqlPosition());
+      retentionGuard.storeSyncedPosition(context.watermarks().synced().get());
       deletionTimeNs = System.nanoTime() + DELETION_DELAY_NS;
     }
     current.store().extendSpareSegment();
   }
 
   private void maintainCheckpoints() throws IOException {
-    log.maintainCheckpoints(getSyncedMysqlPosition(), retentionGuard.getMaxDeletablePosition());
-  }
-
-  /** MySQL fsyncs about once a second, and needs the log again for what a crash loses. */
-  private long getSyncedMysqlPosition() {
-    return Math.min(Collections.min(visibleSamples), context.watermarks().visible().get());
+    Watermarks watermarks = context.watermarks();
+    log.maintainCheckpoints(
+        watermarks.synced().get(),
+        retentionGuard.getMaxDeletablePosition(log, watermarks.visible().get()));
+    watermarks.syncTarget().advance(log.getNewestCheckpointPosition());
   }
 
   private void handleFailure(String message) {

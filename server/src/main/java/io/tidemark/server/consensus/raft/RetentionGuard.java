@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.ShardMembers;
+import io.tidemark.server.log.PersistentLog;
 import io.tidemark.server.watermark.Watermark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Limits retention, so that the shard keeps two copies of each transaction. Deleting what the local
- * MySQL server has not applied makes its data unusable. Not thread-safe.
+ * MySQL server has not synced makes its data unusable. Not thread-safe.
  */
 final class RetentionGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetentionGuard.class);
@@ -29,6 +30,9 @@ final class RetentionGuard {
 
   /** Stored, so that a node can free a full disk on which its MySQL server cannot start. */
   private long syncedPosition = Watermark.UNKNOWN;
+
+  /** It outlasts a crash of MySQL, which needs the log again for what it had not synced. */
+  private long maxVisiblePosition = Watermark.UNKNOWN;
 
   RetentionGuard(Path logDirectory, Supplier<ShardMembers> members) {
     this.file = logDirectory.resolve("mysql-position");
@@ -63,12 +67,22 @@ final class RetentionGuard {
     }
   }
 
-  /** Returns the highest position that the local MySQL server or both peers have applied. */
-  long getMaxDeletablePosition() {
+  /**
+   * Returns how far the size limit of {@code log} may apply. That is beyond the synced position
+   * only if the local MySQL server lags so far that the limit passes all that it has applied.
+   */
+  long getMaxDeletablePosition(PersistentLog log, long visiblePosition) {
+    maxVisiblePosition = Math.max(maxVisiblePosition, visiblePosition);
+    long oversizePosition = log.findOversizePosition(getPeerPosition());
+    return oversizePosition > maxVisiblePosition
+        ? Math.max(syncedPosition, oversizePosition)
+        : syncedPosition;
+  }
+
+  /** Returns the highest position that both peers have applied. */
+  private long getPeerPosition() {
     List<Long> peerPositions =
         members.get().listReachablePeers().map(PeerStatus::visiblePosition).sorted().toList();
-    return peerPositions.size() < PEER_COUNT
-        ? syncedPosition
-        : Math.max(syncedPosition, peerPositions.get(0));
+    return peerPositions.size() < PEER_COUNT ? Watermark.UNKNOWN : peerPositions.get(0);
   }
 }

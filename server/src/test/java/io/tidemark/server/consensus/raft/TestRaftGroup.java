@@ -48,9 +48,10 @@ final class TestRaftGroup implements AutoCloseable {
 
     void start() throws IOException {
       Watermarks started = new Watermarks();
-      // Stands in for a MySQL server that applies each transaction at once.
+      // Stands in for a MySQL server that applies and syncs each transaction at once.
       started.durable().addListener(() -> started.submitted().advance(started.durable().get()));
       started.submitted().addListener(() -> started.publishVisible(started.submitted().get()));
+      started.visible().addListener(() -> started.publishSynced(0, started.visible().get()));
       watermarks = started;
       counter = new ReplicatedCounter();
       registry = new SimpleMeterRegistry();
