@@ -32,6 +32,7 @@ import io.tidemark.cli.operator.ReplaceNodeCommand;
 import io.tidemark.cli.operator.RollingRestartCommand;
 import io.tidemark.cli.operator.StatusCommand;
 import io.tidemark.cli.operator.SwitchoverCommand;
+import io.tidemark.cli.operator.TopologyCommand;
 import io.tidemark.cli.operator.UpdateTimeZonesCommand;
 import io.tidemark.client.internal.transport.NettyTransport;
 import io.tidemark.protocol.StartPosition;
@@ -67,6 +68,7 @@ public final class Main {
           NodeCommand.class,
           GatewayCommand.class,
           StatusCommand.class,
+          TopologyCommand.class,
           TailCommand.class,
           ReadCommand.class,
           SqlCommand.class,

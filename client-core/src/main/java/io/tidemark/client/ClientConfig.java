@@ -1,27 +1,34 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.client.internal.routing.NodeSelector;
 import io.tidemark.client.internal.transport.Addresses;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Zones;
 import io.tidemark.protocol.json.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The contents of {@code client.json}: credentials and the addresses of all nodes. The constructors
- * reject invalid values with {@link IllegalArgumentException}. Immutable and thread-safe.
+ * The contents of {@code client.json}: credentials, and the nodes from which a client learns the
+ * cluster's topology. The constructors reject invalid values with {@link IllegalArgumentException}.
+ * Immutable and thread-safe.
  *
  * @param apiKey the key for events and reads
  * @param adminKey the key for operator commands
  * @param mysql the application's MySQL account
  * @param caCertificate the PEM certificate that signs the nodes' certificates; null to use the
  *     JVM's trust store
- * @param shards every shard, in the order of their numbers
+ * @param shards the shards, in the order of their numbers; a client discovers later ones
  * @param gateways if not empty, events and reads use these instead of the nodes
+ * @param zone the client's zone, or null; see {@link #resolveZone}
+ * @param fixedAddresses whether the listed shards keep these addresses even if the topology has
+ *     others, as a client behind a tunnel or proxy needs
  */
 public record ClientConfig(
     String apiKey,
@@ -29,21 +36,32 @@ public record ClientConfig(
     @Nullable MysqlAccount mysql,
     @Nullable String caCertificate,
     List<Shard> shards,
-    List<Gateway> gateways) {
+    List<Gateway> gateways,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fixedAddresses) {
+  private static final String ZONE_VARIABLE = "TIDEMARK_ZONE";
 
   /** Validates the fields. A file may omit {@code gateways}. */
   public ClientConfig {
     checkPresent(apiKey, "api_key");
+    if (zone != null) {
+      Zones.checkName(zone);
+    }
     shards = copyElements(shards, "shards");
     gateways =
         gateways == null || gateways.isEmpty() ? List.of() : copyElements(gateways, "gateways");
-    for (int index = 0; index < shards.size(); index++) {
-      if (shards.get(index).shard() != index) {
-        throw new IllegalArgumentException(
-            "shards[%d] has shard=%d; expected %d"
-                .formatted(index, shards.get(index).shard(), index));
-      }
-    }
+    checkShardNumbers(shards);
+  }
+
+  /** Creates a configuration without a zone, whose addresses are seeds. */
+  public ClientConfig(
+      String apiKey,
+      @Nullable String adminKey,
+      @Nullable MysqlAccount mysql,
+      @Nullable String caCertificate,
+      List<Shard> shards,
+      List<Gateway> gateways) {
+    this(apiKey, adminKey, mysql, caCertificate, shards, gateways, null, false);
   }
 
   /**
@@ -68,12 +86,51 @@ public record ClientConfig(
 
   /** Returns this configuration with another API key. */
   public ClientConfig withApiKey(String newApiKey) {
-    return new ClientConfig(newApiKey, adminKey, mysql, caCertificate, shards, gateways);
+    return new ClientConfig(
+        newApiKey, adminKey, mysql, caCertificate, shards, gateways, zone, fixedAddresses);
   }
 
   /** Returns this configuration with other gateways; an empty list connects to the nodes. */
   public ClientConfig withGateways(List<Gateway> newGateways) {
-    return new ClientConfig(apiKey, adminKey, mysql, caCertificate, shards, newGateways);
+    return new ClientConfig(
+        apiKey, adminKey, mysql, caCertificate, shards, newGateways, zone, fixedAddresses);
+  }
+
+  /** Returns this configuration with {@link #fixedAddresses} set. */
+  public ClientConfig withFixedAddresses() {
+    return new ClientConfig(apiKey, adminKey, mysql, caCertificate, shards, gateways, zone, true);
+  }
+
+  /**
+   * Returns this configuration with the shards of a topology. It keeps the shards that the topology
+   * lacks and the nodes of a higher generation, and with {@link #fixedAddresses} all of its own.
+   */
+  public ClientConfig withDiscoveredShards(List<Shard> discoveredShards) {
+    List<Shard> merged = ClientTopology.mergeShards(discoveredShards, shards);
+    if (fixedAddresses) {
+      shards.forEach(shard -> merged.set(shard.shard(), shard));
+    }
+    return new ClientConfig(
+        apiKey, adminKey, mysql, caCertificate, merged, gateways, zone, fixedAddresses);
+  }
+
+  /**
+   * Returns the environment variable {@code TIDEMARK_ZONE} unless it is blank, or else {@link
+   * #zone}.
+   *
+   * @throws IllegalArgumentException if the variable is not a valid zone name
+   */
+  public @Nullable String resolveZone() {
+    return resolveZone(System.getenv());
+  }
+
+  @Nullable String resolveZone(Map<String, String> environment) {
+    String value = environment.getOrDefault(ZONE_VARIABLE, "").strip();
+    try {
+      return value.isEmpty() ? zone : Zones.checkName(value);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(ZONE_VARIABLE + ": " + e.getMessage(), e);
+    }
   }
 
   @Override
@@ -112,8 +169,21 @@ public record ClientConfig(
    *
    * @param address {@code host:port} of the binary protocol, which uses TLS if {@code httpUrl} does
    * @param mysqlAddress {@code host:port} of the node's MySQL server
+   * @param zone the node's zone, or null
+   * @param generation counts the machines that have had this id
    */
-  public record Node(String id, String address, String httpUrl, String mysqlAddress) {
+  public record Node(
+      String id,
+      String address,
+      String httpUrl,
+      String mysqlAddress,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
+      int generation) {
+    /** Creates a node that has no zone and has never been replaced. */
+    public Node(String id, String address, String httpUrl, String mysqlAddress) {
+      this(id, address, httpUrl, mysqlAddress, null, 1);
+    }
+
     /** Validates the fields. */
     public Node {
       checkPresent(id, "id");
@@ -146,6 +216,16 @@ public record ClientConfig(
 
   boolean hasTlsGateway() {
     return gateways.stream().anyMatch(Gateway::tls);
+  }
+
+  static void checkShardNumbers(List<Shard> shards) {
+    for (int index = 0; index < shards.size(); index++) {
+      if (shards.get(index).shard() != index) {
+        throw new IllegalArgumentException(
+            "shards[%d] has shard=%d; expected %d"
+                .formatted(index, shards.get(index).shard(), index));
+      }
+    }
   }
 
   static void checkShard(int shard, int shardCount) {

@@ -53,6 +53,15 @@ final class ClientConfigParser {
     }
   }
 
+  /** Parses the array of shards that a server has sent, or throws {@link IOException}. */
+  static List<ClientConfig.Shard> parseShards(String json) throws IOException {
+    try (JsonParser parser = new JsonFactory().createParser(json)) {
+      parser.nextToken();
+      var shardParser = new ClientConfigParser(parser);
+      return shardParser.readObjects(shardParser::readShard);
+    }
+  }
+
   private ClientConfig readDocument() throws IOException {
     if (parser.nextToken() != JsonToken.START_OBJECT) {
       throw new IllegalArgumentException("expected a JSON object");
@@ -71,6 +80,8 @@ final class ClientConfigParser {
     String caCertificate = null;
     List<ClientConfig.Shard> shards = null;
     List<ClientConfig.Gateway> gateways = null;
+    String zone = null;
+    boolean fixedAddresses = false;
     while (moveToNextField()) {
       switch (parser.currentName()) {
         case "api_key" -> apiKey = readText();
@@ -79,12 +90,22 @@ final class ClientConfigParser {
         case "ca_certificate" -> caCertificate = readText();
         case "shards" -> shards = readObjects(this::readShard);
         case "gateways" -> gateways = readObjects(this::readGateway);
+        case "zone" -> zone = readText();
+        case "fixed_addresses" -> fixedAddresses = readBoolean();
         default ->
             skipUnknownField(
-                "api_key", "admin_key", "mysql", "ca_certificate", "shards", "gateways");
+                "api_key",
+                "admin_key",
+                "mysql",
+                "ca_certificate",
+                "shards",
+                "gateways",
+                "zone",
+                "fixed_addresses");
       }
     }
-    return new ClientConfig(apiKey, adminKey, mysql, caCertificate, shards, gateways);
+    return new ClientConfig(
+        apiKey, adminKey, mysql, caCertificate, shards, gateways, zone, fixedAddresses);
   }
 
   private ClientConfig.MysqlAccount readMysqlAccount() throws IOException {
@@ -118,16 +139,21 @@ final class ClientConfigParser {
     String address = null;
     String httpUrl = null;
     String mysqlAddress = null;
+    int generation = 1;
+    String zone = null;
     while (moveToNextField()) {
       switch (parser.currentName()) {
         case "id" -> id = readText();
         case "address" -> address = readText();
         case "http_url" -> httpUrl = readText();
         case "mysql_address" -> mysqlAddress = readText();
-        default -> skipUnknownField("id", "address", "http_url", "mysql_address");
+        case "zone" -> zone = readText();
+        case "generation" -> generation = readInt();
+        default ->
+            skipUnknownField("id", "address", "http_url", "mysql_address", "zone", "generation");
       }
     }
-    return new ClientConfig.Node(id, address, httpUrl, mysqlAddress);
+    return new ClientConfig.Node(id, address, httpUrl, mysqlAddress, zone, generation);
   }
 
   private ClientConfig.Gateway readGateway() throws IOException {

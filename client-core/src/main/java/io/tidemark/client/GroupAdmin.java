@@ -110,9 +110,14 @@ public final class GroupAdmin {
    */
   public CompletableFuture<Report> sendHeartbeats(
       IntFunction<GroupRequest> heartbeats, StartPosition.@Nullable Named start) {
-    var origin = new GroupOrigin(client.getShardCount());
+    return client.discoverShards().thenCompose(count -> sendHeartbeats(count, heartbeats, start));
+  }
+
+  private CompletableFuture<Report> sendHeartbeats(
+      int shardCount, IntFunction<GroupRequest> heartbeats, StartPosition.@Nullable Named start) {
+    var origin = new GroupOrigin(shardCount);
     long sendTimeNs = System.nanoTime();
-    var results = startRequests(null, heartbeats);
+    var results = startRequests(IntStream.range(0, shardCount), heartbeats);
     results.replaceAll(
         (shard, result) ->
             result.whenComplete(
@@ -136,14 +141,16 @@ public final class GroupAdmin {
   /** Sends one request per shard concurrently. */
   public CompletableFuture<Report> sendRequests(
       @Nullable Integer shard, IntFunction<GroupRequest> requestFactory) {
-    return collectResults(startRequests(shard, requestFactory), false);
+    CompletableFuture<IntStream> shards =
+        shard == null
+            ? client.discoverShards().thenApply(count -> IntStream.range(0, count))
+            : CompletableFuture.completedFuture(IntStream.of(shard));
+    return shards.thenCompose(all -> collectResults(startRequests(all, requestFactory), false));
   }
 
   private Map<Integer, CompletableFuture<List<GroupStatus>>> startRequests(
-      @Nullable Integer shard, IntFunction<GroupRequest> requestFactory) {
+      IntStream shards, IntFunction<GroupRequest> requestFactory) {
     Map<Integer, CompletableFuture<List<GroupStatus>>> results = new TreeMap<>();
-    IntStream shards =
-        shard == null ? IntStream.range(0, client.getShardCount()) : IntStream.of(shard);
     shards.forEach(
         each -> results.put(each, client.sendGroupRequest(requestFactory.apply(each), timeout)));
     return results;

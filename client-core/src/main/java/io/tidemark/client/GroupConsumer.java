@@ -14,12 +14,12 @@ import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.task.GuardedScheduler;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -46,9 +46,11 @@ public final class GroupConsumer implements AutoCloseable {
   private final ScheduledThreadPoolExecutor timer;
   private final SerialExecutor coordinator;
   private final ScheduledThreadPoolExecutor workers;
-  private final List<ShardMembership> memberships = new ArrayList<>();
+  private final List<ShardMembership> memberships = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
+  private final GroupContext context;
   private volatile @Nullable Throwable failure;
+  private boolean isStopping;
 
   GroupConsumer(
       TidemarkClient client,
@@ -56,8 +58,8 @@ public final class GroupConsumer implements AutoCloseable {
       SubscriptionRequest request,
       BatchHandler handler,
       boolean usesBatches) {
-    Map<Integer, StartPosition> starts = request.resolveStartPositions(client.getShardCount());
-    if (starts.size() != client.getShardCount()) {
+    Map<Integer, StartPosition> starts = client.resolveStartPositions(request);
+    if (!request.coversAllShards() && starts.size() != client.getShardCount()) {
       throw new IllegalArgumentException(
           "a group consumes all shards, but the request names only " + starts.keySet());
     }
@@ -80,7 +82,7 @@ public final class GroupConsumer implements AutoCloseable {
     // Starting many threads on demand would block the coordinator, and so heartbeats, for seconds.
     workers.prestartAllCoreThreads();
     var watchdog = new HandlerWatchdog(options.group(), LOGGER::warn);
-    var context =
+    context =
         new GroupContext(
             new GroupClientAdapter(client, request),
             options.toSettings(),
@@ -95,8 +97,15 @@ public final class GroupConsumer implements AutoCloseable {
             watchdog,
             this::requestStop);
     starts.forEach((shard, start) -> memberships.add(new ShardMembership(context, shard, start)));
-    timer.scheduleWithFixedDelay(
-        () -> coordinator.executeInline(this::onTick), 0, TICK_MS, MILLISECONDS);
+    // The group's creation time decides the first offset, so latest skips nothing of an added
+    // shard.
+    StartPosition discoveredStart = request.getDiscoveredStart(/* precedesStart= */ true);
+    Runnable tick =
+        () -> {
+          addShards(client.getShardCount(), discoveredStart);
+          onTick();
+        };
+    timer.scheduleWithFixedDelay(() -> coordinator.executeInline(tick), 0, TICK_MS, MILLISECONDS);
     timer.scheduleWithFixedDelay(
         () -> watchdog.logStuckCalls(System.nanoTime()), 0, WATCHDOG_INTERVAL_MS, MILLISECONDS);
   }
@@ -167,6 +176,7 @@ public final class GroupConsumer implements AutoCloseable {
             LOGGER.error("Consumer of group {} stops", options.group(), error);
             failure = error;
           }
+          isStopping = true;
           memberships.forEach(membership -> membership.leaveGroup(failure == null));
           long drainTimeoutMs = options.drainTimeout().toMillis();
           timer.schedule(workers::shutdownNow, drainTimeoutMs, MILLISECONDS);
@@ -175,6 +185,15 @@ public final class GroupConsumer implements AutoCloseable {
               drainTimeoutMs + LEAVE_TIMEOUT_MS,
               MILLISECONDS);
         });
+  }
+
+  private void addShards(int shardCount, StartPosition start) {
+    while (memberships.size() < shardCount && !isStopping) {
+      context.workers().setShardCount(shardCount);
+      context.origin().setShardCount(shardCount);
+      context.budget().setShardCount(shardCount);
+      memberships.add(new ShardMembership(context, memberships.size(), start));
+    }
   }
 
   private void onTick() {

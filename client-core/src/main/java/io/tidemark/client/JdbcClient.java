@@ -6,7 +6,6 @@ import io.tidemark.client.internal.jdbc.JdbcTasks;
 import io.tidemark.client.internal.jdbc.MysqlConnector;
 import io.tidemark.client.internal.jdbc.PrimaryDataSource;
 import io.tidemark.client.internal.jdbc.ReplicaMonitor;
-import io.tidemark.client.internal.routing.Server;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.task.GuardedScheduler;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JdbcClient implements AutoCloseable {
 
-  private final ClientConfig config;
   private final JdbcOptions options;
   private final MysqlConnector connector;
   private final NetworkClient client;
@@ -39,7 +37,7 @@ public final class JdbcClient implements AutoCloseable {
   private final ScheduledExecutorService timer = new GuardedScheduler("tidemark-jdbc-timer", 1);
 
   private JdbcClient(Supplier<ClientConfig> configs, JdbcOptions options) {
-    this.config = configs.get();
+    ClientConfig config = configs.get();
     this.options = options;
     connector =
         new MysqlConnector(
@@ -72,6 +70,7 @@ public final class JdbcClient implements AutoCloseable {
    * primary are aborted, so a commit in progress then fails with an unknown outcome.
    */
   public DataSource getPrimaryDataSource(int shard) {
+    client.awaitShard(shard);
     return primaryDataSources.computeIfAbsent(shard, this::createPrimaryDataSource);
   }
 
@@ -124,22 +123,10 @@ public final class JdbcClient implements AutoCloseable {
   }
 
   private DataSource createPrimaryDataSource(int shard) {
-    List<ClientConfig.Node> nodes = config.getNodes(shard);
     var dataSource =
         new PrimaryDataSource(shard, connector, options.clientOptions().requestTimeout());
-    client.watchPrimary(
-        shard,
-        (primary, rejection) -> dataSource.setPrimary(findMysqlAddress(nodes, primary), rejection));
+    client.watchPrimary(shard, dataSource::setPrimary);
     return dataSource;
-  }
-
-  private static @Nullable String findMysqlAddress(
-      List<ClientConfig.Node> nodes, @Nullable Server server) {
-    return nodes.stream()
-        .filter(node -> server != null && node.address().equals(server.address()))
-        .map(ClientConfig.Node::mysqlAddress)
-        .findFirst()
-        .orElse(null);
   }
 
   private ReplicaMonitor startMonitor(String address) {

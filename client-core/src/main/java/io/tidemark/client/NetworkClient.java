@@ -5,10 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-import io.tidemark.client.internal.routing.PendingRequests;
 import io.tidemark.client.internal.routing.Request;
 import io.tidemark.client.internal.routing.Router;
-import io.tidemark.client.internal.routing.Server;
+import io.tidemark.client.internal.routing.StreamSink;
 import io.tidemark.client.internal.routing.TickClock;
 import io.tidemark.client.internal.transport.Connector;
 import io.tidemark.protocol.ChangeEvent;
@@ -23,23 +22,23 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The client of a real cluster: one {@link Router} per shard on one event loop. Thread-safe. */
+/** The client of a real cluster: its {@link ShardRoutes} run on one event loop. Thread-safe. */
 final class NetworkClient extends TidemarkClient {
   private static final long MIN_TICK_MS = 1;
   private static final long MAX_TICK_MS = 10;
@@ -49,12 +48,7 @@ final class NetworkClient extends TidemarkClient {
   /** Text up to this length fits in a frame at three UTF-8 bytes per character. */
   private static final int MAX_TEXT_LENGTH = Frames.MAX_REQUEST_BYTES / 4;
 
-  private final int shardCount;
-  private final List<Router> routers = new ArrayList<>();
-  private final List<Router> shardRouters = new ArrayList<>();
-  private final @Nullable Router gatewayRouter;
-  // Per shard, so that a stalled shard cannot exhaust a gateway connection's limit.
-  private final List<PendingRequests> pendingRequests = new ArrayList<>();
+  private final ShardRoutes routes;
   private final @Nullable EventLoops ownedEventLoops;
   private final EventLoop eventLoop;
   private final TickClock clock;
@@ -71,7 +65,7 @@ final class NetworkClient extends TidemarkClient {
             (token, table, keys) -> readAsync(token, table, keys, readAheadTimeout),
             System::nanoTime);
     ClientConfig config = configs.get();
-    shardCount = config.shards().size();
+    config.resolveZone(); // Refuses an invalid TIDEMARK_ZONE before any thread starts.
     EventLoops eventLoops = options.eventLoops() == null ? new EventLoops(1) : options.eventLoops();
     ownedEventLoops = options.eventLoops() == null ? eventLoops : null;
     eventLoop = eventLoops.selectEventLoop();
@@ -88,46 +82,42 @@ final class NetworkClient extends TidemarkClient {
     if (config.usesTls() || config.hasTlsGateway()) {
       connector.checkAuthorities();
     }
-    for (ClientConfig.Shard shard : config.shards()) {
-      pendingRequests.add(new PendingRequests(options.maxPendingRequests()));
-      var router = new Router(connector, clock, options.hedgeDelay());
-      router.setServers(listNodes(shard), null);
-      shardRouters.add(router);
-    }
-    routers.addAll(shardRouters);
-    if (config.gateways().isEmpty()) {
-      gatewayRouter = null;
-    } else {
-      gatewayRouter = new Router(connector, clock, options.hedgeDelay());
-      gatewayRouter.setServers(listGateways(config), null);
-      gatewayRouter.setRedundantStreams(options.redundantStreams());
-      gatewayRouter.setFallback(shardRouters::get);
-      routers.add(gatewayRouter);
-    }
+    routes = new ShardRoutes(config, connector, clock, options);
     scheduleTick();
   }
 
   @Override
   public int getShardCount() {
-    return shardCount;
+    return routes.getShardCount();
+  }
+
+  @Override
+  public CompletableFuture<Integer> discoverShards() {
+    return routes.discoverShards().thenApply(unused -> getShardCount());
+  }
+
+  @Override
+  public ClientTopology getTopology() {
+    return routes.getTopology();
   }
 
   @Override
   public Subscription subscribe(SubscriptionRequest request) {
     checkTextLength("the table list", request.getTables().toString().length());
-    Map<Integer, StartPosition> starts = request.resolveStartPositions(shardCount);
+    Map<Integer, StartPosition> starts = resolveStartPositions(request);
     Subscription subscription = new Subscription(starts, readAhead::addBatch);
     Runnable openStreams =
-        () ->
-            starts.forEach(
-                (shard, start) ->
-                    getRouter(shard)
-                        .openStream(
-                            shard,
-                            start,
-                            request.toStreamOptions(),
-                            subscription.asSink(),
-                            pendingRequests.get(shard)));
+        () -> {
+          if (request.coversAllShards()) {
+            subscription.setStartBarrier(routes::awaitFetch);
+            routes.followShards(
+                starts.size(),
+                shard -> addShard(subscription, request, shard),
+                subscription.whenTerminated());
+          }
+          starts.forEach(
+              (shard, start) -> openStream(shard, start, request, subscription.asSink()));
+        };
     if (request.requiresTables()) {
       checkTables(request)
           .whenComplete(
@@ -214,15 +204,8 @@ final class NetworkClient extends TidemarkClient {
   public CompletableFuture<List<GroupStatus>> sendGroupRequest(
       GroupRequest request, Duration timeout) {
     try {
-      ClientConfig.checkShard(request.shard(), shardCount);
       checkTextLength("the group request", request.toString().length());
-      return shardRouters
-          .get(request.shard())
-          .submitRequest(
-              request.shard(),
-              new Request.Group(request),
-              timeout,
-              pendingRequests.get(request.shard()));
+      return submitRequest(request.shard(), new Request.Group(request), timeout);
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -233,7 +216,7 @@ final class NetworkClient extends TidemarkClient {
     if (closed.getAndSet(true) || eventLoop.isShuttingDown()) {
       return;
     }
-    Future<?> routersClosed = eventLoop.submit(() -> routers.forEach(Router::close));
+    Future<?> routersClosed = eventLoop.submit(routes::close);
     if (!isIoThread()) {
       routersClosed.awaitUninterruptibly();
     }
@@ -247,12 +230,98 @@ final class NetworkClient extends TidemarkClient {
     return eventLoop.inEventLoop();
   }
 
-  void watchPrimary(int shard, Router.PrimaryListener listener) {
-    shardRouters.get(shard).watchPrimary(listener);
+  @Override
+  SortedMap<Integer, StartPosition> resolveStartPositions(SubscriptionRequest request) {
+    awaitShard(request.getHighestShard());
+    int shardCount = getShardCount();
+    if (request.coversAllShards() && request.getHighestShard() >= 0) {
+      // The consumer that stored these positions may not have known the later shards.
+      shardCount =
+          Math.min(shardCount, Math.max(routes.getSeedShardCount(), request.getHighestShard() + 1));
+    }
+    return request.resolveStartPositions(shardCount);
+  }
+
+  /** Reports the MySQL address of the primary of {@code shard}, or null, after each change. */
+  void watchPrimary(int shard, BiConsumer<@Nullable String, @Nullable TidemarkException> listener) {
+    routes
+        .getRoute(shard)
+        .nodeRouter()
+        .watchPrimary(
+            (primary, rejection) ->
+                listener.accept(
+                    routes.getConfig().getNodes(shard).stream()
+                        .filter(node -> primary != null && node.address().equals(primary.address()))
+                        .map(ClientConfig.Node::mysqlAddress)
+                        .findFirst()
+                        .orElse(null),
+                    rejection));
+  }
+
+  /** Asks a server for the shards if {@code shard} is unknown, unless that would deadlock. */
+  void awaitShard(int shard) {
+    if (shard >= getShardCount() && !isIoThread()) {
+      routes.discoverShards().join();
+    }
+  }
+
+  private void addShard(Subscription subscription, SubscriptionRequest request, int shard) {
+    // A shard that existed before the start is one that the client's file merely lacked.
+    boolean precedesStart = routes.isInitialShard(shard) && !subscription.whenStarted().isDone();
+    StartPosition start = request.getDiscoveredStart(precedesStart);
+    StreamSink sink = subscription.addShard(shard, start);
+    boolean needsFirstEvent = !(precedesStart && request.getHighestShard() < 0);
+    openStream(
+        shard,
+        start,
+        request,
+        needsFirstEvent && start.equals(StartPosition.earliest())
+            ? new FirstEventCheck(sink)
+            : sink);
+  }
+
+  private void openStream(
+      int shard, StartPosition start, SubscriptionRequest request, StreamSink sink) {
+    ShardRoutes.Route route = routes.getRoute(shard);
+    route
+        .router()
+        .openStream(shard, start, request.toStreamOptions(), sink, route.pendingRequests());
   }
 
   private <T> CompletableFuture<T> submitRequest(int shard, Request<T> request, Duration timeout) {
-    return getRouter(shard).submitRequest(shard, request, timeout, pendingRequests.get(shard));
+    if (shard >= getShardCount()) {
+      return submitAfterDiscovery(shard, request, timeout);
+    }
+    ShardRoutes.Route route = routes.getRoute(shard);
+    Router router = request instanceof Request.Group ? route.nodeRouter() : route.router();
+    return router.submitRequest(shard, request, timeout, route.pendingRequests());
+  }
+
+  /** The server may not know an added shard yet, so only a group request fails permanently. */
+  private <T> CompletableFuture<T> submitAfterDiscovery(
+      int shard, Request<T> request, Duration timeout) {
+    long startNs = System.nanoTime();
+    CompletableFuture<T> response = new CompletableFuture<>();
+    routes
+        .discoverShards()
+        .completeOnTimeout(null, NANOSECONDS.convert(timeout), NANOSECONDS)
+        .thenCompose(
+            unused -> {
+              if (shard >= getShardCount() && !(request instanceof Request.Group)) {
+                throw TidemarkException.ofUndiscoveredShard(shard, getShardCount());
+              }
+              ClientConfig.checkShard(shard, getShardCount());
+              return submitRequest(shard, request, timeout.minusNanos(System.nanoTime() - startNs));
+            })
+        .whenComplete(
+            (result, failure) -> {
+              if (failure == null) {
+                response.complete(result);
+              } else {
+                response.completeExceptionally(TidemarkException.unwrapFailure(failure));
+              }
+            });
+    return response;
   }
 
   private CompletableFuture<VisiblePosition> submitWait(
@@ -272,11 +341,6 @@ final class NetworkClient extends TidemarkClient {
     return position;
   }
 
-  private Router getRouter(int shard) {
-    ClientConfig.checkShard(shard, shardCount);
-    return gatewayRouter == null ? shardRouters.get(shard) : gatewayRouter;
-  }
-
   /** Aligns ticks to multiples of the period, so that clients on one event loop share a wake-up. */
   private void scheduleTick() {
     long delayNs = tickNs - Math.floorMod(System.nanoTime(), tickNs);
@@ -287,7 +351,7 @@ final class NetworkClient extends TidemarkClient {
     if (!closed.get()) {
       scheduleTick();
       clock.advanceTime(System.nanoTime());
-      TaskGuard.forEachGuarded(routers, Router::onTick);
+      routes.onTick();
     }
   }
 
@@ -302,20 +366,5 @@ final class NetworkClient extends TidemarkClient {
           ErrorCode.REQUEST_TOO_LARGE,
           name + " has " + length + " characters; the limit is " + MAX_TEXT_LENGTH);
     }
-  }
-
-  private static List<Server> listGateways(ClientConfig config) {
-    return config.gateways().stream()
-        .map(
-            gateway ->
-                new Server(
-                    gateway.address(), gateway.address(), gateway.tls(), null, Server.Kind.GATEWAY))
-        .toList();
-  }
-
-  private static List<Server> listNodes(ClientConfig.Shard shard) {
-    return shard.nodes().stream()
-        .map(node -> new Server(node.id(), node.address(), node.usesTls(), null, Server.Kind.NODE))
-        .toList();
   }
 }

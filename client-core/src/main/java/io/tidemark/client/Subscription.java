@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +53,10 @@ public final class Subscription implements AutoCloseable {
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
   private volatile Runnable readableListener = () -> {};
+  private volatile Supplier<CompletableFuture<Void>> startBarrier =
+      () -> CompletableFuture.completedFuture(null);
   private @Nullable TidemarkException failure;
+  private volatile int shardCount;
   private boolean closed;
 
   Subscription(Map<Integer, StartPosition> startPositions) {
@@ -76,6 +80,7 @@ public final class Subscription implements AutoCloseable {
     this.listenerExecutor = listenerExecutor;
     this.onPolled = onPolled;
     resumePositions = new TreeMap<>(startPositions);
+    shardCount = startPositions.size();
     unstartedShards = new HashSet<>(startPositions.keySet());
   }
 
@@ -200,7 +205,6 @@ public final class Subscription implements AutoCloseable {
 
   /** Returns the view through which the shard streams fill this subscription. */
   StreamSink asSink() {
-    int shardCount = getResumePositions().size();
     return new StreamSink() {
       @Override
       public int getShardCount() {
@@ -249,9 +253,28 @@ public final class Subscription implements AutoCloseable {
       notifyAll();
     }
     if (isLastStart) {
-      started.complete(null);
+      startBarrier.get().thenRun(this::completeStart);
     }
     notifyListener();
+  }
+
+  /** Delays {@link #whenStarted} by the future of {@code barrier}, which may add shards. */
+  void setStartBarrier(Supplier<CompletableFuture<Void>> barrier) {
+    startBarrier = barrier;
+  }
+
+  /** Includes a discovered shard, and returns the sink for its stream. */
+  synchronized StreamSink addShard(int shard, StartPosition start) {
+    resumePositions.put(shard, start);
+    unstartedShards.add(shard);
+    shardCount = resumePositions.size();
+    return asSink();
+  }
+
+  private void completeStart() {
+    if (getPendingShards().isEmpty()) {
+      started.complete(null);
+    }
   }
 
   /** Ends the events of {@code shard}, or of all shards if {@code error} concerns them all. */

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,8 +101,14 @@ public final class SubscriptionRequest {
    * @throws TidemarkException if a shard does not exist, or the tokens do not match the shards
    */
   public SortedMap<Integer, StartPosition> resolveStartPositions(int shardCount) {
+    startsByShard.forEach(
+        (shard, start) -> {
+          if (shard >= shardCount && start.getLogToken() != null) {
+            throw TidemarkException.ofUndiscoveredShard(shard, shardCount);
+          }
+        });
     SortedMap<Integer, StartPosition> positions = new TreeMap<>();
-    for (int shard : shards.isEmpty() ? IntStream.range(0, shardCount).boxed().toList() : shards) {
+    for (int shard : listShards(shardCount)) {
       ClientConfig.checkShard(shard, shardCount);
       StartPosition start = startsByShard.getOrDefault(shard, defaultStart);
       if (start == null) {
@@ -120,6 +127,40 @@ public final class SubscriptionRequest {
     return positions;
   }
 
+  /** Returns whether the request names no shard, and so includes those that are added later. */
+  public boolean coversAllShards() {
+    return shards.isEmpty();
+  }
+
+  /**
+   * Returns where a shard starts that the consumer has no position of: at a snapshot if the
+   * consumer began with one, and otherwise at the shard's first event.
+   *
+   * @param precedesStart whether the shard existed before the consumer fixed its starts, so that
+   *     latest skips nothing of a consumer without tokens
+   */
+  public StartPosition getDiscoveredStart(boolean precedesStart) {
+    if (precedesStart && startsByShard.isEmpty() && defaultStart != null) {
+      return defaultStart;
+    }
+    boolean hasSnapshot =
+        Stream.concat(Stream.ofNullable(defaultStart), startsByShard.values().stream())
+            .anyMatch(
+                start ->
+                    start == StartPosition.Named.SNAPSHOT
+                        || start instanceof StartPosition.AfterCursor);
+    return hasSnapshot ? StartPosition.snapshot() : StartPosition.earliest();
+  }
+
+  /** Returns the highest shard that the request names or has a position of, or -1. */
+  int getHighestShard() {
+    return Stream.concat(shards.stream(), startsByShard.keySet().stream()).reduce(-1, Math::max);
+  }
+
+  Collection<Integer> listShards(int shardCount) {
+    return shards.isEmpty() ? IntStream.range(0, shardCount).boxed().toList() : shards;
+  }
+
   /** Builds a {@link SubscriptionRequest}. Not thread-safe. */
   public static final class Builder {
     private final Set<Integer> shards = new TreeSet<>();
@@ -135,7 +176,7 @@ public final class SubscriptionRequest {
 
     private Builder() {}
 
-    /** Adds a shard. Without any, the subscription is to all shards. */
+    /** Adds a shard. Without any, the subscription is to all shards, also those added later. */
     public Builder shard(int shard) {
       shards.add(shard);
       return this;

@@ -10,7 +10,6 @@ import io.tidemark.protocol.row.TableName;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -26,12 +25,11 @@ final class TableCheck {
 
   private final TidemarkClient client;
   private final SubscriptionRequest request;
-  private final Set<Integer> shards;
 
   TableCheck(TidemarkClient client, SubscriptionRequest request) {
     this.client = client;
     this.request = request;
-    this.shards = request.resolveStartPositions(client.getShardCount()).keySet();
+    client.resolveStartPositions(request); // Refuses an unknown shard.
   }
 
   /** Returns a future that fails with {@code UNKNOWN_TABLE} if a table is missing in two checks. */
@@ -61,6 +59,8 @@ final class TableCheck {
   }
 
   private CompletableFuture<List<TableName>> findMissingTables(List<TableName> tables) {
+    // The second check includes the shards that the client has discovered during the first.
+    var shards = request.listShards(client.getShardCount());
     List<CompletableFuture<Token>> tokens =
         tables.isEmpty() ? List.of() : shards.stream().map(this::fetchLatestToken).toList();
     List<CompletableFuture<Boolean>> absences =

@@ -8,6 +8,7 @@ import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -76,17 +78,36 @@ public abstract sealed class TidemarkClient implements AutoCloseable
 
   /**
    * Creates a client that calls {@code configs}, such as a {@link ClientConfigFile}, for the {@code
-   * ca_certificate} of each new connection. It ignores later changes of the other fields. {@code
-   * configs} must be thread-safe, and may block.
+   * ca_certificate} of each new connection. It ignores later changes of the other fields, and takes
+   * the nodes' addresses from the topology. {@code configs} must be thread-safe, and may block.
    */
   public static TidemarkClient connect(Supplier<ClientConfig> configs, ClientOptions options) {
     return new NetworkClient(configs, options);
   }
 
-  /** Returns the number of shards, which are numbered from 0. */
+  /**
+   * Returns the number of known shards, which are numbered from 0. It is that of the configuration
+   * until the client has connected, and grows when a shard is added.
+   */
   public abstract int getShardCount();
 
-  /** Opens a subscription without waiting for it; see {@link Subscription#whenStarted}. */
+  /**
+   * Yields the number of shards once a server has confirmed it, or {@link #getShardCount} if none
+   * answers within 3 s.
+   */
+  public CompletableFuture<Integer> discoverShards() {
+    return CompletableFuture.completedFuture(getShardCount());
+  }
+
+  /** Returns what servers have sent of the topology. For gateways; not part of the client's API. */
+  public ClientTopology getTopology() {
+    return ClientTopology.EMPTY;
+  }
+
+  /**
+   * Opens a subscription without waiting for it; see {@link Subscription#whenStarted}. Only for a
+   * shard that the client does not know, it first waits for {@link #discoverShards}.
+   */
   public abstract Subscription subscribe(SubscriptionRequest request);
 
   /**
@@ -221,6 +242,11 @@ public abstract sealed class TidemarkClient implements AutoCloseable
   public abstract void close();
 
   abstract boolean isIoThread();
+
+  /** Returns the starts of the shards that {@code request} covers at first. */
+  SortedMap<Integer, StartPosition> resolveStartPositions(SubscriptionRequest request) {
+    return request.resolveStartPositions(getShardCount());
+  }
 
   private @Nullable Row awaitRow(ChangeEvent event, CompletableFuture<ReadResult> result)
       throws InterruptedException {

@@ -191,7 +191,7 @@ class NetworkClientTest {
   void reportsNonRetryableErrors() {
     nodes.forEach(node -> node.readError = ErrorCode.UNKNOWN_TABLE);
     assertFails(() -> client.readRow(EVENT.withoutRows()), ErrorCode.UNKNOWN_TABLE);
-    assertFails(() -> client.readRow(Orders.createEvent(1, 1, 1)), ErrorCode.UNKNOWN_SHARD);
+    assertFails(() -> client.readRow(Orders.createEvent(1, 1, 1)), ErrorCode.UNAVAILABLE);
     reconnectClient(config.withApiKey("invalid"), ClientOptions.DEFAULTS);
     assertFails(() -> client.readRow(EVENT), ErrorCode.UNAUTHENTICATED);
     assertFails(() -> assertPositions(subscribeFromEarliest(1), 1, 1), ErrorCode.UNAUTHENTICATED);

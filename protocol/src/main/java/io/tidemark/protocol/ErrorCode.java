@@ -34,7 +34,10 @@ public enum ErrorCode {
   // The base protocol knows only the codes above. Each code below names one as its fallback.
 
   /** The key's columns no longer identify one row, because the table's primary key has changed. */
-  KEY_MISMATCH(400, INVALID_REQUEST);
+  KEY_MISMATCH(400, INVALID_REQUEST),
+
+  /** A change of the topology is based on a version that is no longer the current one. */
+  VERSION_CONFLICT(409, INVALID_REQUEST);
 
   private final int httpStatus;
   private final boolean retryable;

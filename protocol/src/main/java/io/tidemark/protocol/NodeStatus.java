@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param needsClone whether only a clone of the primary can make this copy equal
  * @param quarantineReleaseCount changes whenever rows of this copy leave quarantine
  * @param comparison the state of the shard's comparisons, on its primary only
+ * @param zone the zone of its machine, if the cluster has zones
  */
 public record NodeStatus(
     String id,
@@ -34,7 +35,8 @@ public record NodeStatus(
     List<String> quarantinedTables,
     boolean needsClone,
     @Nullable Long quarantineReleaseCount,
-    @Nullable ComparisonStatus comparison) {
+    @Nullable ComparisonStatus comparison,
+    @Nullable String zone) {
   /** Copies the list, which a node of an earlier release omits. */
   public NodeStatus {
     quarantinedTables = quarantinedTables == null ? List.of() : List.copyOf(quarantinedTables);
@@ -67,6 +69,7 @@ public record NodeStatus(
             ? null
             : new ComparisonStatus(
                 comparison.comparedAt(),
-                comparison.undecidedTables().stream().filter(isAllowed).toList()));
+                comparison.undecidedTables().stream().filter(isAllowed).toList()),
+        zone);
   }
 }

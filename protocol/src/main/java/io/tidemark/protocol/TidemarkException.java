@@ -40,6 +40,14 @@ public class TidemarkException extends RuntimeException {
         cause);
   }
 
+  /** Returns the retryable failure for a token of a shard that may just have been added. */
+  public static TidemarkException ofUndiscoveredShard(int shard, int shardCount) {
+    return of(
+        ErrorCode.UNAVAILABLE,
+        "the token is of shard %d, but only the shards 0 to %d are known yet"
+            .formatted(shard, shardCount - 1));
+  }
+
   /** Returns the failure of a future without the {@link CompletionException} that may wrap it. */
   public static Throwable unwrapFailure(Throwable failure) {
     Throwable cause = failure.getCause();

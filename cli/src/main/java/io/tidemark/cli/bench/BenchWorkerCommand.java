@@ -36,6 +36,6 @@ public final class BenchWorkerCommand extends BaseCommand {
   protected void run() throws IOException, InterruptedException {
     HostPort coordinator = parseArgument(() -> HostPort.parse(coordinatorAddress));
     int threadCount = parseArgument(consumerThreads::getThreadCount);
-    new WorkerAgent(coordinator.resolve(), clientConfig.load()).serveRun(role, threadCount);
+    new WorkerAgent(coordinator.resolve(), clientConfig.loadSeeds()).serveRun(role, threadCount);
   }
 }

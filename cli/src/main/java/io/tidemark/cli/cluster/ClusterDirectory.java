@@ -99,19 +99,23 @@ public record ClusterDirectory(Path path) {
     Path credentialsDirectory = path.resolve("credentials");
     Credentials.generate().save(credentialsDirectory);
     issueCertificates(CertificateAuthority.create(credentialsDirectory), nodes);
-    List<ShardSpec> shards = new ArrayList<>();
-    for (int index = 0; index < nodes.size(); index += ShardSpec.NODES_PER_SHARD) {
-      List<NodeSpec> shardNodes = nodes.subList(index, index + ShardSpec.NODES_PER_SHARD);
-      shards.add(new ShardSpec(shards.size(), shardNodes.get(0).id(), shardNodes));
-    }
     Path markerDirectory = SHARED_MEMORY_DIRECTORY.resolve("tidemark-" + UUID.randomUUID());
     new ClusterConfig(
             credentialsDirectory,
             markerDirectory,
             ConfigValue.of(mysqlOptions),
             ConfigValue.of(settings),
-            shards)
+            groupIntoShards(nodes))
         .save(getConfigFile());
+  }
+
+  static List<ShardSpec> groupIntoShards(List<NodeSpec> nodes) {
+    List<ShardSpec> shards = new ArrayList<>();
+    for (int index = 0; index < nodes.size(); index += ShardSpec.NODES_PER_SHARD) {
+      List<NodeSpec> shardNodes = nodes.subList(index, index + ShardSpec.NODES_PER_SHARD);
+      shards.add(new ShardSpec(shards.size(), shardNodes.get(0).id(), shardNodes));
+    }
+    return shards;
   }
 
   /**
@@ -132,6 +136,7 @@ public record ClusterDirectory(Path path) {
     if (config.getNode(replacement.id()).generation() >= replacement.generation()) {
       throw new CommandException("a concurrent command has replaced node " + replacement.id());
     }
+    applyReplacement(config, replacement).checkValid(getConfigFile());
     CertificateFiles files = CertificateFiles.of(config.credentialsDirectory(), replacement.id());
     if (!CertificateAuthority.isTrusted(config.credentialsDirectory())
         && files.readGeneration() != replacement.generation()) {
@@ -141,10 +146,13 @@ public record ClusterDirectory(Path path) {
     }
   }
 
+  private static ClusterConfig applyReplacement(ClusterConfig config, NodeSpec replacement) {
+    return config.mapNodes(node -> node.id().equals(replacement.id()) ? replacement : node);
+  }
+
   private void writeReplacement(NodeSpec replacement) throws IOException {
     checkReplacement(replacement);
-    ClusterConfig config =
-        loadConfig().mapNodes(node -> node.id().equals(replacement.id()) ? replacement : node);
+    ClusterConfig config = applyReplacement(loadConfig(), replacement);
     // Peers would reject the new generation's certificate under the previous configuration.
     saveConfig(config);
     if (CertificateAuthority.isTrusted(config.credentialsDirectory())) {
@@ -153,19 +161,25 @@ public record ClusterDirectory(Path path) {
     }
   }
 
-  /** Appends {@code shard} to the configuration, and issues the certificates of its nodes. */
-  void addShard(ShardSpec shard) throws IOException {
+  /**
+   * Appends {@code shard} to the configuration, and issues the certificates of its nodes. {@code
+   * reservation} runs after the checks and before the first write.
+   */
+  <E extends Exception> void addShard(ShardSpec shard, DirectoryLock.Action<E> reservation)
+      throws IOException, E {
     changeFiles(
         () -> {
           ClusterConfig config = loadConfig();
           if (config.shards().size() != shard.shard()) {
             throw new CommandException("a concurrent command has added shard " + shard.shard());
           }
-          issueCertificates(
-              CertificateAuthority.load(config.credentialsDirectory()), shard.nodes());
-          saveConfig(
-              config.withShards(
-                  Stream.concat(config.shards().stream(), Stream.of(shard)).toList()));
+          CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
+          ClusterConfig newConfig =
+              config.withShards(Stream.concat(config.shards().stream(), Stream.of(shard)).toList());
+          newConfig.checkValid(getConfigFile());
+          reservation.run();
+          issueCertificates(authority, shard.nodes());
+          saveConfig(newConfig);
         });
   }
 
@@ -173,13 +187,12 @@ public record ClusterDirectory(Path path) {
    * Returns the last shard if an interrupted {@link #addShard} has left it out of {@code
    * client.json}, and if it is on {@code hosts} or those are empty.
    */
-  Optional<ShardSpec> findUnfinishedShard(List<String> hosts) throws IOException {
+  Optional<ShardSpec> findUnfinishedShard(List<Machine> hosts) throws IOException {
     List<ShardSpec> shards = loadConfig().shards();
     ShardSpec last = shards.get(shards.size() - 1);
     boolean isUnfinished =
         ClientConfig.load(getClientConfigFile()).shards().size() < shards.size()
-            && (hosts.isEmpty()
-                || hosts.equals(last.nodes().stream().map(NodeSpec::host).toList()));
+            && (hosts.isEmpty() || hosts.equals(last.nodes().stream().map(Machine::of).toList()));
     return isUnfinished ? Optional.of(last) : Optional.empty();
   }
 

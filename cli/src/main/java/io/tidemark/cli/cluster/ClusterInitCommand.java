@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.TextTable;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
@@ -23,7 +24,8 @@ final class ClusterInitCommand extends BaseCommand {
       names = "--hosts",
       required = true,
       paramLabel = "FILE",
-      description = "One line per shard with its three hosts. The first host is the shard's seed.")
+      description =
+          "One line per shard with its three hosts, each as HOST or HOST@ZONE. The first host is the shard's seed.")
   private Path hostsFile;
 
   @Option(
@@ -59,8 +61,13 @@ final class ClusterInitCommand extends BaseCommand {
   @Override
   protected void run() throws IOException {
     checkUsage(nodeDataDirectory.isAbsolute(), "--node-data-dir must be an absolute path");
-    List<String> hosts = HostList.read(hostsFile);
+    List<Machine> hosts = HostList.read(hostsFile);
     List<NodeSpec> nodes = parseArgument(() -> createNodes(hosts));
+    try {
+      ClusterDirectory.groupIntoShards(nodes).forEach(ShardSpec::checkZones);
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(hostsFile + ": " + e.getMessage(), e);
+    }
     ClusterDirectory directory = new ClusterDirectory(outputDirectory);
     directory.initialize(nodes, Map.of(), Map.of());
     PrivateFiles.createDirectories(directory.getBundlesDirectory());
@@ -69,7 +76,10 @@ final class ClusterInitCommand extends BaseCommand {
     TextTable table = new TextTable("SHARD", "NODE", "HOST", "BUNDLE");
     for (NodeSpec node : nodes) {
       table.addRow(
-          node.shard(), node.id(), node.host(), directory.getBundlesDirectory().resolve(node.id()));
+          node.shard(),
+          node.id(),
+          Machine.of(node),
+          directory.getBundlesDirectory().resolve(node.id()));
     }
     printResult(table.toString());
     for (ShardSpec shard : directory.loadConfig().shards()) {
@@ -79,7 +89,7 @@ final class ClusterInitCommand extends BaseCommand {
     printProgress("  tidemark node --config /etc/tidemark/cluster.yaml --node-id NODE");
   }
 
-  private List<NodeSpec> createNodes(List<String> hosts) {
+  private List<NodeSpec> createNodes(List<Machine> hosts) {
     Ports ports = new Ports(mysqlPort, httpPort, httpPort + 1, httpPort + 2, httpPort + 3);
     checkUsage(
         Collections.frequency(ports.toList(), mysqlPort) == 1,

@@ -1,7 +1,6 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.support.CommandException;
-import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.ShardSpec;
 import io.tidemark.server.config.TextFiles;
 import java.io.IOException;
@@ -31,16 +30,17 @@ final class HostList {
   private HostList() {}
 
   /**
-   * Returns the hosts of {@code file}, of which each consecutive three form a shard. All lines hold
-   * one host, or all hold three. Blank lines and text after {@code #} are ignored.
+   * Returns the hosts of {@code file}, as HOST or HOST@ZONE, of which each consecutive three form a
+   * shard. All lines hold one host, or all hold three. Blank lines and text after {@code #} are
+   * ignored.
    */
-  static List<String> read(Path file) throws IOException {
+  static List<Machine> read(Path file) throws IOException {
     List<String> lines = TextFiles.readText(file).lines().toList();
-    List<String> hosts = new ArrayList<>();
+    List<Machine> hosts = new ArrayList<>();
     int hostsPerLine = 0;
     for (int index = 0; index < lines.size(); index++) {
       try {
-        List<String> lineHosts = parseLine(lines.get(index));
+        List<Machine> lineHosts = parseLine(lines.get(index));
         if (hosts.isEmpty()) {
           hostsPerLine = lineHosts.size() == 1 ? 1 : ShardSpec.NODES_PER_SHARD;
         }
@@ -60,7 +60,7 @@ final class HostList {
               + hosts.size()
               + " hosts");
     }
-    checkNoHeader(file, hosts);
+    checkNoHeader(file, hosts.stream().map(Machine::host).toList());
     return hosts;
   }
 
@@ -82,10 +82,10 @@ final class HostList {
     }
   }
 
-  private static List<String> parseLine(String line) {
+  private static List<Machine> parseLine(String line) {
     return HOST.matcher(line.replaceFirst("#.*", ""))
         .results()
-        .map(match -> NodeSpec.checkHost(match.group()))
+        .map(match -> Machine.parse(match.group()))
         .toList();
   }
 }

@@ -84,7 +84,9 @@ public final class LocalCluster implements AutoCloseable {
         String id = ClusterDirectory.getNodeId(nodes.size());
         Ports ports = Ports.startingAt(basePort + shard * PORTS_PER_SHARD + index * PORTS_PER_NODE);
         Path dataDirectory = clusterDirectory.path().resolve("data").resolve(id);
-        nodes.add(new NodeSpec(id, shard, HOST, HOST, ports, dataDirectory, Map.of()));
+        String zone = id.substring(id.indexOf('-') + 1);
+        nodes.add(
+            new NodeSpec(id, shard, HOST, HOST, ports, dataDirectory, Map.of()).withZone(zone));
       }
     }
     // Checked before any file exists, so that the user can retry with another base port.
@@ -290,7 +292,8 @@ public final class LocalCluster implements AutoCloseable {
         List.of(),
         /* needsClone= */ false,
         null,
-        null);
+        null,
+        status.zone());
   }
 
   /** Returns the process of the node's MySQL server. A primary also has watchdog processes. */

@@ -26,25 +26,27 @@ record NodeLayout(Ports firstPorts, Path parentDirectory) {
   /** Added to all ports of each further node on the same host. */
   private static final int PORT_STEP = 10;
 
-  /** Returns one node per element of {@code hosts}, to follow {@code existingNodes}. */
-  List<NodeSpec> createNodes(List<NodeSpec> existingNodes, List<String> hosts) {
+  /** Returns one node per element of {@code machines}, to follow {@code existingNodes}. */
+  List<NodeSpec> createNodes(List<NodeSpec> existingNodes, List<Machine> machines) {
     Map<String, Set<Integer>> portsByMachine = new HashMap<>();
     Function<String, Set<Integer>> getUsedPorts =
         host -> portsByMachine.computeIfAbsent(getMachineName(host), unused -> new HashSet<>());
     existingNodes.forEach(node -> getUsedPorts.apply(node.host()).addAll(node.ports().toList()));
     List<NodeSpec> nodes = new ArrayList<>();
-    for (String host : hosts) {
+    for (Machine machine : machines) {
+      String host = machine.host();
       int index = existingNodes.size() + nodes.size();
       String id = ClusterDirectory.getNodeId(index);
       nodes.add(
           new NodeSpec(
-              id,
-              index / ShardSpec.NODES_PER_SHARD,
-              host,
-              NodeSpec.getDefaultBindHost(host),
-              reservePorts(getUsedPorts.apply(host)),
-              parentDirectory.resolve(id),
-              Map.of()));
+                  id,
+                  index / ShardSpec.NODES_PER_SHARD,
+                  host,
+                  NodeSpec.getDefaultBindHost(host),
+                  reservePorts(getUsedPorts.apply(host)),
+                  parentDirectory.resolve(id),
+                  Map.of())
+              .withZone(machine.zone()));
     }
     return nodes;
   }

@@ -66,7 +66,7 @@ public final class GroupsCommand {
 
     @Override
     protected final void run() throws IOException, InterruptedException, ExecutionException {
-      ClientConfig config = clientConfig.load();
+      ClientConfig config = clientConfig.loadSeeds();
       String key = config.adminKey() == null ? config.apiKey() : config.adminKey();
       try (TidemarkClient client = TidemarkClient.connect(config.withApiKey(key))) {
         GroupAdmin.Report report = sendRequest(new GroupAdmin(client, TIMEOUT)).get();

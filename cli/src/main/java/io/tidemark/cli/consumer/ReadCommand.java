@@ -93,7 +93,7 @@ public final class ReadCommand extends BaseCommand {
         "specify either --table with --key or --where, or --reads");
     try (TidemarkClient client =
         TidemarkClient.connect(
-            clientConfig.load(), ClientOptions.DEFAULTS.withRequestTimeout(timeout))) {
+            clientConfig.loadSeeds(), ClientOptions.DEFAULTS.withRequestTimeout(timeout))) {
       var json = new ByteArrayOutputStream();
       try (JsonGenerator generator = Json.MAPPER.createGenerator(json)) {
         if (readsText == null) {

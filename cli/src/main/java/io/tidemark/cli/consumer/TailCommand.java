@@ -111,8 +111,9 @@ public final class TailCommand extends BaseCommand {
       if (batch != null) {
         addBatch(output, batch);
       }
-      if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()
-          && !subscription.getPendingShards().isEmpty()) {
+      if (subscription.getPendingShards().isEmpty()) {
+        startNs = System.nanoTime(); // A shard that is added later gets the same timeout.
+      } else if (System.nanoTime() - startNs > START_TIMEOUT.toNanos()) {
         throw new CommandException(
             "a shard did not answer within "
                 + START_TIMEOUT.toSeconds()

@@ -78,7 +78,7 @@ public final class HaproxyConfigCommand extends BaseCommand {
   private String authorityFile;
 
   @Override
-  protected void run() throws IOException {
+  protected void run() throws IOException, InterruptedException {
     checkUsage(
         authorityFile.matches("[^'\\p{Cntrl}]+"),
         "--ca-file must not contain single quotes or control characters");

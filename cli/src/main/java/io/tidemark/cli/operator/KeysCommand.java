@@ -76,7 +76,14 @@ public final class KeysCommand {
         PrivateFiles.write(
             outputFile,
             new ClientConfig(
-                    key, null, null, config.caCertificate(), config.shards(), config.gateways())
+                    key,
+                    null,
+                    null,
+                    config.caCertificate(),
+                    config.shards(),
+                    config.gateways(),
+                    null,
+                    config.fixedAddresses())
                 .toJson());
       }
     }

@@ -38,7 +38,7 @@ public final class PrometheusConfigCommand extends BaseCommand {
   private String authorityFile;
 
   @Override
-  protected void run() throws IOException {
+  protected void run() throws IOException, InterruptedException {
     ClientConfig config = clientConfig.load();
     Map<String, Object> job = new LinkedHashMap<>();
     job.put("job_name", "tidemark");

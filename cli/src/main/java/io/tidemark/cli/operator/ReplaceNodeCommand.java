@@ -2,6 +2,8 @@ package io.tidemark.cli.operator;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.cluster.Machine;
+import io.tidemark.cli.cluster.TopologyChanges;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
@@ -10,12 +12,19 @@ import io.tidemark.cli.support.StatusReport;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.admin.TopologyClient;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.topology.Topology;
+import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,8 +52,8 @@ public final class ReplaceNodeCommand extends BaseCommand {
 
   @Option(
       names = "--host",
-      paramLabel = "HOST",
-      description = "The new machine. Default: the same host name.")
+      paramLabel = "HOST[@ZONE]",
+      description = "The new machine. Default: the same host name, and the same zone.")
   private @Nullable String host;
 
   @Option(
@@ -55,40 +64,99 @@ public final class ReplaceNodeCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
-    NodeSpec previous = directory.loadConfig().getNode(nodeId);
+    NodeSpec listed = directory.loadConfig().getNode(nodeId);
+    TopologyChanges changes = new TopologyChanges(clientConfig.loadSeeds());
+    AdminClient client = new AdminClient(clientConfig.load());
+    Optional<Topology> topology = changes.fetchTopology();
+    NodeSpec previous = selectPrevious(client, listed, topology);
     NodeSpec replacement = parseArgument(() -> createReplacement(previous));
     checkUsage(
         directory.hasBundles() || replacement.host().equals(previous.host()),
         "a node of a local cluster cannot move to another --host");
-    directory.runReplacement(previous.shard(), () -> replaceNode(directory, previous, replacement));
+    directory.runReplacement(
+        previous.shard(), () -> replaceNode(directory, client, previous, replacement));
+    if (topology.isPresent()
+        && !topology.get().listNodes().contains(TopologyNode.of(replacement))
+        && !changes.waitForTopology(current -> current.version() > topology.get().version())) {
+      printProgress(
+          "The topology will copy the replacement once this shard and shard %d have leaders."
+              .formatted(Topology.HOME_SHARD));
+    }
   }
 
-  private void replaceNode(ClusterDirectory directory, NodeSpec previous, NodeSpec replacement)
+  /**
+   * Returns the node's current machine. The cluster is ahead of the directory after a command from
+   * a copy of it, or after an interrupted one. The latter keeps its generation, for which the
+   * operator may have issued a certificate.
+   */
+  private NodeSpec selectPrevious(
+      AdminClient client, NodeSpec listed, Optional<Topology> topology) {
+    NodeSpec current =
+        topology.stream()
+            .flatMap(known -> known.listNodes().stream())
+            .filter(node -> node.id().equals(nodeId) && node.generation() > listed.generation())
+            .map(node -> node.toNodeSpec(listed.shard()).withRaftAddresses(listed.raftAddresses()))
+            .findFirst()
+            .orElse(listed);
+    boolean isInterrupted =
+        current.equals(parseArgument(() -> createReplacement(listed)))
+            && client.fetchStatus(nodeId).role() == NodeRole.DOWN;
+    return isInterrupted ? listed : current;
+  }
+
+  private void replaceNode(
+      ClusterDirectory directory, AdminClient client, NodeSpec previous, NodeSpec replacement)
       throws IOException, InterruptedException {
     directory.checkReplacement(replacement);
-    AdminClient client = new AdminClient(clientConfig.load());
     checkPeers(client, previous.shard());
     checkQuarantine(client, previous.shard());
     if (client.fetchStatus(nodeId).role() == NodeRole.PRIMARY) {
       new PrimaryHandover(client, nodeId, this::printProgress).movePrimaryRole(CATCH_UP_TIMEOUT);
     }
     if (directory.hasBundles()) {
+      checkQuarantine(client, previous.shard());
+      List<String> uninformedPeerIds = fencePreviousMachine(client, replacement);
       directory.replaceNode(replacement);
-      printInstructions(directory, replacement);
+      printInstructions(directory, replacement, uninformedPeerIds);
     } else {
       LocalCluster cluster = LocalCluster.open(directory.path());
       cluster.stopNode(nodeId);
       checkQuarantine(client, previous.shard());
+      fencePreviousMachine(client, replacement);
       directory.replaceNode(replacement);
       startWithEmptyDirectory(cluster, previous);
     }
   }
 
+  /** Returns the running peers of an earlier release, which learn of it only from their file. */
+  private List<String> fencePreviousMachine(AdminClient client, NodeSpec replacement)
+      throws IOException, InterruptedException {
+    // A serving peer comes first, because the shard's log then decides.
+    Map<Boolean, List<String>> peerIdsBySupport =
+        client.fetchStatuses(replacement.shard()).stream()
+            .filter(status -> !status.id().equals(nodeId) && status.role() != NodeRole.DOWN)
+            .sorted(Comparator.comparing(status -> !status.role().isServing()))
+            .map(NodeStatus::id)
+            .collect(Collectors.partitioningBy(new TopologyClient(client)::supportsTopology));
+    List<String> informedIds = peerIdsBySupport.getOrDefault(true, List.of());
+    if (!informedIds.isEmpty()) {
+      new TopologyChanges(client.getConfig()).replaceVoter(informedIds, replacement);
+    }
+    return peerIdsBySupport.getOrDefault(false, List.of());
+  }
+
   private NodeSpec createReplacement(NodeSpec previous) {
     NodeSpec replacement = previous.withNextGeneration();
-    return host == null || host.equals(previous.host())
+    if (host == null) {
+      return replacement;
+    }
+    Machine machine = Machine.parse(host);
+    if (machine.zone() != null) {
+      replacement = replacement.withZone(machine.zone());
+    }
+    return machine.host().equals(previous.host())
         ? replacement
-        : replacement.withHosts(host, NodeSpec.getDefaultBindHost(host));
+        : replacement.withHosts(machine.host(), NodeSpec.getDefaultBindHost(machine.host()));
   }
 
   /** Refuses to discard a running copy that may be the only one with an acknowledged write. */
@@ -160,27 +228,22 @@ public final class ReplaceNodeCommand extends BaseCommand {
     printResult(StatusReport.formatTable(cluster.getAdminClient().fetchStatuses(previous.shard())));
   }
 
-  private void printInstructions(ClusterDirectory directory, NodeSpec replacement) {
+  private void printInstructions(
+      ClusterDirectory directory, NodeSpec replacement, List<String> uninformedPeerIds) {
     printResult(
-        "Node "
-            + nodeId
-            + " is now generation "
-            + replacement.generation()
-            + " on "
-            + replacement.host()
-            + ". To finish:");
+        "Node %s is now generation %d on %s. To finish:"
+            .formatted(nodeId, replacement.generation(), replacement.host()));
     printResult("1. Stop the old machine's node if it runs.");
     printResult(
-        "2. Copy " + directory.getConfigFile() + " to every other node. None needs a restart.");
-    printResult(
-        "3. Copy "
-            + directory.getBundlesDirectory().resolve(nodeId)
-            + " to /etc/tidemark on "
-            + replacement.host()
-            + ", and start the node with an empty data directory.");
-    printResult(
-        "4. If the host changed, give clients the new addresses in "
-            + directory.getClientConfigFile()
-            + ".");
+        "2. Copy %s to /etc/tidemark on %s, and start the node with an empty data directory."
+            .formatted(directory.getBundlesDirectory().resolve(nodeId), replacement.host()));
+    if (uninformedPeerIds.isEmpty()) {
+      printResult("Nodes, gateways and clients follow the change by themselves.");
+    } else {
+      printResult(
+          "3. The nodes %s report no topology. Copy %s to every other node, and give clients the addresses in %s."
+              .formatted(
+                  uninformedPeerIds, directory.getConfigFile(), directory.getClientConfigFile()));
+    }
   }
 }

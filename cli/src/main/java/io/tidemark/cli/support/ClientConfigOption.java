@@ -2,6 +2,8 @@ package io.tidemark.cli.support;
 
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientConfigFile;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.admin.TopologyClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +22,13 @@ public final class ClientConfigOption {
     return file;
   }
 
-  public ClientConfig load() throws IOException {
+  /** Returns the file's content with the shards and addresses of the cluster's topology. */
+  public ClientConfig load() throws IOException, InterruptedException {
+    return new TopologyClient(new AdminClient(loadSeeds())).discoverConfig();
+  }
+
+  /** Returns the file's content, for a client that follows the topology by itself. */
+  public ClientConfig loadSeeds() throws IOException {
     return ClientConfigFile.loadValidConfig(getExistingFile());
   }
 

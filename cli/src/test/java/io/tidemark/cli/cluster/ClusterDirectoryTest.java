@@ -27,7 +27,7 @@ class ClusterDirectoryTest {
     directory.initialize(createNodes(0), Map.of(), Map.of());
     Files.createDirectories(path.resolve("credentials/nodes/s1-2.pem/obstacle"));
 
-    assertThatThrownBy(() -> directory.addShard(new ShardSpec(1, "s1-1", createNodes(1))))
+    assertThatThrownBy(() -> directory.addShard(new ShardSpec(1, "s1-1", createNodes(1)), () -> {}))
         .isInstanceOf(IOException.class);
 
     assertThat(directory.loadConfig().shards()).hasSize(1);
@@ -39,12 +39,12 @@ class ClusterDirectoryTest {
     directory.initialize(createNodes(0), Map.of(), Map.of());
     Path obstacle = Files.createDirectories(directory.getBundlesDirectory()).resolve("s1-2");
     Files.createFile(obstacle);
-    assertThatThrownBy(() -> directory.addShard(new ShardSpec(1, "s1-1", createNodes(1))))
+    assertThatThrownBy(() -> directory.addShard(new ShardSpec(1, "s1-1", createNodes(1)), () -> {}))
         .isInstanceOf(IOException.class);
-    List<String> hosts = createNodes(1).stream().map(NodeSpec::host).toList();
+    List<Machine> hosts = createNodes(1).stream().map(Machine::of).toList();
 
     assertThat(directory.findUnfinishedShard(hosts).map(ShardSpec::shard)).contains(1);
-    assertThat(directory.findUnfinishedShard(List.of("a", "b", "c"))).isEmpty();
+    assertThat(directory.findUnfinishedShard(List.of(Machine.parse("a")))).isEmpty();
     Files.delete(obstacle);
     directory.writeDerivedFiles();
     assertThat(directory.findUnfinishedShard(hosts)).isEmpty();

@@ -89,7 +89,9 @@ class CatchUpIT {
       nodes.add(new ClientConfig.Node(node.id(), address, node.httpUrl(), node.mysqlAddress()));
     }
     var shards = List.of(new ClientConfig.Shard(0, nodes));
-    assertCatchUp(new ClientConfig(config.apiKey(), null, null, null, shards, List.of()), keysOnly);
+    assertCatchUp(
+        new ClientConfig(config.apiKey(), null, null, null, shards, List.of()).withFixedAddresses(),
+        keysOnly);
   }
 
   @ParameterizedTest

@@ -147,12 +147,13 @@ final class FaultCluster implements AutoCloseable {
       shards.add(new ClientConfig.Shard(shard.shard(), nodes));
     }
     return new ClientConfig(
-        config.apiKey(),
-        config.adminKey(),
-        config.mysql(),
-        config.caCertificate(),
-        shards,
-        List.of());
+            config.apiKey(),
+            config.adminKey(),
+            config.mysql(),
+            config.caCertificate(),
+            shards,
+            List.of())
+        .withFixedAddresses();
   }
 
   /** Returns the address at which {@code sourceId} reaches {@code targetAddress}. */

@@ -33,7 +33,6 @@ import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -347,36 +346,13 @@ class AddedShardIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node with the old cluster.yaml takes a token of the added shard for a foreign one",
-      withExceptions = AssertionError.class)
-  void nodeWithTheOldFileRefusesATokenOfTheAddedShardRetryably() throws Exception {
-    assertThat(runSetup(AddedShardIT::resumeAtNodeWithTheOldFile)).doesNotContain("INVALID_TOKEN");
-  }
+  void nodeRefusesATokenOfAnUnknownHigherShardRetryably() throws Exception {
+    String path = "/v1/events?from=" + Token.endOf(2, 1, 0);
 
-  /** Returns the first line of the response. */
-  private static String resumeAtNodeWithTheOldFile() throws Exception {
-    Path configFile = cluster.getLocalCluster().getDirectory().getConfigFile();
-    String content = Files.readString(configFile);
-    ClusterConfig config = cluster.getConfig();
-    String nodeId = cluster.getReplicas(0).get(0).id();
-    try (TidemarkClient client = cluster.connectClient()) {
-      String path =
-          "/v1/events?from=%s&from=%s"
-              .formatted(cluster.getCommitToken(client, 0), cluster.getCommitToken(client, 1));
-      HttpRequest request = cluster.newHttpRequest(nodeId, path).build();
-      cluster.stopNode(nodeId);
-      config.withShards(config.shards().subList(0, 1)).save(configFile);
-      cluster.startNode(nodeId);
-      cluster.waitUntil(nodeId + " serves", () -> cluster.getStatus(nodeId).role().isServing());
-      try (var lines = cluster.getHttpClient().send(request, BodyHandlers.ofLines()).body()) {
-        return lines.findFirst().orElseThrow();
-      }
-    } finally {
-      Files.writeString(configFile, content);
-      cluster.stopNode(nodeId);
-      cluster.start();
-    }
+    var response = cluster.sendHttpRequest(cluster.newHttpRequest("s0-a", path));
+
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).contains("only the shards 0 to 1 are known yet");
   }
 
   @Test

@@ -79,7 +79,8 @@ final class MockOverviewServer implements AutoCloseable {
             0L,
             role == NodeRole.PRIMARY
                 ? new ComparisonStatus("2027-01-02T03:04:05Z", List.of())
-                : null);
+                : null,
+            null);
     var metrics =
         Map.of(
             "uptime_ms",

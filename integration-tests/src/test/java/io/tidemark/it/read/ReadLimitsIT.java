@@ -76,7 +76,8 @@ class ReadLimitsIT {
         config.getNodes(0).stream().filter(node -> node.id().equals(status.id())).findAny().get();
     var shards = List.of(new ClientConfig.Shard(0, List.of(replica)));
     consumer =
-        TidemarkClient.connect(new ClientConfig(config.apiKey(), null, null, null, shards, null));
+        TidemarkClient.connect(
+            new ClientConfig(config.apiKey(), null, null, null, shards, null).withFixedAddresses());
     checkReadBack();
   }
 

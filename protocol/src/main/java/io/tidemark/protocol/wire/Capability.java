@@ -35,4 +35,6 @@ public enum Capability {
 
   /** The server accepts {@link Message.Probe}. */
   LOAD_REPORTS,
+  /** The client accepts {@link Message.TopologyNotice}, and the server sends it. */
+  TOPOLOGY,
 }

@@ -19,6 +19,8 @@ public final class FrameType {
   public static final byte HELD_MULTI_READ = 0x11;
   public static final byte PROBE = 0x18;
 
+  public static final byte GET_TOPOLOGY = 0x1c;
+
   /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;
 
@@ -34,6 +36,8 @@ public final class FrameType {
   public static final byte EFFECTS = 0x4b;
   public static final byte RESULT_BATCH = 0x50;
   public static final byte PROBE_RESULT = 0x58;
+  public static final byte TOPOLOGY_NOTICE = 0x5c;
+  public static final byte TOPOLOGY = 0x5d;
 
   private FrameType() {}
 }

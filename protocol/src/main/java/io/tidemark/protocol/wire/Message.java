@@ -6,6 +6,7 @@ import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.TopologyVersion;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -166,6 +167,34 @@ public sealed interface Message {
 
   /** The group's state after the request, or every group's for a list. */
   record GroupResult(int id, List<GroupStatus> groups) implements Message {}
+
+  /**
+   * States the server's highest topology version, after the client's {@link Announce} and after
+   * each change. It is {@link TopologyVersion#NONE} while the server has no topology.
+   *
+   * @param shard the server's own shard, or {@link #NO_SHARD}
+   * @param generationSum of that shard's nodes. A replacement raises it even while the version
+   *     cannot change
+   */
+  record TopologyNotice(TopologyVersion version, int shard, int generationSum) implements Message {
+    /** The shard of a gateway. */
+    public static final int NO_SHARD = -1;
+  }
+
+  /** Requests a {@link TopologyResult}. */
+  record GetTopology() implements Message {}
+
+  /**
+   * The part of the topology that clients need.
+   *
+   * @param shardsJson the array {@code shards} in the format of {@code client.json}
+   */
+  record TopologyResult(TopologyNotice notice, String shardsJson) implements Message {
+    /** The result of a server that has no topology. */
+    public static final TopologyResult EMPTY =
+        new TopologyResult(
+            new TopologyNotice(TopologyVersion.NONE, TopologyNotice.NO_SHARD, 0), "[]");
+  }
 
   /** Precedes the connection's first frame that refers to this schema's fingerprint. */
   record Schema(TableSchema schema, boolean hasCommonKeyCollations) implements Message {

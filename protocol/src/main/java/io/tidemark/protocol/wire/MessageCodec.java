@@ -4,6 +4,7 @@ import static io.tidemark.protocol.wire.Fields.readString;
 import static io.tidemark.protocol.wire.Fields.readToken;
 import static io.tidemark.protocol.wire.Fields.writeString;
 import static io.tidemark.protocol.wire.Fields.writeToken;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
@@ -12,6 +13,7 @@ import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.TopologyVersion;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
@@ -99,8 +101,22 @@ public final class MessageCodec {
       case FrameType.GROUP_RESULT ->
           new Message.GroupResult(
               id, Arrays.asList(Json.fromBytes(Fields.readBytes(input), GroupStatus[].class)));
+      case FrameType.GET_TOPOLOGY -> new Message.GetTopology();
+      case FrameType.TOPOLOGY_NOTICE -> readNotice(input);
+      case FrameType.TOPOLOGY ->
+          new Message.TopologyResult(readNotice(input), new String(Fields.readBytes(input), UTF_8));
       default -> throw Fields.createMalformedError("unexpected type " + type);
     };
+  }
+
+  private static Message.TopologyNotice readNotice(ByteBuf input) {
+    return new Message.TopologyNotice(
+        new TopologyVersion(input.readLong(), input.readLong()), input.readInt(), input.readInt());
+  }
+
+  private static void writeNotice(ByteBuf output, Message.TopologyNotice notice) {
+    output.writeLong(notice.version().number()).writeLong(notice.version().checksum());
+    output.writeInt(notice.shard()).writeInt(notice.generationSum());
   }
 
   private static Message readSchema(ByteBuf input) {
@@ -206,6 +222,8 @@ public final class MessageCodec {
     } else if (message instanceof Message.Group group) {
       Fields.writeBytes(output, Json.toBytes(group.request()));
       return FrameType.GROUP;
+    } else if (message instanceof Message.GetTopology) {
+      return FrameType.GET_TOPOLOGY;
     }
     return writeServerPayload(output, message);
   }
@@ -245,6 +263,13 @@ public final class MessageCodec {
     } else if (message instanceof Message.GroupResult result) {
       Fields.writeBytes(output, Json.toBytes(result.groups()));
       return FrameType.GROUP_RESULT;
+    } else if (message instanceof Message.TopologyNotice notice) {
+      writeNotice(output, notice);
+      return FrameType.TOPOLOGY_NOTICE;
+    } else if (message instanceof Message.TopologyResult result) {
+      writeNotice(output, result.notice());
+      Fields.writeBytes(output, result.shardsJson().getBytes(UTF_8));
+      return FrameType.TOPOLOGY;
     }
     throw new IllegalArgumentException("no encoding for " + message);
   }

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -177,7 +178,26 @@ public final class AdminClient {
   private byte[] sendRequest(
       String nodeId, String path, @Nullable Object body, String key, Duration timeout)
       throws IOException {
-    URI uri = URI.create(getNode(nodeId).httpUrl()).resolve(path);
+    return sendRequest(URI.create(getNode(nodeId).httpUrl()).resolve(path), body, key, timeout);
+  }
+
+  /** Sends a request to {@code uri} on another thread. */
+  CompletableFuture<JsonNode> sendRequestAsync(
+      URI uri, @Nullable Object body, String key, Duration timeout) {
+    CompletableFuture<JsonNode> response = new CompletableFuture<>();
+    EXECUTOR.execute(
+        () -> {
+          try {
+            response.complete(parseJson(sendRequest(uri, body, key, timeout)));
+          } catch (IOException | RuntimeException e) {
+            response.completeExceptionally(e);
+          }
+        });
+    return response;
+  }
+
+  private byte[] sendRequest(URI uri, @Nullable Object body, String key, Duration timeout)
+      throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     if (socketFactory != null && connection instanceof HttpsURLConnection tlsConnection) {
       tlsConnection.setSSLSocketFactory(socketFactory);
@@ -252,7 +272,8 @@ public final class AdminClient {
         List.of(),
         /* needsClone= */ false,
         null,
-        null);
+        null,
+        node.zone());
   }
 
   /** Returns the nodes of all shards. */

@@ -7,23 +7,29 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.PasswordRotation;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.http.HttpRouter;
+import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.topology.TopologyAgent;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's service keys and accounts, password rotation, console and reloading of its
+ * One node's service keys and accounts, password rotation, console, topology and reloading of its
  * configuration. Thread-safe.
  */
 public final class AdminServices implements AutoCloseable {
   private final ApiKeys apiKeys;
   private final ServiceKeyStore keyStore;
   private final PasswordRoutes passwordRoutes;
+  private final TopologyService topology;
   private final ConfigReloader reloader;
   private final OverviewCollector collector;
   private final MeterRegistry registry;
@@ -38,7 +44,8 @@ public final class AdminServices implements AutoCloseable {
     this.apiKeys = new ApiKeys(config.credentials());
     this.keyStore = new ServiceKeyStore(apiKeys);
     this.passwordRoutes = new PasswordRoutes(config.credentials());
-    this.reloader = new ConfigReloader(config, tls, registry);
+    this.topology = new TopologyService(config, registry);
+    this.reloader = new ConfigReloader(config, topology.getView(), tls, registry);
     this.collector = new OverviewCollector(reloader::getClientConfig);
     this.registry = registry;
     this.shard = config.self().shard();
@@ -50,8 +57,16 @@ public final class AdminServices implements AutoCloseable {
     return apiKeys;
   }
 
-  public ServiceKeyStore getKeyStore() {
-    return keyStore;
+  /** Returns the states that these services keep in the shard's log, by name. */
+  public Map<String, ReplicatedState> getReplicatedStates() {
+    Map<String, ReplicatedState> states = new HashMap<>(topology.getReplicatedStates());
+    states.put(ServiceKeyStore.STATE_NAME, keyStore);
+    return states;
+  }
+
+  /** Returns the topology for clients, as the same instance until it changes. */
+  public Message.TopologyResult getClientTopology() {
+    return topology.getClientTopology();
   }
 
   /** Returns the address at which this node now dials the Raft listener of {@code peerId}. */
@@ -100,7 +115,8 @@ public final class AdminServices implements AutoCloseable {
             rotation,
             () -> control.getStatus().role() == NodeRole.PRIMARY);
     new ConsoleRoutes(control, registry, collector).addTo(router);
-    reloader.start(mysql);
+    TopologyAgent agent = topology.start(consensus, reloader, router);
+    reloader.start(mysql, agent::setFile);
   }
 
   @Override
@@ -115,6 +131,7 @@ public final class AdminServices implements AutoCloseable {
       oldPasswordCopier.close();
     }
     reloader.close();
+    topology.close();
     passwordRoutes.close();
     collector.close();
   }

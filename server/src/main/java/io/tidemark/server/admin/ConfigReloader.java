@@ -11,6 +11,8 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.topology.TopologyCache;
+import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
@@ -18,13 +20,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies changed certificates, and changed addresses and generations of nodes, without a restart.
- * An invalid file is reported, and the previous content stays in effect. Thread-safe.
+ * Watches the certificates and {@code cluster.yaml}, and holds the configuration that results from
+ * them and the topology. An invalid file is reported, and the previous content stays in effect.
+ * Thread-safe.
  */
 final class ConfigReloader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigReloader.class);
@@ -37,20 +41,23 @@ final class ConfigReloader implements AutoCloseable {
   private byte[] appliedConfigBytes = new byte[0];
   private boolean isMysqlReloadPending;
 
-  /** Restricts {@code tls} to the peers of {@code config}. Starts no thread. */
-  ConfigReloader(NodeConfig config, NodeTls tls, MeterRegistry registry) {
+  /** Restricts {@code tls} to the peers of {@code view}. Starts no thread. */
+  ConfigReloader(NodeConfig config, TopologyCache.View view, NodeTls tls, MeterRegistry registry) {
     this.clientConfig = createClientConfig(config, tls);
-
     this.config = config;
     this.tls = tls;
-    tls.setPeers(config.getPeers());
     fileReloader = new FileReloader(tls, registry);
+    applyView(view);
   }
 
-  /** Checks the files every second from now on. */
-  void start(MysqlEndpoint mysql) {
+  /**
+   * Checks the files every second from now on. {@code fileListener} receives each valid
+   * cluster.yaml.
+   */
+  void start(MysqlEndpoint mysql, Consumer<ClusterConfig> fileListener) {
     fileReloader.start(
-        this::onCertificateChange, List.of(this::reloadPeers, () -> reloadMysqlCertificate(mysql)));
+        this::onCertificateChange,
+        List.of(() -> reloadFile(fileListener), () -> reloadMysqlCertificate(mysql)));
   }
 
   /** Returns the address at which this node now dials the Raft listener of {@code peerId}. */
@@ -86,35 +93,52 @@ final class ConfigReloader implements AutoCloseable {
     }
   }
 
-  private void reloadPeers() throws IOException {
+  private void reloadFile(Consumer<ClusterConfig> listener) throws IOException {
     byte[] configBytes = Files.readAllBytes(config.file());
     if (Arrays.equals(configBytes, appliedConfigBytes)) {
       return;
     }
     ClusterConfig cluster = ClusterConfig.load(config.file());
-    NodeConfig newConfig =
-        new NodeConfig(
-            config.file(), cluster, cluster.getNode(config.self().id()), config.credentials());
-    if (!getPeerIds(newConfig).equals(getPeerIds(config))) {
+    NodeConfig newConfig = config.withCluster(cluster);
+    if (!getPeerIds(newConfig).equals(getPeerIds(config))
+        || newConfig.self().shard() != config.self().shard()) {
       throw new ConfigException(config.file() + ": the node ids of a shard cannot change");
     }
+    listener.accept(cluster);
+    appliedConfigBytes = configBytes;
+  }
+
+  /** Accepts and dials the nodes of {@code view} from now on. */
+  synchronized void applyView(TopologyCache.View view) {
+    NodeConfig newConfig = config.withCluster(view.cluster());
     for (NodeSpec peer : newConfig.getPeers()) {
-      if (!config.getPeers().contains(peer)) {
+      if (!TopologyNode.of(peer).equals(TopologyNode.of(config.cluster().getNode(peer.id())))) {
         LOGGER.info(
             "Peer {} is now generation {} on {}", peer.id(), peer.generation(), peer.host());
       }
     }
-    tls.setPeers(newConfig.getPeers());
+    TopologyNode successor = view.successor();
+    if (successor != null) {
+      LOGGER.error(
+          "Node {} is now generation {} on {}, so this machine has left its shard; stop it",
+          successor.id(),
+          successor.generation(),
+          successor.host());
+    }
+    // Two replaced machines of one shard would otherwise form a quorum.
+    tls.setPeers(successor == null ? newConfig.getPeers() : List.of());
     config = newConfig;
     updateClientConfig();
-    appliedConfigBytes = configBytes;
   }
 
   private static ClientConfig createClientConfig(NodeConfig config, NodeTls tls) {
-    return config.cluster().createClientConfig(config.credentials(), tls.getAuthorityPem());
+    return config
+        .cluster()
+        .createClientConfig(config.credentials(), tls.getAuthorityPem())
+        .withFixedAddresses();
   }
 
-  private void updateClientConfig() {
+  private synchronized void updateClientConfig() {
     ClientConfig newClientConfig = createClientConfig(config, tls);
     if (!newClientConfig.equals(clientConfig)) {
       clientConfig = newClientConfig;

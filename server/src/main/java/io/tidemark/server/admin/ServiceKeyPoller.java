@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -29,30 +28,24 @@ public final class ServiceKeyPoller implements AutoCloseable {
   private final ApiKeys apiKeys;
   private final Map<Integer, ServiceKeyList> keysByShard = new HashMap<>();
   private final Set<Integer> reachableShards = ConcurrentHashMap.newKeySet();
-  private final ScheduledExecutorService executor;
+  private final GuardedScheduler executor = new GuardedScheduler("service-key-poller", 1);
   private volatile long expiryTimeNs = System.nanoTime();
   private volatile AdminClient client;
+  private int polledShardCount;
 
   private ServiceKeyPoller(Supplier<ClientConfig> configs, ApiKeys apiKeys) {
     this.configs = configs;
     this.client = new AdminClient(configs.get());
     this.apiKeys = apiKeys;
-    // One thread per shard, so that an unresponsive shard delays no other.
-    this.executor = new GuardedScheduler("service-key-poller", client.getConfig().shards().size());
   }
 
   /** Keeps {@code apiKeys} up to date from now on. {@code configs} must have the admin key. */
   public static ServiceKeyPoller start(Supplier<ClientConfig> configs, ApiKeys apiKeys) {
     ServiceKeyPoller poller = new ServiceKeyPoller(configs, apiKeys);
     apiKeys.setCurrentCondition(() -> System.nanoTime() - poller.expiryTimeNs < 0);
-    int shardCount = poller.client.getConfig().shards().size();
-    apiKeys.setCompleteCondition(() -> poller.reachableShards.size() >= shardCount);
+    apiKeys.setCompleteCondition(
+        () -> poller.reachableShards.size() >= poller.client.getConfig().shards().size());
     poller.scheduleTask(poller::reloadConfig);
-    poller
-        .client
-        .getConfig()
-        .shards()
-        .forEach(shard -> poller.scheduleTask(() -> poller.pollShard(shard.shard())));
     return poller;
   }
 
@@ -63,6 +56,12 @@ public final class ServiceKeyPoller implements AutoCloseable {
   private void reloadConfig() {
     AdminClient previous = client;
     client = previous.withConfig(configs.get());
+    while (polledShardCount < client.getConfig().shards().size()) {
+      int shard = polledShardCount++;
+      // One thread per shard, so that an unresponsive shard delays no other.
+      executor.setCorePoolSize(polledShardCount + 1);
+      scheduleTask(() -> pollShard(shard));
+    }
   }
 
   private void pollShard(int shard) {

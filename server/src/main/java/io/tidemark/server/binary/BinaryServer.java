@@ -62,6 +62,11 @@ public final class BinaryServer implements AutoCloseable {
     return new BinaryServer(address, context, settings, registry);
   }
 
+  /** Serves {@code shard} too, on open connections as well. */
+  public void addShard(ServedShard shard) {
+    groups.values().forEach(group -> group.executeTask(() -> group.addShard(shard)));
+  }
+
   public int getPort() {
     return ((InetSocketAddress) serverChannel.localAddress()).getPort();
   }

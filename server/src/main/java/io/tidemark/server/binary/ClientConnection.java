@@ -9,6 +9,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Capabilities;
+import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
@@ -59,6 +60,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   private @Nullable ClientSession session;
   private @Nullable Object limitOwner;
   private @Nullable RoundTripProbe probe;
+  private Message.@Nullable TopologyNotice lastNotice;
   private boolean hasUnflushedOutput;
   private boolean isPaused;
   private boolean isClosed;
@@ -229,6 +231,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     }
   }
 
+  /** Sends the topology's version if the client follows it and has not received that version. */
+  private void announceTopology() {
+    Message.TopologyNotice notice = group.context.topology().get().notice();
+    if (!notice.equals(lastNotice) && writer.getCapabilities().hasCapability(Capability.TOPOLOGY)) {
+      lastNotice = notice;
+      sendMessage(notice);
+    }
+  }
+
   void flushOutput() {
     if (!hasUnflushedOutput || isClosed) {
       return;
@@ -244,6 +255,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
 
   /** Closes the connection if it is unauthenticated for too long, revoked or stalled. */
   void runMaintenance(long nowNs) {
+    announceTopology();
     long transferredBytes = output.getWrittenBytes() + input.getConsumedBytes();
     boolean retainsBuffers = output.isCongested() || input.getReadableBytes() > 0;
     if (!retainsBuffers || transferredBytes - progressBytes >= Frames.MAX_REQUEST_BYTES) {
@@ -330,6 +342,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
       if (probe != null) {
         probe.recordResponse();
       }
+      announceTopology();
     } else {
       session.handleMessage(message);
     }

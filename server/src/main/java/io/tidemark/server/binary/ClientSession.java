@@ -48,6 +48,8 @@ final class ClientSession {
           wait, () -> group.getShard(wait.token().shard()).waits().awaitToken(principal, wait));
     } else if (message instanceof Message.WaitForGtid wait) {
       answerLater(wait, () -> group.getShard(wait.shard()).waits().awaitGtid(principal, wait));
+    } else if (message instanceof Message.GetTopology) {
+      connection.sendMessage(group.context.topology().get());
     } else if (message instanceof Message.Group request) {
       answerLater(request, () -> handleGroupRequest(request));
     } else {

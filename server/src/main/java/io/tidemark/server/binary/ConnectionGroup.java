@@ -36,6 +36,7 @@ final class ConnectionGroup {
   final ReusableBuffer receiveBuffer = new ReusableBuffer();
   final ReusableBuffer sendBuffer = new ReusableBuffer();
   private final EventExecutor executor;
+  private final FairLimit waitingBytes;
 
   private final IntObjectMap<ServedShard> shards = new IntObjectHashMap<>();
   private final IntObjectMap<ReadDispatcher> dispatchers = new IntObjectHashMap<>();
@@ -64,16 +65,24 @@ final class ConnectionGroup {
             context.pacing(),
             settings.threadCount());
     long maxWaitingBytes = context.shards().get(0).reader().getSettings().maxWaitingBytes();
-    FairLimit waitingBytes = new FairLimit(maxWaitingBytes / settings.threadCount());
-    for (ServedShard shard : context.shards()) {
-      ShardReader reader = shard.reader();
-      shards.put(reader.getShard(), shard);
-      dispatchers.put(
-          reader.getShard(), new ReadDispatcher(reader, executor, waitingBytes, context.memory()));
-    }
+    waitingBytes = new FairLimit(maxWaitingBytes / settings.threadCount());
+    context.shards().forEach(this::registerShard);
     context.servingState().addListener(roleListener);
     executor.scheduleWithFixedDelay(
         this::maintainConnections, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Serves {@code shard} too from now on. */
+  void addShard(ServedShard shard) {
+    registerShard(shard);
+    scheduler.addSource(shard.events());
+  }
+
+  private void registerShard(ServedShard shard) {
+    ShardReader reader = shard.reader();
+    shards.put(reader.getShard(), shard);
+    dispatchers.put(
+        reader.getShard(), new ReadDispatcher(reader, executor, waitingBytes, context.memory()));
   }
 
   ServedShard getShard(int shard) {
@@ -142,7 +151,8 @@ final class ConnectionGroup {
     T value = valuesByShard.get(shard);
     if (value == null) {
       throw TidemarkException.of(
-          ErrorCode.UNKNOWN_SHARD, context.serverId() + " does not serve shard " + shard);
+          context.gainsShards() ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN_SHARD,
+          context.serverId() + " does not serve shard " + shard);
     }
     return value;
   }

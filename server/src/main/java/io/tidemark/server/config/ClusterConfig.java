@@ -40,6 +40,11 @@ public record ClusterConfig(
     ClusterConfigFile.write(this, file);
   }
 
+  /** Throws {@link ConfigException} if a node would reject this content in {@code file}. */
+  public void checkValid(Path file) {
+    ClusterConfigFile.formatValidCluster(this, file);
+  }
+
   public List<NodeSpec> getNodes() {
     return shards.stream().flatMap(shard -> shard.nodes().stream()).toList();
   }
@@ -66,12 +71,7 @@ public record ClusterConfig(
         new ClientConfig.MysqlAccount(
             credentials.applicationUser(), credentials.applicationPassword()),
         authorityPem,
-        shards.stream()
-            .map(
-                shard ->
-                    new ClientConfig.Shard(
-                        shard.shard(), shard.nodes().stream().map(NodeSpec::toClientNode).toList()))
-            .toList(),
+        shards.stream().map(ShardSpec::toClientShard).toList(),
         List.of());
   }
 

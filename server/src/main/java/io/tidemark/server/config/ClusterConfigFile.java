@@ -2,6 +2,7 @@ package io.tidemark.server.config;
 
 import io.tidemark.mysql.control.MysqlOptions;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.protocol.Zones;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,7 +27,15 @@ final class ClusterConfigFile {
           "settings",
           "shards");
   private static final List<String> NODE_KEYS =
-      List.of("id", "host", "bind_host", "ports", "data_directory", "raft_addresses", "generation");
+      List.of(
+          "id",
+          "host",
+          "zone",
+          "bind_host",
+          "ports",
+          "data_directory",
+          "raft_addresses",
+          "generation");
 
   private final Path baseDirectory;
   private final Set<String> nodeIds = new HashSet<>();
@@ -42,11 +51,15 @@ final class ClusterConfigFile {
   }
 
   static void write(ClusterConfig config, Path file) throws IOException {
+    PrivateFiles.write(file, ConfigValue.formatYaml(formatValidCluster(config, file)));
+  }
+
+  static Map<String, Object> formatValidCluster(ClusterConfig config, Path file) {
     ClusterConfigFile format = new ClusterConfigFile(file);
     Map<String, Object> entries = format.formatCluster(config);
     // Never write a file that a node would reject.
     format.readCluster(ConfigValue.of(entries));
-    PrivateFiles.write(file, ConfigValue.formatYaml(entries));
+    return entries;
   }
 
   private ClusterConfig readCluster(ConfigValue root) {
@@ -93,7 +106,8 @@ final class ClusterConfigFile {
       checkConflicts(node, nodeValue, markerDirectory);
       nodes.add(node);
     }
-    return value.construct(() -> new ShardSpec(shard, value.get("seed").asString(), nodes));
+    return value.construct(
+        () -> new ShardSpec(shard, value.get("seed").asString(), nodes).checkZones());
   }
 
   private NodeSpec readNode(ConfigValue value, int shard) {
@@ -101,6 +115,7 @@ final class ClusterConfigFile {
     String host = value.get("host").parse(NodeSpec::checkHost);
     ConfigValue bindHost = value.get("bind_host");
     ConfigValue generation = value.get("generation");
+    ConfigValue zone = value.get("zone");
     Map<String, HostPort> raftAddresses = new HashMap<>();
     value
         .get("raft_addresses")
@@ -116,7 +131,8 @@ final class ClusterConfigFile {
         SettingsBinder.bind(value.get("ports"), Ports.class),
         readPath(value.get("data_directory")),
         raftAddresses,
-        generation.isPresent() ? generation.asInt() : NodeSpec.FIRST_GENERATION);
+        generation.isPresent() ? generation.asInt() : NodeSpec.FIRST_GENERATION,
+        zone.isPresent() ? zone.parse(Zones::checkName) : null);
   }
 
   private void checkConflicts(NodeSpec node, ConfigValue value, Path markerDirectory) {
@@ -153,8 +169,8 @@ final class ClusterConfigFile {
     entries.put("version", FORMAT_VERSION);
     entries.put("credentials_directory", formatPath(config.credentialsDirectory()));
     entries.put("marker_directory", config.markerDirectory().toString());
-    entries.put("mysql_options", config.mysqlOptions().toPlainValue());
-    entries.put("settings", config.settings().toPlainValue());
+    entries.put("mysql_options", config.mysqlOptions().toPlainMap());
+    entries.put("settings", config.settings().toPlainMap());
     entries.put("shards", config.shards().stream().map(this::formatShard).toList());
     return entries;
   }
@@ -171,6 +187,9 @@ final class ClusterConfigFile {
     Map<String, Object> entries = new LinkedHashMap<>();
     entries.put("id", node.id());
     entries.put("host", node.host());
+    if (node.zone() != null) {
+      entries.put("zone", node.zone());
+    }
     if (!node.bindHost().equals(NodeSpec.getDefaultBindHost(node.host()))) {
       entries.put("bind_host", node.bindHost());
     }

@@ -182,17 +182,18 @@ public final class ConfigValue {
         source + ":" + line + ": " + (keyPath.isEmpty() ? "" : keyPath + ": ") + problem);
   }
 
-  /** Converts this value to nested maps and strings. */
-  Object toPlainValue() {
-    return toPlainValue(0);
+  /** Converts this mapping to nested maps and strings. */
+  public Map<String, Object> toPlainMap() {
+    return toPlainMap(0);
   }
 
   private Object toPlainValue(int depth) {
+    return node instanceof ScalarNode ? asString() : toPlainMap(depth);
+  }
+
+  private Map<String, Object> toPlainMap(int depth) {
     if (depth > MAX_DEPTH) {
       throw createError("nested deeper than " + MAX_DEPTH + " levels");
-    }
-    if (node instanceof ScalarNode) {
-      return asString();
     }
     Map<String, Object> entries = new LinkedHashMap<>();
     asMap().entrySet().stream()

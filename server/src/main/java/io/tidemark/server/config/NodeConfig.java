@@ -21,6 +21,11 @@ public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Creden
         Credentials.load(cluster.credentialsDirectory()));
   }
 
+  /** Returns this node's view of {@code newCluster}. */
+  public NodeConfig withCluster(ClusterConfig newCluster) {
+    return new NodeConfig(file, newCluster, newCluster.getNode(self.id()), credentials);
+  }
+
   /** Returns this node's shard, whose node list includes this node. */
   public ShardSpec getShardSpec() {
     return cluster.shards().get(self.shard());

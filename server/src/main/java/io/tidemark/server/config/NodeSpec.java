@@ -3,9 +3,11 @@ package io.tidemark.server.config;
 import io.netty.util.NetUtil;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.protocol.Zones;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's entry in the cluster configuration. Immutable.
@@ -16,6 +18,7 @@ import java.util.regex.Pattern;
  * @param raftAddresses by peer id, the address that this node dials instead of the peer's own
  * @param generation counts the machines that have had this id; peers accept only a certificate of
  *     this generation, which fences a replaced machine
+ * @param zone the machine's failure domain, or null if the file names none
  */
 public record NodeSpec(
     String id,
@@ -25,7 +28,8 @@ public record NodeSpec(
     Ports ports,
     Path dataDirectory,
     Map<String, HostPort> raftAddresses,
-    int generation) {
+    int generation,
+    @Nullable String zone) {
   public static final int FIRST_GENERATION = 1;
 
   private static final Pattern ID = Pattern.compile("[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?");
@@ -36,10 +40,13 @@ public record NodeSpec(
     checkId(id);
     checkHost(host);
     checkHost(bindHost);
+    if (zone != null) {
+      Zones.checkName(zone);
+    }
     raftAddresses = Map.copyOf(raftAddresses);
   }
 
-  /** Creates a node that has never been replaced. */
+  /** Creates a node that has no zone and has never been replaced. */
   public NodeSpec(
       String id,
       int shard,
@@ -48,7 +55,7 @@ public record NodeSpec(
       Ports ports,
       Path dataDirectory,
       Map<String, HostPort> raftAddresses) {
-    this(id, shard, host, bindHost, ports, dataDirectory, raftAddresses, FIRST_GENERATION);
+    this(id, shard, host, bindHost, ports, dataDirectory, raftAddresses, FIRST_GENERATION, null);
   }
 
   /** Returns {@code id} if it is a valid node id, and throws otherwise. */
@@ -105,21 +112,31 @@ public record NodeSpec(
 
   public ClientConfig.Node toClientNode() {
     return new ClientConfig.Node(
-        id, getBinaryAddress().toString(), getHttpUrl(), getMysqlAddress().toString());
+        id,
+        getBinaryAddress().toString(),
+        getHttpUrl(),
+        getMysqlAddress().toString(),
+        zone,
+        generation);
   }
 
   public NodeSpec withHosts(String newHost, String newBindHost) {
     return new NodeSpec(
-        id, shard, newHost, newBindHost, ports, dataDirectory, raftAddresses, generation);
+        id, shard, newHost, newBindHost, ports, dataDirectory, raftAddresses, generation, zone);
   }
 
   public NodeSpec withRaftAddresses(Map<String, HostPort> newRaftAddresses) {
     return new NodeSpec(
-        id, shard, host, bindHost, ports, dataDirectory, newRaftAddresses, generation);
+        id, shard, host, bindHost, ports, dataDirectory, newRaftAddresses, generation, zone);
   }
 
   public NodeSpec withNextGeneration() {
     return new NodeSpec(
-        id, shard, host, bindHost, ports, dataDirectory, raftAddresses, generation + 1);
+        id, shard, host, bindHost, ports, dataDirectory, raftAddresses, generation + 1, zone);
+  }
+
+  public NodeSpec withZone(@Nullable String newZone) {
+    return new NodeSpec(
+        id, shard, host, bindHost, ports, dataDirectory, raftAddresses, generation, newZone);
   }
 }

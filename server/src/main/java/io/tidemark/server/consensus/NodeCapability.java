@@ -5,4 +5,7 @@ package io.tidemark.server.consensus;
  * all of its constants. Peers exchange and store the names, so a constant is never renamed. What
  * commit e2265c8d supports needs no constant, because nodes refuse older peers.
  */
-public enum NodeCapability {}
+public enum NodeCapability {
+  /** The replicated states {@code topology} and {@code voters}. */
+  LOG_FORMAT_3,
+}

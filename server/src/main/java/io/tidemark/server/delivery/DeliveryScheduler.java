@@ -7,6 +7,7 @@ import io.tidemark.server.pacing.DeliveryQueue;
 import io.tidemark.server.pacing.EventSink;
 import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.pacing.RoundTripProbe;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,17 @@ public final class DeliveryScheduler {
   public DeliveryScheduler(
       EventExecutor executor, List<EventSource> sources, PacingController pacing, int threadCount) {
     this.executor = executor;
-    this.sources = List.copyOf(sources);
+    this.sources = new ArrayList<>(sources);
     this.pacing = pacing;
     this.queue = new DeliveryQueue(pacing, threadCount, new QueueEventLoop());
+  }
+
+  /** Also polls the sinks when {@code source} has new events. */
+  public void addSource(EventSource source) {
+    sources.add(source);
+    if (heartbeatTimer != null) {
+      source.addListener(sourceListener);
+    }
   }
 
   public void addSink(EventSink sink) {

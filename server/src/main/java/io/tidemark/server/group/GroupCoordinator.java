@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCoordinator {
   private final int shard;
-  private final int shardCount;
+  private final IntSupplier shardCount;
   private final GroupStore store;
   private final Function<GroupCommand, CompletableFuture<Boolean>> log;
   private final LongSupplier clockMs;
@@ -31,7 +32,7 @@ final class GroupCoordinator {
 
   GroupCoordinator(
       int shard,
-      int shardCount,
+      IntSupplier shardCount,
       GroupStore store,
       Function<GroupCommand, CompletableFuture<Boolean>> log,
       LongSupplier clockMs,

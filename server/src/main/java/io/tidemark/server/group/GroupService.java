@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ public final class GroupService implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_MS = 50;
 
   private final int shard;
-  private final int shardCount;
+  private final IntSupplier shardCount;
   private final GroupStore store;
   private final Consensus consensus;
   private final Predicate<String> isActiveKeyName;
@@ -60,7 +61,7 @@ public final class GroupService implements AutoCloseable {
    */
   public GroupService(
       int shard,
-      int shardCount,
+      IntSupplier shardCount,
       GroupStore store,
       Consensus consensus,
       Watermarks watermarks,

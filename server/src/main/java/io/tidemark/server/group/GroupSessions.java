@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +25,14 @@ final class GroupSessions {
   static final long RELEASE_TIMEOUT_MS = 60_000;
 
   private final int shard;
-  private final int shardCount;
+  private final IntSupplier shardCount;
   private final long leaderStartMs;
   private final Map<String, Long> heartbeatTimesMs = new TreeMap<>();
   private @Nullable String targetOwner;
   private long targetChangeMs;
+  private int assignedShardCount;
 
-  GroupSessions(int shard, int shardCount, long leaderStartMs) {
+  GroupSessions(int shard, IntSupplier shardCount, long leaderStartMs) {
     this.shard = shard;
     this.shardCount = shardCount;
     this.leaderStartMs = leaderStartMs;
@@ -47,7 +49,8 @@ final class GroupSessions {
           ErrorCode.OVERLOADED,
           "the group has reached the limit of " + MAX_MEMBER_COUNT + " members");
     }
-    if (heartbeatTimesMs.put(member, nowMs) == null) {
+    if (heartbeatTimesMs.put(member, nowMs) == null
+        || assignedShardCount != shardCount.getAsInt()) {
       updateTargetOwner(nowMs);
     }
   }
@@ -83,9 +86,10 @@ final class GroupSessions {
   }
 
   private void updateTargetOwner(long nowMs) {
+    assignedShardCount = shardCount.getAsInt();
     List<String> members = List.copyOf(heartbeatTimesMs.keySet());
     String target =
-        members.isEmpty() ? null : ShardAssignment.selectOwner(members, shard, shardCount);
+        members.isEmpty() ? null : ShardAssignment.selectOwner(members, shard, assignedShardCount);
     if (!Objects.equals(target, targetOwner)) {
       targetOwner = target;
       targetChangeMs = nowMs;

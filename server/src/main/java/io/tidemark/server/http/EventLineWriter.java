@@ -26,7 +26,7 @@ final class EventLineWriter {
   }
 
   private final boolean isServerSent;
-  private final boolean isSingleShard;
+  private boolean isSingleShard;
   private final Int64Format int64Format;
   private final Supplier<String> eventIdSupplier;
   private final Map<Integer, SnapshotCursor> keylessCursorsByShard = new HashMap<>();
@@ -38,6 +38,11 @@ final class EventLineWriter {
     this.isServerSent = query.isServerSent();
     this.isSingleShard = query.starts().size() == 1;
     this.int64Format = query.int64Format();
+  }
+
+  /** Makes each later id list the positions of all shards. */
+  void addShard() {
+    isSingleShard = false;
   }
 
   /** Gives an id to the next server-sent event of a stream of several shards. */

@@ -1,5 +1,6 @@
 package io.tidemark.server.http;
 
+import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.SnapshotCursor;
@@ -38,6 +39,7 @@ final class EventResponseStream implements ResponseStream {
   private final List<HttpShardStream> failedStreams = new ArrayList<>();
   private final Queue<TidemarkException> unwrittenErrors = new ArrayDeque<>();
   private final EventLineWriter lines;
+  private final HttpShardStream.Context context;
   private final long startTimeNs = System.nanoTime();
   private long lastEventIdTimeNs = startTimeNs;
   private boolean isEventIdDue;
@@ -46,7 +48,7 @@ final class EventResponseStream implements ResponseStream {
   private EventResponseStream(
       EventsQuery query, Function<EventLineWriter, HttpShardStream.Context> contextFactory) {
     this.lines = new EventLineWriter(query, this::formatEventId);
-    HttpShardStream.Context context = contextFactory.apply(lines);
+    context = contextFactory.apply(lines);
     try {
       context
           .query()
@@ -89,6 +91,7 @@ final class EventResponseStream implements ResponseStream {
 
   @Override
   public boolean writeAvailable(StreamOutput output) {
+    addNewShards();
     forEachStream(stream -> isEventIdDue |= stream.resolveStart());
     updateEventId();
     boolean hasMore = false;
@@ -118,6 +121,22 @@ final class EventResponseStream implements ResponseStream {
   @Override
   public void close() {
     streams.forEach(HttpShardStream::close);
+  }
+
+  /** A stream of all shards includes those that are added while it is open. */
+  private void addNewShards() {
+    SubscriptionRequest subscription = context.query().subscription();
+    int shard = streams.size() + failedStreams.size();
+    if (subscription.coversAllShards() && shard < context.shards().getShardCount()) {
+      var stream = new HttpShardStream(context, shard, subscription.getDiscoveredStart(false));
+      streams.add(stream);
+      lines.addShard();
+      try {
+        stream.openSubscription();
+      } catch (TidemarkException e) {
+        removeStream(stream, e);
+      }
+    }
   }
 
   private void updateEventId() {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
@@ -83,6 +84,7 @@ record EventsQuery(
       Stream.of(StartPosition.earliest(), StartPosition.snapshot())
           .filter(start -> request.getParameters("from").contains(start.toString()))
           .findFirst()
+          .or(() -> Optional.of(StartPosition.earliest()).filter(start -> !lastEventId.isEmpty()))
           .ifPresent(builder::from);
     }
   }

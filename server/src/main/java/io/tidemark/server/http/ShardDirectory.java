@@ -111,9 +111,7 @@ public final class ShardDirectory {
 
   void checkToken(Token token) {
     if (token.shard() >= getShardCount()) {
-      throw TidemarkException.of(
-          ErrorCode.INVALID_TOKEN,
-          "the token is from shard " + token.shard() + ", which this cluster does not have");
+      throw TidemarkException.ofUndiscoveredShard(token.shard(), getShardCount());
     }
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.flow.FlowController;
@@ -15,11 +16,12 @@ import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers operator requests from the components of this node. Thread-safe. */
 record LocalNodeControl(
-    NodeSpec self,
+    Supplier<NodeConfig> configs,
     Consensus consensus,
     SupervisedMysql mysql,
     RoleThread roles,
@@ -30,6 +32,7 @@ record LocalNodeControl(
     implements NodeControl {
   @Override
   public NodeStatus getStatus() {
+    NodeSpec self = configs.get().self();
     // Read in this order, so that no watermark is reported above durable.
     long visiblePosition = watermarks.visible().get();
     long primaryVisiblePosition = watermarks.released().get();
@@ -54,7 +57,8 @@ record LocalNodeControl(
         quarantine.listTableNames(),
         quarantine.cloneReason() != null,
         watermarks.quarantine().getReleaseCount(),
-        repairs.getStatus());
+        repairs.getStatus(),
+        self.zone());
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.admin.AdminServices;
-import io.tidemark.server.admin.ServiceKeyStore;
 import io.tidemark.server.admin.ShardMonitor;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
@@ -28,6 +27,7 @@ import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.HistoryIds;
+import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.read.LocalReadService;
 import io.tidemark.server.repair.RepairContext;
@@ -56,6 +56,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -105,18 +106,10 @@ public final class Node implements AutoCloseable {
     tls.writeCopies(CertificateFiles.forMysql(config));
     ConsensusConfig consensusConfig =
         ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
+    Map<String, ReplicatedState> states = new HashMap<>(admin.getReplicatedStates());
+    states.put(GroupStore.STATE_NAME, groupStore);
     RaftConsensus consensus =
-        addComponent(
-            RaftConsensus.start(
-                consensusConfig,
-                tls,
-                watermarks,
-                Map.of(
-                    GroupStore.STATE_NAME,
-                    groupStore,
-                    ServiceKeyStore.STATE_NAME,
-                    admin.getKeyStore()),
-                registry));
+        addComponent(RaftConsensus.start(consensusConfig, tls, watermarks, states, registry));
     SupervisedMysql mysql =
         new SupervisedMysql(
             admin::getNodeConfig,
@@ -168,7 +161,7 @@ public final class Node implements AutoCloseable {
     startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
     LocalNodeControl control =
         new LocalNodeControl(
-            config.self(), consensus, mysql, roles, repairs, flow, watermarks, servingState);
+            admin::getNodeConfig, consensus, mysql, roles, repairs, flow, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
     startListeners(consensus, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();
@@ -199,12 +192,11 @@ public final class Node implements AutoCloseable {
     LocalReadService reads =
         addComponent(new LocalReadService(copy, mysql, events, settings.read(), memory, registry));
     reads.getReader().setCacheOwner(events.getDecoderExecutor());
-    int shardCount = config.cluster().shards().size();
     GroupService groups =
         addComponent(
             new GroupService(
                 self.shard(),
-                shardCount,
+                () -> admin.getClientConfig().shards().size(),
                 groupStore,
                 consensus,
                 watermarks,
@@ -220,10 +212,12 @@ public final class Node implements AutoCloseable {
             List.of(
                 ServedShard.ofNode(
                     reads, events, groups::handleRequest, self.getMysqlAddress().toString())),
+            /* gainsShards= */ false,
             memory,
             pacing,
             apiKeys::authenticate,
-            self.usesClientTls() ? tls::newListenerHandler : null);
+            self.usesClientTls() ? tls::newListenerHandler : null,
+            admin::getClientTopology);
     InetSocketAddress address = new InetSocketAddress(self.bindHost(), self.ports().binary());
     addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
 

@@ -113,8 +113,8 @@ public final class NodeTls {
     Integer previous = minGenerationsByPeer.put(peerId, generation);
     if (!Objects.equals(previous, generation)
         && generation > generationsByPeer.getOrDefault(peerId, generation)) {
-      LOGGER.warn(
-          "The other peer accepts generation {} of node {}; copy the current cluster.yaml here",
+      LOGGER.info(
+          "The other peer accepts generation {} of node {}; rejecting the earlier ones",
           generation,
           peerId);
     }

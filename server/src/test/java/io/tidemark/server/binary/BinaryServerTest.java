@@ -141,10 +141,12 @@ class BinaryServerTest {
             "s0-a",
             shard.servingState,
             List.of(served),
+            /* gainsShards= */ false,
             new MemoryBudget(shard.registry),
             new PacingController(settings.toPacingSettings(), System::nanoTime, shard.registry),
             principals::get,
-            null),
+            null,
+            () -> Message.TopologyResult.EMPTY),
         settings,
         shard.registry);
   }

@@ -206,7 +206,7 @@ class GroupCoordinatorTest {
 
   private GroupCoordinator createLeader(GroupStore localStore) {
     return new GroupCoordinator(
-        0, 1, localStore, this::applyCommand, () -> nowMs, () -> latestPosition);
+        0, () -> 1, localStore, this::applyCommand, () -> nowMs, () -> latestPosition);
   }
 
   /** The member may not receive the responses that end its ownership. */

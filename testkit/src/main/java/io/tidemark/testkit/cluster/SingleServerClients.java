@@ -33,6 +33,7 @@ public final class SingleServerClients {
     List<ClientConfig.Shard> shards = new ArrayList<>(config.shards());
     shards.set(shard, new ClientConfig.Shard(shard, List.of(node)));
     return new ClientConfig(
-        config.apiKey(), null, config.mysql(), config.caCertificate(), shards, List.of());
+            config.apiKey(), null, config.mysql(), config.caCertificate(), shards, List.of())
+        .withFixedAddresses();
   }
 }

@@ -41,13 +41,17 @@ public final class EventBudget {
   }
 
   private final long maxBytes;
-  private final int shardCount;
+  private int shardCount;
   private long totalBytes;
   private int accountCount;
 
   public EventBudget(long maxBytes, int shardCount) {
     this.maxBytes = maxBytes;
     this.shardCount = shardCount;
+  }
+
+  public void setShardCount(int newShardCount) {
+    shardCount = newShardCount;
   }
 
   Account openAccount() {

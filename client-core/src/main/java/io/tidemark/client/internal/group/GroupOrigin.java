@@ -32,7 +32,7 @@ public final class GroupOrigin {
     }
   }
 
-  private final int shardCount;
+  private int shardCount;
   private final Map<Integer, ClockOffset> clockOffsetsByShard = new HashMap<>();
 
   /**
@@ -46,6 +46,10 @@ public final class GroupOrigin {
 
   public GroupOrigin(int shardCount) {
     this.shardCount = shardCount;
+  }
+
+  public synchronized void setShardCount(int newShardCount) {
+    shardCount = newShardCount;
   }
 
   /** Records the answer to a request; both times are values of {@link System#nanoTime}. */

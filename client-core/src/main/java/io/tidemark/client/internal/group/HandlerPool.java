@@ -1,6 +1,7 @@
 package io.tidemark.client.internal.group;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -24,12 +25,17 @@ public final class HandlerPool {
   }
 
   private final ScheduledThreadPoolExecutor workers;
-  private final List<ShardTasks> shards;
-  private final int maxAdmittedCount;
+  private final List<ShardTasks> shards = new ArrayList<>();
+  private int maxAdmittedCount;
 
   public HandlerPool(ScheduledThreadPoolExecutor workers, int shardCount) {
     this.workers = workers;
-    shards = Stream.generate(ShardTasks::new).limit(shardCount).toList();
+    setShardCount(shardCount);
+  }
+
+  /** Raises the number of shards. */
+  public synchronized void setShardCount(int shardCount) {
+    Stream.generate(ShardTasks::new).limit(shardCount - shards.size()).forEach(shards::add);
     // A member that owns one shard can gain another while all of its handlers are blocked.
     int threadCount = workers.getCorePoolSize();
     int reservedCount = shardCount == 1 ? 0 : Math.max(1, threadCount / RESERVED_THREAD_DIVISOR);

@@ -32,7 +32,7 @@ public final class TickClock {
     return timeNs + Math.min(systemTimeNs - lastTickNs, maxStepNs);
   }
 
-  long getTimeNs() {
+  public long getTimeNs() {
     return timeNs;
   }
 }

@@ -46,6 +46,14 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
     void onClosed(TidemarkException cause);
   }
 
+  /** Observes all connections of a client, whichever router has opened them. */
+  public interface Observer {
+    void onOpened(Connection connection, Connector.Endpoint endpoint);
+
+    /** Sees each control frame first, and returns whether it has consumed it. */
+    boolean handleMessage(Connection connection, Message message);
+  }
+
   /** Receives the responses to one request or subscription. */
   public interface Exchange {
     /** Handles a result or a batch; an exception closes the connection. */
@@ -75,6 +83,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   private final FrameAssembler.RefusalListener refusalListener = this::failRefusedExchange;
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf output;
+  private @Nullable Observer observer;
   private String nodeId;
   private Capabilities serverCapabilities = Capabilities.NONE;
   private boolean hasCompactEvents;
@@ -100,6 +109,10 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
     return node;
   }
 
+  void setObserver(Observer newObserver) {
+    observer = newObserver;
+  }
+
   /** Returns the id that the node reported, or its address before that. */
   public String getNodeId() {
     return nodeId;
@@ -110,7 +123,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
     return serverCapabilities;
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
@@ -305,6 +318,9 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   }
 
   private void handleMessage(Message message) {
+    if (observer != null && observer.handleMessage(this, message)) {
+      return;
+    }
     if (message instanceof Message.Welcome welcome) {
       nodeId = welcome.nodeId();
       listener.onRole(welcome.role());

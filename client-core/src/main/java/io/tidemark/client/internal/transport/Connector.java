@@ -33,6 +33,7 @@ public final class Connector {
   private final EventLoop eventLoop;
   private final Message.Hello hello;
   private final Supplier<@Nullable String> authorities;
+  private Connection.@Nullable Observer observer;
   private @Nullable SslContext sslContext;
   private @Nullable String trustedAuthorities;
 
@@ -56,6 +57,11 @@ public final class Connector {
     loadSslContext();
   }
 
+  /** Sets the observer of the connections that are opened from now on. */
+  public void setObserver(Connection.Observer newObserver) {
+    observer = newObserver;
+  }
+
   public EventLoop getEventLoop() {
     return eventLoop;
   }
@@ -64,6 +70,10 @@ public final class Connector {
   public Connection openConnection(Endpoint endpoint, int node, Connection.Listener listener) {
     FrameAssembler assembler = new FrameAssembler(frameAllocator);
     Connection connection = new Connection(node, endpoint.address(), hello, assembler, listener);
+    if (observer != null) {
+      connection.setObserver(observer);
+      observer.onOpened(connection, endpoint);
+    }
     HostPort unresolved = Addresses.parseAddress(endpoint.address(), "address");
     String host = unresolved.host();
     boolean isIpAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);

@@ -1,0 +1,18 @@
+package io.tidemark.server.topology;
+
+import java.util.concurrent.CompletableFuture;
+
+/** What the topology needs of the local shard's consensus. Thread-safe and non-blocking. */
+public interface ShardLog {
+  /** The result of {@link #getLeaderTerm} on a node that cannot propose commands itself. */
+  long NO_TERM = -1;
+
+  /** Returns whether the shard has a history and a leader, and all its nodes know the commands. */
+  boolean acceptsCommands();
+
+  /** Returns the term that this node leads while {@link #acceptsCommands}, or {@link #NO_TERM}. */
+  long getLeaderTerm();
+
+  /** Commits a command and yields its result. A failed future means an unknown outcome. */
+  CompletableFuture<byte[]> submitCommand(String stateName, byte[] command);
+}

@@ -1,0 +1,204 @@
+package io.tidemark.server.topology;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.HostPort;
+import io.tidemark.protocol.Zones;
+import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.Credentials;
+import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.security.ApiKeys;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a cluster's shards, nodes and gateways are. It holds no secret, and is only a routing hint.
+ * The constructors reject malformed values with {@link IllegalArgumentException}; {@link
+ * TopologyRules} checks the rest. See docs/topology.md. Immutable.
+ *
+ * @param version incremented by each change; 0 for the content of a {@code cluster.yaml}
+ * @param shards in the order of their numbers, which are never reused
+ * @param spares machines without a shard
+ * @param settings the {@code settings} of {@code cluster.yaml}, as nested maps of strings
+ */
+public record Topology(
+    String clusterId,
+    long version,
+    List<Shard> shards,
+    List<TopologyNode> spares,
+    List<Gateway> gateways,
+    Map<String, Object> settings,
+    Map<String, Object> mysqlOptions) {
+  /** The shard whose log orders the changes. */
+  public static final int HOME_SHARD = 0;
+
+  /** Whether consumers subscribe to a shard. */
+  public enum ShardState {
+    /** The shard has its number and machines, but has not had a leader. */
+    @JsonProperty("pending")
+    PENDING,
+    @JsonProperty("active")
+    ACTIVE
+  }
+
+  /**
+   * One shard. Immutable.
+   *
+   * @param keyRange reserved for splitting shards; null while the application assigns the keys
+   * @param nodes the voters, copied from the shard
+   * @param observers the copies that do not vote
+   */
+  public record Shard(
+      int shard,
+      ShardState state,
+      @Nullable String keyRange,
+      String seed,
+      List<TopologyNode> nodes,
+      List<TopologyNode> observers) {
+    public Shard {
+      checkPresent(state, "state");
+      nodes = copyElements(nodes, "nodes");
+      observers = copyElements(observers, "observers");
+      ShardSpec.checkNodeIds(shard, seed, nodes.stream().map(TopologyNode::id).toList());
+    }
+
+    /** Returns {@code spec} as a shard without observers. */
+    public static Shard of(ShardSpec spec, ShardState state) {
+      List<TopologyNode> nodes = spec.nodes().stream().map(TopologyNode::of).toList();
+      return new Shard(spec.shard(), state, null, spec.seedNodeId(), nodes, List.of());
+    }
+
+    /** Returns the voter {@code nodeId}, or null. */
+    public @Nullable TopologyNode findVoter(String nodeId) {
+      return nodes.stream().filter(node -> node.id().equals(nodeId)).findFirst().orElse(null);
+    }
+
+    public Shard withNodes(List<TopologyNode> newNodes) {
+      return new Shard(shard, state, keyRange, seed, newNodes, observers);
+    }
+
+    public ShardSpec toShardSpec() {
+      return new ShardSpec(
+          shard, seed, nodes.stream().map(node -> node.toNodeSpec(shard)).toList());
+    }
+  }
+
+  /**
+   * One gateway. Immutable.
+   *
+   * @param shards the shards that it serves; empty for all
+   */
+  public record Gateway(
+      String id, String address, boolean tls, @Nullable String zone, List<Integer> shards) {
+    public Gateway {
+      checkPresent(id, "id");
+      HostPort.parse(checkPresent(address, "address"));
+      if (zone != null) {
+        Zones.checkName(zone);
+      }
+      shards = copyElements(shards, "shards");
+    }
+  }
+
+  public Topology {
+    checkPresent(clusterId, "cluster_id");
+    shards = copyElements(shards, "shards");
+    spares = copyElements(spares, "spares");
+    gateways = copyElements(gateways, "gateways");
+    settings = Objects.requireNonNullElse(settings, Map.of());
+    mysqlOptions = Objects.requireNonNullElse(mysqlOptions, Map.of());
+    if (shards.isEmpty()) {
+      throw new IllegalArgumentException("field 'shards' is missing or empty");
+    }
+    for (int index = 0; index < shards.size(); index++) {
+      if (shards.get(index).shard() != index) {
+        throw new IllegalArgumentException(
+            "shards[%d] has shard=%d; expected %d"
+                .formatted(index, shards.get(index).shard(), index));
+      }
+    }
+  }
+
+  /** Returns the content of {@code config} as version 0. */
+  public static Topology of(String clusterId, ClusterConfig config) {
+    return new Topology(
+        clusterId,
+        0,
+        config.shards().stream().map(shard -> Shard.of(shard, ShardState.ACTIVE)).toList(),
+        List.of(),
+        List.of(),
+        config.settings().toPlainMap(),
+        config.mysqlOptions().toPlainMap());
+  }
+
+  /**
+   * Returns the id of the cluster that has {@code credentials}. It is derived instead of stored, so
+   * that a restore keeps it, and a data directory of another cluster cannot supply it.
+   */
+  public static String deriveClusterId(Credentials credentials) {
+    String hash = ApiKeys.hashKey("cluster id " + credentials.adminKey());
+    return UUID.nameUUIDFromBytes(hash.getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
+  /** Returns the shards that consumers subscribe to: those up to the last active one. */
+  public List<Shard> listRoutedShards() {
+    int count = shards.size();
+    while (count > 1 && shards.get(count - 1).state() == ShardState.PENDING) {
+      count--;
+    }
+    return shards.subList(0, count);
+  }
+
+  /** Returns {@link #listRoutedShards} as in {@code client.json}. */
+  public List<ClientConfig.Shard> listClientShards() {
+    return listRoutedShards().stream().map(shard -> shard.toShardSpec().toClientShard()).toList();
+  }
+
+  /** Returns all voters, observers and spares. */
+  public List<TopologyNode> listNodes() {
+    return Stream.concat(
+            shards.stream().flatMap(s -> Stream.concat(s.nodes().stream(), s.observers().stream())),
+            spares.stream())
+        .toList();
+  }
+
+  /** Returns a copy in which {@code shard} replaces the one of its number, or is the last. */
+  public Topology withShard(Shard shard) {
+    List<Shard> newShards = new ArrayList<>(shards);
+    if (shard.shard() < shards.size()) {
+      newShards.set(shard.shard(), shard);
+    } else {
+      newShards.add(shard);
+    }
+    return new Topology(clusterId, version, newShards, spares, gateways, settings, mysqlOptions);
+  }
+
+  public Topology withVersion(long newVersion) {
+    return new Topology(clusterId, newVersion, shards, spares, gateways, settings, mysqlOptions);
+  }
+
+  public Topology withSettings(Map<String, Object> newSettings, Map<String, Object> newOptions) {
+    return new Topology(clusterId, version, shards, spares, gateways, newSettings, newOptions);
+  }
+
+  static <T> T checkPresent(@Nullable T value, String field) {
+    if (value == null) {
+      throw new IllegalArgumentException("field '" + field + "' is missing");
+    }
+    return value;
+  }
+
+  private static <T> List<T> copyElements(@Nullable List<T> elements, String field) {
+    if (elements == null) {
+      return List.of();
+    }
+    elements.forEach(element -> checkPresent(element, field + "[]"));
+    return List.copyOf(elements);
+  }
+}

@@ -1,0 +1,240 @@
+package io.tidemark.server.topology;
+
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.TopologyVersion;
+import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.topology.Topology.Shard;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's part in keeping the topology. It starts no thread, and nothing on the paths of writes,
+ * events and failovers calls it. See journal/decisions/topology.md.
+ *
+ * <p>Thread-safe: all work runs on the context's executor. A future fails with {@code
+ * INVALID_REQUEST} or {@code VERSION_CONFLICT} if nothing has changed, and with {@code UNAVAILABLE}
+ * if the request should be repeated.
+ */
+public final class TopologyAgent {
+  /** How often {@link #runStep} must be called. */
+  public static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopologyAgent.class);
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
+
+  /**
+   * The agent's environment.
+   *
+   * @param executor runs one task at a time; a task may block on the disk
+   * @param clock monotonic nanoseconds
+   * @param listener receives each new view, on {@code executor}
+   */
+  public record Context(
+      ShardLog log,
+      TopologyStore topologyStore,
+      VoterStore voterStore,
+      TopologyGossip.Network network,
+      Executor executor,
+      LongSupplier clock,
+      RandomGenerator random,
+      Consumer<TopologyCache.View> listener) {}
+
+  private final TopologyCache cache;
+  private final Context context;
+  private final TopologyGossip gossip;
+  private final HomeLeader homeLeader;
+  private TopologyCache.View publishedView;
+  private TopologyVersion readLogVersion = TopologyVersion.NONE;
+  private long nextReportTimeNs;
+  private boolean isStorageFailing;
+
+  public TopologyAgent(TopologyCache cache, Context context) {
+    this.cache = cache;
+    this.context = context;
+    publishedView = cache.getView();
+    nextReportTimeNs = context.clock().getAsLong();
+    gossip = new TopologyGossip(cache, context.network(), context.executor(), context.random());
+    homeLeader = new HomeLeader(cache, context.log(), gossip, context.executor());
+  }
+
+  /** Does the work that is due. Call it on the context's executor. */
+  public void runStep() {
+    long nowNs = context.clock().getAsLong();
+    readLog();
+    publishView();
+    gossip.sendDueMessages(nowNs);
+    if (context.log().getLeaderTerm() != ShardLog.NO_TERM && nowNs - nextReportTimeNs >= 0) {
+      nextReportTimeNs = nowNs + REPORT_INTERVAL.toNanos();
+      reportVoters();
+    }
+    homeLeader.runStep(readLogVersion);
+  }
+
+  /** Applies a changed {@code cluster.yaml}, which has the same node ids in this node's shard. */
+  public void setFile(ClusterConfig file) {
+    runRequest(
+        () -> {
+          cache.setFile(file);
+          return CompletableFuture.completedFuture(file);
+        });
+  }
+
+  /** Answers another node's exchange. */
+  public CompletableFuture<GossipMessage> handleGossip(GossipMessage request) {
+    return runRequest(
+        () -> {
+          GossipMessage response = gossip.handleRequest(request);
+          if (request.isReport() && request.voters() != null) {
+            homeLeader.queueReport(request.voters());
+          }
+          return CompletableFuture.completedFuture(response);
+        });
+  }
+
+  /**
+   * Replaces version {@code proposed.version()} by {@code proposed}, and yields the new topology.
+   * Only the home shard's leader accepts it.
+   */
+  public CompletableFuture<Topology> changeTopology(Topology proposed) {
+    return runRequest(() -> homeLeader.queueChange(proposed));
+  }
+
+  /**
+   * Gives a voter id of this node's shard to {@code replacement}, which fences the previous
+   * machine. It does not need the home shard. Idempotent.
+   *
+   * <p>The shard's log decides if the shard has a leader. Otherwise this node decides alone,
+   * because the replacement may be what the shard needs to elect one.
+   */
+  public CompletableFuture<TopologyNode> replaceVoter(TopologyNode replacement) {
+    return runRequest(
+        () -> {
+          readLog();
+          Shard voters = cache.getVoters();
+          if (replacement.equals(voters.findVoter(replacement.id()))) {
+            return CompletableFuture.completedFuture(storeVoter(replacement));
+          }
+          TopologyRules.checkReplacement(cache.getTopology(), voters, replacement);
+          if (!context.log().acceptsCommands()) {
+            cache.offerVoter(replacement);
+            return CompletableFuture.completedFuture(storeVoter(replacement));
+          }
+          return commitVoter(replacement)
+              .thenApply(
+                  committed -> {
+                    if (!committed.equals(replacement)) {
+                      throw TopologyRules.createConflictError(committed);
+                    }
+                    return storeVoter(replacement);
+                  });
+        });
+  }
+
+  private TopologyNode storeVoter(TopologyNode voter) {
+    publishView();
+    if (isStorageFailing) {
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE,
+          "node " + cache.getNodeId() + " cannot store the replacement; see its log");
+    }
+    return voter;
+  }
+
+  private CompletableFuture<TopologyNode> commitVoter(TopologyNode voter) {
+    return context
+        .log()
+        .submitCommand(VoterStore.STATE_NAME, VoterStore.encodeCommand(cache.getClusterId(), voter))
+        .handleAsync(
+            (result, failure) -> {
+              if (failure != null) {
+                throw TidemarkException.of(
+                    ErrorCode.UNAVAILABLE,
+                    "shard " + cache.getShard() + " did not confirm the replacement",
+                    failure);
+              }
+              TopologyNode committed = VoterStore.decodeResult(result);
+              cache.offerCommittedVoter(committed);
+              return committed;
+            },
+            context.executor());
+  }
+
+  /** Commits the replacements that the shard's log lacks, and then has the topology copy them. */
+  private void reportVoters() {
+    Shard voters = cache.getVoters();
+    for (TopologyNode voter : voters.nodes()) {
+      TopologyNode committed = context.voterStore().findVoter(cache.getClusterId(), voter.id());
+      if (voter.generation()
+          > (committed == null ? NodeSpec.FIRST_GENERATION : committed.generation())) {
+        commitVoter(voter);
+        return;
+      }
+    }
+    TopologyDocument document = cache.getView().document();
+    // Without a document, the home shard is not upgraded or this node has yet to hear from it.
+    if (cache.getShard() != Topology.HOME_SHARD
+        && document != null
+        && TopologyRules.lacksVoters(document.topology(), voters)) {
+      gossip.reportVoters();
+    }
+  }
+
+  private void readLog() {
+    TopologyStore.Entry entry = context.topologyStore().getEntry();
+    if (entry != null && !entry.version().equals(readLogVersion)) {
+      readLogVersion = entry.version();
+      if (entry.version().isAfter(cache.getVersion())) {
+        cache.offerDocument(TopologyDocument.parse(entry.json()));
+      }
+    }
+    for (NodeSpec node : cache.getFile().shards().get(cache.getShard()).nodes()) {
+      TopologyNode committed = context.voterStore().findVoter(cache.getClusterId(), node.id());
+      if (committed != null) {
+        cache.offerCommittedVoter(committed);
+      }
+    }
+  }
+
+  /**
+   * A view takes effect even if it cannot be stored, because a full disk must not delay a fence.
+   */
+  @SuppressWarnings("ReferenceEquality") // The cache replaces its view only after a change.
+  private void publishView() {
+    if (publishedView != cache.getView()) {
+      publishedView = cache.getView();
+      context.listener().accept(publishedView);
+    }
+    try {
+      cache.storeChanges();
+      isStorageFailing = false;
+    } catch (IOException e) {
+      if (!isStorageFailing) {
+        LOGGER.warn("Cannot store the topology; retrying: {}", e.toString());
+      }
+      isStorageFailing = true;
+    }
+  }
+
+  private <T> CompletableFuture<T> runRequest(Supplier<CompletableFuture<T>> request) {
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(request, context.executor()).thenCompose(future -> future);
+    context.executor().execute(this::runStep);
+    return result.exceptionallyCompose(
+        failure ->
+            CompletableFuture.failedFuture(
+                TidemarkException.unwrapFailure(failure) instanceof IllegalArgumentException e
+                    ? TidemarkException.of(
+                        ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e)
+                    : failure));
+  }
+}

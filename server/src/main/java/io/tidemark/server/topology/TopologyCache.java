@@ -1,0 +1,231 @@
+package io.tidemark.server.topology;
+
+import io.tidemark.protocol.TopologyVersion;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.topology.Topology.Shard;
+import io.tidemark.server.topology.Topology.ShardState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What one node knows of its cluster: its {@code cluster.yaml}, the highest topology that it has
+ * seen, and the highest generation of each voter of its own shard. The last two survive a restart.
+ * Confined to the topology's thread, except for {@link #getView}.
+ */
+public final class TopologyCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopologyCache.class);
+
+  /** One durable value. */
+  public interface Storage {
+    /** Returns the value, or null if none was written. */
+    byte @Nullable [] readValue() throws IOException;
+
+    /** Replaces the value atomically. */
+    void writeValue(byte[] value) throws IOException;
+  }
+
+  /**
+   * The merged knowledge. Immutable.
+   *
+   * @param cluster the file, with the nodes and shards that have superseded its own
+   * @param document the highest topology, or null before the first
+   * @param successor the machine that has replaced this one, or null
+   */
+  public record View(
+      ClusterConfig cluster,
+      @Nullable TopologyDocument document,
+      @Nullable TopologyNode successor) {}
+
+  record StoredState(String clusterId, @Nullable String document, List<TopologyNode> voters) {}
+
+  private final String clusterId;
+  private final String nodeId;
+  private final int shard;
+  private final Storage storage;
+  private final Map<String, TopologyNode> replacementsById = new TreeMap<>();
+  private ClusterConfig file;
+  private @Nullable TopologyDocument document;
+  private boolean hasUnstoredChanges;
+  private volatile View view;
+
+  /** Reads {@code storage}. An unreadable value is ignored, because the other nodes repeat it. */
+  public TopologyCache(String clusterId, String nodeId, ClusterConfig file, Storage storage) {
+    this.clusterId = clusterId;
+    this.nodeId = nodeId;
+    this.shard = file.getNode(nodeId).shard();
+    this.storage = storage;
+    this.file = file;
+    view = new View(file, null, null);
+    try {
+      byte[] value = storage.readValue();
+      StoredState stored = value == null ? null : Json.fromBytes(value, StoredState.class);
+      if (stored != null && stored.clusterId().equals(clusterId)) {
+        stored.voters().forEach(this::offerVoter);
+        if (stored.document() != null) {
+          offerDocument(TopologyDocument.parse(stored.document()));
+        }
+        hasUnstoredChanges = false;
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      LOGGER.warn("Ignoring the stored topology: {}", e.toString());
+    }
+  }
+
+  /** Returns the same instance until the knowledge changes. Thread-safe. */
+  public View getView() {
+    return view;
+  }
+
+  /**
+   * Returns the highest topology, or else the file as version 0. It includes the replacements in
+   * this node's shard that the home shard has yet to copy. Thread-safe.
+   */
+  public Topology getTopology() {
+    View current = view;
+    if (current.document() == null) {
+      return Topology.of(clusterId, current.cluster());
+    }
+    Topology topology = current.document().topology();
+    if (shard >= topology.shards().size()) {
+      return topology;
+    }
+    Shard known = topology.shards().get(shard);
+    ShardSpec voters = known.toShardSpec().mergeGenerations(current.cluster().shards().get(shard));
+    return topology.withShard(
+        known.withNodes(voters.nodes().stream().map(TopologyNode::of).toList()));
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
+
+  String getNodeId() {
+    return nodeId;
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  ClusterConfig getFile() {
+    return file;
+  }
+
+  TopologyVersion getVersion() {
+    return document == null ? TopologyVersion.NONE : document.version();
+  }
+
+  /** Returns this node's shard with the highest known generation of each voter. */
+  Shard getVoters() {
+    ShardSpec spec = file.shards().get(shard);
+    List<TopologyNode> voters = spec.nodes().stream().map(this::selectVoter).toList();
+    return new Shard(shard, ShardState.ACTIVE, null, spec.seedNodeId(), voters, List.of());
+  }
+
+  /** Applies a changed {@code cluster.yaml}, which has the same node ids in this shard. */
+  void setFile(ClusterConfig newFile) {
+    file = newFile;
+    updateView();
+  }
+
+  /** Keeps {@code candidate} if it is of this cluster and supersedes the known topology. */
+  void offerDocument(TopologyDocument candidate) {
+    Topology topology = candidate.topology();
+    if (topology.clusterId().equals(clusterId) && candidate.version().isAfter(getVersion())) {
+      document = candidate;
+      hasUnstoredChanges = true;
+      if (shard < topology.shards().size()) {
+        topology.shards().get(shard).nodes().forEach(this::offerVoter);
+      }
+      updateView();
+    }
+  }
+
+  /** Keeps {@code candidate} if it is a voter of this shard with a higher generation. */
+  void offerVoter(TopologyNode candidate) {
+    TopologyNode known = getVoters().findVoter(candidate.id());
+    if (known != null && candidate.generation() > known.generation()) {
+      setReplacement(candidate);
+    }
+  }
+
+  /** Like {@link #offerVoter}, but the shard's log also decides between two machines. */
+  void offerCommittedVoter(TopologyNode committed) {
+    TopologyNode known = replacementsById.get(committed.id());
+    if (known != null && known.generation() == committed.generation() && !known.equals(committed)) {
+      setReplacement(committed);
+    } else {
+      offerVoter(committed);
+    }
+  }
+
+  /** Writes the changes since the last successful call. Blocks on the disk. */
+  void storeChanges() throws IOException {
+    if (hasUnstoredChanges) {
+      String json = document == null ? null : document.json();
+      storage.writeValue(
+          Json.toBytes(new StoredState(clusterId, json, List.copyOf(replacementsById.values()))));
+      hasUnstoredChanges = false;
+    }
+  }
+
+  private void setReplacement(TopologyNode replacement) {
+    replacementsById.put(replacement.id(), replacement);
+    hasUnstoredChanges = true;
+    updateView();
+  }
+
+  /** Within one generation the file decides, so that an operator can edit an address or zone. */
+  private TopologyNode selectVoter(NodeSpec fileNode) {
+    TopologyNode replacement = replacementsById.get(fileNode.id());
+    return replacement != null && replacement.generation() > fileNode.generation()
+        ? replacement
+        : TopologyNode.of(fileNode);
+  }
+
+  private void updateView() {
+    List<ShardSpec> shards = new ArrayList<>(file.shards());
+    if (document != null) {
+      for (Shard known : document.topology().listRoutedShards()) {
+        if (known.shard() == shards.size()) {
+          shards.add(known.toShardSpec());
+        } else {
+          shards.set(
+              known.shard(), known.toShardSpec().mergeGenerations(shards.get(known.shard())));
+        }
+      }
+    }
+    shards.set(shard, createOwnShard());
+    TopologyNode voter = Objects.requireNonNull(getVoters().findVoter(nodeId));
+    boolean isReplaced = voter.generation() > file.getNode(nodeId).generation();
+    view = new View(file.withShards(shards), document, isReplaced ? voter : null);
+  }
+
+  /** This node keeps its own entry, without the {@code raft_addresses} of peers that have moved. */
+  private ShardSpec createOwnShard() {
+    ShardSpec spec = file.shards().get(shard);
+    NodeSpec self = file.getNode(nodeId);
+    var raftAddresses = new HashMap<>(self.raftAddresses());
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (NodeSpec fileNode : spec.nodes()) {
+      NodeSpec node = selectVoter(fileNode).toNodeSpec(shard);
+      if (!node.host().equals(fileNode.host())) {
+        raftAddresses.remove(node.id());
+      }
+      nodes.add(node);
+    }
+    nodes.set(spec.nodes().indexOf(self), self.withRaftAddresses(raftAddresses));
+    return new ShardSpec(shard, spec.seedNodeId(), nodes);
+  }
+}
