@@ -157,7 +157,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [A Kafka worker's crash before its first offset flush lost deletes](bugs/kafka-first-offset.md)
 - [The Kafka connector ignored an offset of `earliest`](bugs/kafka-ignores-named-offset.md)
 - [One shard's oversized record fails the whole Kafka task](bugs/kafka-oversized-record-fails-task.md)
-- [The Kafka connector does not notice an API key with more tables (open)](bugs/kafka-wider-api-key.md)
+- [The Kafka connector does not notice an API key with more tables](bugs/kafka-wider-api-key.md)
 - [A read-back returned another row after a key was added in a shadow table](bugs/key-added-in-shadow-table.md)
 - [A read returned another row after a table swap had replaced its key](bugs/key-replaced-under-another-name.md)
 - [A resumed snapshot omitted and repeated keyless rows with a virtual column](bugs/keyless-snapshot-virtual-column.md)

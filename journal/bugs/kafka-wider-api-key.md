@@ -1,4 +1,4 @@
-# The Kafka connector does not notice an API key with more tables (open)
+# The Kafka connector does not notice an API key with more tables
 
 **Found by** a developer, from a [lead](leads.md).
 
@@ -6,10 +6,7 @@
 
 **Cause.** An offset records the setting `tables`, which is empty in both runs. The server applies the key's tables.
 
-**Attempt.** Three designs were examined, and none was implemented:
+**Fix.** The request `DESCRIBE_KEY` returns the key's tables, from nodes and gateways, and the offset records them. A hash of the key would have failed the connector at every rotation of a key.
+An HTTP route would not reach a connector that uses only gateways, and requiring `tables` would have broken existing connectors.
 
-- Storing the key's tables in the offset is the right fix, but the client has no request that returns them. That needs a protocol change in nodes and gateways.
-- Storing a hash of the key would fail the connector, or repeat its snapshot, at every rotation of a key.
-- Requiring `tables` would break existing connectors.
-
-**Test.** `AddedTablesIT.sendsRowsOfATableThatOnlyANewApiKeyAllows`, which is expected to fail.
+**Test.** `AddedTablesIT.sendsRowsOfATableThatOnlyANewApiKeyAllows`.

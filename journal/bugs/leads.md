@@ -13,7 +13,7 @@
 | `GroupService` keeps the shard count of its start after `add-shard` | Read the code | Not a wrong answer: each shard still has one owner, but the members' shares can be uneven until the nodes restart |
 | A binlog rotation beside a waiting `XA COMMIT` may void the checkpoint | `failover/rotation_beside_xa_commit_discards_checkpoint.py` | Reproduced and [fixed](rotation-voids-checkpoint.md) |
 | A server-sent event's id for several shards can exceed the header limit with long snapshot keys | Resumed two shards with keys of 20,000 bytes | Reproduced and [fixed](cursors-exceed-request-limit.md) |
-| The Kafka connector does not notice a widened API key if `tables` is unset | Restarted a task with a key for more tables | Reproduced, and [open](kafka-wider-api-key.md) |
+| The Kafka connector does not notice a widened API key if `tables` is unset | Restarted a task with a key for more tables | Reproduced, and [fixed](kafka-wider-api-key.md) |
 | An empty `.prepared` file counts as intact | `core/corrupt_prepared_file_changes_events.py --empty` | Reproduced and [fixed](truncated-prepared-file.md) |
 | A foreign data directory beside an empty peer, which accepts any history | `operations/foreign_data_directory_beside_empty_peer.py` | Not reproduced. The foreign node ignores the third node's report, and so never joins Raft. The shard has no primary until that directory is removed, and then keeps its data. Not tried: `force-recover` while the third node is down, where nothing names the right history |
 | A replica whose disk filled during a large `UPDATE` had not recovered 60 s after space was freed | Updates of 36 MB of rows beside a replica on a tmpfs with 20 to 170 MiB free. Five of seven stopped its MySQL | Not reproduced: it had the rows 2.0 to 6.2 s after space was freed |

@@ -149,7 +149,11 @@ public final class InMemoryClient extends TidemarkClient {
   }
 
   @Override
-  public CompletableFuture<List<GroupStatus>> sendGroupRequest(
+  public CompletableFuture<List<TableName>> fetchKeyTables(int shard, Duration timeout) {
+    return runRequest(List::of);
+  }
+
+  @Override public CompletableFuture<List<GroupStatus>> sendGroupRequest(
       GroupRequest request, Duration timeout) {
     return runRequest(
         () -> {

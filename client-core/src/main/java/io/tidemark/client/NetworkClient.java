@@ -201,7 +201,15 @@ final class NetworkClient extends TidemarkClient {
   }
 
   @Override
-  public CompletableFuture<List<GroupStatus>> sendGroupRequest(
+  public CompletableFuture<List<TableName>> fetchKeyTables(int shard, Duration timeout) {
+    try {
+      return submitRequest(shard, new Request.DescribeKey(), timeout);
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override public CompletableFuture<List<GroupStatus>> sendGroupRequest(
       GroupRequest request, Duration timeout) {
     try {
       checkTextLength("the group request", request.toString().length());

@@ -237,6 +237,12 @@ public abstract sealed class TidemarkClient implements AutoCloseable
   public abstract CompletableFuture<List<GroupStatus>> sendGroupRequest(
       GroupRequest request, Duration timeout);
 
+  /**
+   * Asks a server of {@code shard} which tables and {@code DATABASE.*} patterns the API key allows.
+   * An empty list means all tables.
+   */
+  public abstract CompletableFuture<List<TableName>> fetchKeyTables(int shard, Duration timeout);
+
   /** Closes all connections. Open subscriptions and pending requests fail. */
   @Override
   public abstract void close();

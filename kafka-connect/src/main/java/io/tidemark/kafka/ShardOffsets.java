@@ -38,10 +38,15 @@ final class ShardOffsets {
   private List<String> streamedTables = List.of();
 
   ShardOffsets(int shard, int shardCount, TidemarkSourceConfig config) {
+    this(shard, shardCount, config, config.getTables());
+  }
+
+  /** Creates offsets for {@code deliveredTables}: those of the setting, or else of the API key. */
+  ShardOffsets(int shard, int shardCount, TidemarkSourceConfig config, List<TableName> deliveredTables) {
     this.shard = shard;
     this.shardCount = shardCount;
     this.config = config;
-    tables = TableSets.normalize(config.getTables());
+    tables = TableSets.normalize(deliveredTables);
     tablesText = String.join(",", tables);
     initialShardCount = shardCount;
   }
@@ -186,8 +191,11 @@ final class ShardOffsets {
   }
 
   private boolean needsSnapshot(Map<String, Object> stored) {
-    List<String> added =
-        TableSets.subtract(tables, parseTables(stored.getOrDefault(TABLES_FIELD, tablesText)));
+    Object storedTables = stored.getOrDefault(TABLES_FIELD, tablesText);
+    if (storedTables.equals(tablesText)) {
+      return false; // Also if an API key's table has a comma, at which the text is split.
+    }
+    List<String> added = TableSets.subtract(tables, parseTables(storedTables));
     String mode = config.getString(TidemarkSourceConfig.ADDED_TABLES_MODE);
     if (!added.isEmpty() && mode.equals("fail")) {
       throw new ConnectException(

@@ -98,7 +98,7 @@ final class TidemarkSourceConfig extends AbstractConfig {
               "fail",
               ValidString.in("fail", "snapshot", "no_data"),
               Importance.MEDIUM,
-              "When 'tables' has grown since the stored offset: fail, send the rows of all tables again (snapshot), or send only later changes (no_data).")
+              "When 'tables', or without it the API key, has grown since the stored offset: fail, send the rows of all tables again (snapshot), or send only later changes (no_data).")
           .define(
               KEY_INCLUDE_SHARD,
               ConfigDef.Type.BOOLEAN,

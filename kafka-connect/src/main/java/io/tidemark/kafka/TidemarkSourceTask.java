@@ -1,4 +1,11 @@
 package io.tidemark.kafka;
+import java.time.Duration;
+import org.slf4j.LoggerFactory;
+import io.tidemark.protocol.row.TableName;
+import org.slf4j.Logger;
+import java.util.function.Function;
+import java.util.concurrent.ExecutionException;
+import io.tidemark.protocol.RetryableException;
 
 import io.tidemark.client.ClientConfigFile;
 import io.tidemark.client.ClientOptions;
@@ -30,11 +37,17 @@ import org.jspecify.annotations.Nullable;
  * one thread, except {@link #commitRecord}.
  */
 public final class TidemarkSourceTask extends SourceTask {
-  private final DeliveryWatchdog watchdog = new DeliveryWatchdog(System::nanoTime);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TidemarkSourceTask.class);
+ private static final Duration KEY_REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+ private final DeliveryWatchdog watchdog = new DeliveryWatchdog(System::nanoTime);
   private final ScheduledExecutorService timer =
       new GuardedScheduler("tidemark-delivery-watchdog", 1);
   private @Nullable TidemarkClient client;
-  private volatile @Nullable RecordPoller poller;
+  private @Nullable Function<List<TableName>, RecordPoller> pollerFactory;
+ private volatile @Nullable RecordPoller poller;
+ private int shardCount;
+ private int keyRequestCount;
 
   @Override
   public String version() {
@@ -45,47 +58,32 @@ public final class TidemarkSourceTask extends SourceTask {
   public void start(Map<String, String> properties) {
     var config = new TidemarkSourceConfig(properties);
     ClientConfigFile clientConfig = config.loadClientConfig();
-    var events = new EventConverter(config, InstantSource.system());
-    SubscriptionRequest.Builder request = SubscriptionRequest.builder();
-    config.getTables().forEach(request::table);
     List<Integer> shards =
-        Arrays.stream(
-                Objects.requireNonNull(properties.get(TidemarkSourceConfig.TASK_SHARDS))
-                    .split(",", -1))
-            .map(Integer::valueOf)
-            .toList();
-    TidemarkClient connectedClient =
-        TidemarkClient.connect(
-            clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
+        Arrays.stream(Objects.requireNonNull(properties.get(TidemarkSourceConfig.TASK_SHARDS)).split(",", -1)).map(Integer::valueOf).toList();
+    TidemarkClient connectedClient = TidemarkClient.connect(clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
     client = connectedClient;
-    OffsetStorageReader storage = context.offsetStorageReader();
-    if (config.getBoolean(TidemarkSourceConfig.REQUIRE_TABLES)) {
-      checkTables(
-          connectedClient,
-          new ShardOffsets(0, connectedClient.getShardCount(), config).findNewTables(storage));
+ shardCount = clientConfig.get().shards().size();
+    pollerFactory = tables -> createPoller(connectedClient, config, shards, tables);
+    if (!config.getTables().isEmpty()) {
+      if (config.getBoolean(TidemarkSourceConfig.REQUIRE_TABLES)) {
+        var offsets = new ShardOffsets(0, shardCount, config);
+        checkTables(connectedClient, offsets.findNewTables(context.offsetStorageReader()));
+      }
+      poller = pollerFactory.apply(config.getTables());
     }
-    List<ShardSource> readers = new ArrayList<>();
-    for (int shard : shards) {
-      var offsets = new ShardOffsets(shard, clientConfig.get().shards().size(), config);
-      StartPosition start = offsets.restoreStart(storage);
-      var converter = new ShardConverter(offsets, start, config, events, InstantSource.system());
-      readers.add(
-          new ShardSource(
-              from -> connectedClient.subscribe(request.build().restrictToShard(shard, from)),
-              start,
-              converter,
-              offsets,
-              storage));
-    }
-    var failures =
-        new ShardFailures(properties.getOrDefault("name", ""), shards, InstantSource.system());
-    poller = new RecordPoller(readers, failures);
     timer.scheduleWithFixedDelay(watchdog::interruptIfStalled, 1, 1, TimeUnit.SECONDS);
   }
 
   @Override
   public List<SourceRecord> poll() throws InterruptedException {
     watchdog.setUnsentRecords(List.of());
+    if (poller == null) {
+      List<TableName> keyTables = fetchKeyTables();
+      if (keyTables == null) {
+        return List.of();
+      }
+      poller = Objects.requireNonNull(pollerFactory).apply(keyTables);
+    }
     List<SourceRecord> records = Objects.requireNonNull(poller).pollRecords();
     watchdog.setUnsentRecords(records);
     return records;
@@ -107,6 +105,36 @@ public final class TidemarkSourceTask extends SourceTask {
     }
     if (client != null) {
       client.close();
+    }
+  }
+
+  private RecordPoller createPoller(TidemarkClient connectedClient, TidemarkSourceConfig config, List<Integer> shards, List<TableName> deliveredTables) {
+    var events = new EventConverter(config, InstantSource.system());
+    SubscriptionRequest.Builder request = SubscriptionRequest.builder();
+    config.getTables().forEach(request::table);
+    OffsetStorageReader storage = context.offsetStorageReader();
+    List<ShardSource> readers = new ArrayList<>();
+    for (int shard : shards) {
+      var offsets = new ShardOffsets(shard, shardCount, config, deliveredTables);
+      StartPosition start = offsets.restoreStart(storage);
+      var converter = new ShardConverter(offsets, start, config, events, InstantSource.system());
+      readers.add(new ShardSource(from -> connectedClient.subscribe(request.build().restrictToShard(shard, from)), start, converter, offsets, storage));
+    }
+    String connectorName = config.originalsStrings().getOrDefault("name", "");
+    return new RecordPoller(readers, new ShardFailures(connectorName, shards, InstantSource.system()));
+  }
+
+  /** Asks the next shard, so that one that is down delays no other. Returns null without a response. */
+  private @Nullable List<TableName> fetchKeyTables() throws InterruptedException {
+    int shard = Math.floorMod(keyRequestCount++, shardCount);
+    try {
+      return Objects.requireNonNull(client).fetchKeyTables(shard, KEY_REQUEST_TIMEOUT).get();
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof RetryableException)) {
+        throw new ConnectException("cannot read the tables of the API key: " + e.getCause(), e);
+      }
+      LOGGER.warn("Shard {} did not report the tables of the API key: {}", shard, e.getMessage());
+      return null;
     }
   }
 

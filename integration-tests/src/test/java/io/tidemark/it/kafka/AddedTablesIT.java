@@ -79,9 +79,7 @@ class AddedTablesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An offset does not record the tables that its API key allowed",
-      withExceptions = AssertionError.class)
+  
   void sendsRowsOfATableThatOnlyANewApiKeyAllows() throws Exception {
     cluster.executeSql(
         0,

@@ -21,7 +21,9 @@ public final class FrameType {
 
   public static final byte GET_TOPOLOGY = 0x1c;
 
-  /** The only type that travels in both directions. */
+  public static final byte DESCRIBE_KEY = 0x22;
+
+ /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;
 
   public static final byte WELCOME = 0x41;
@@ -39,5 +41,7 @@ public final class FrameType {
   public static final byte TOPOLOGY_NOTICE = 0x5c;
   public static final byte TOPOLOGY = 0x5d;
 
-  private FrameType() {}
+  public static final byte KEY_TABLES = 0x62;
+
+ private FrameType() {}
 }

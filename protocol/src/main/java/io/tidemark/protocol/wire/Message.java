@@ -162,6 +162,12 @@ public sealed interface Message {
    */
   record Load(int clientCount, int clientLimit, int busyPercent, int medianDelayUs) {}
 
+  /** Requests the {@link KeyTables} of the connection's API key. */
+  record DescribeKey(int id) implements Message {}
+
+  /** The tables and {@code DATABASE.*} patterns that an API key allows; empty for all tables. */
+  record KeyTables(int id, List<String> tables) implements Message {}
+
   /** Requests a {@link GroupResult} from the shard's primary. */
   record Group(int id, GroupRequest request) implements Message {}
 

@@ -28,7 +28,8 @@ final class UnitWriter implements Closeable {
   /** What surrounds the metadata's envelope: the frame's magic number and size, and a length. */
   static final int TRAILER_OVERHEAD_BYTES = 3 * Integer.BYTES;
 
-  private static final int COMPRESSION_LEVEL = 3;
+  /** Level 3 saves 1 to 3% of the size for twice the time; see journal/decisions/log-fetch.md. */
+ private static final int COMPRESSION_LEVEL = 1;
 
   private final Path temporaryFile;
   private final FileChannel channel;

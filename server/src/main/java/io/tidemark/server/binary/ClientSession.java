@@ -1,4 +1,6 @@
 package io.tidemark.server.binary;
+import io.tidemark.protocol.TableSets;
+import java.util.List;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
@@ -50,6 +52,9 @@ final class ClientSession {
       answerLater(wait, () -> group.getShard(wait.shard()).waits().awaitGtid(principal, wait));
     } else if (message instanceof Message.GetTopology) {
       connection.sendMessage(group.context.topology().get());
+    } else if (message instanceof Message.DescribeKey) {
+      List<String> tables = principal.canReadAllTables() ? List.of() : TableSets.normalize(principal.getTablePatterns());
+      connection.sendMessage(new Message.KeyTables(message.id(), tables));
     } else if (message instanceof Message.Group request) {
       answerLater(request, () -> handleGroupRequest(request));
     } else {

@@ -1,4 +1,5 @@
 package io.tidemark.client.internal.routing;
+import io.tidemark.protocol.row.TableName;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.transport.Connection;
@@ -27,6 +28,24 @@ public interface Request<T> {
 
   default boolean requiresPrimary() {
     return false;
+  }
+
+  /** Reads the tables that the API key allows. */
+  record DescribeKey() implements Request<List<TableName>> {
+    @Override
+    public void writeTo(Connection connection, int id, int timeoutMs) {
+      connection.sendMessage(new Message.DescribeKey(id));
+    }
+
+    @Override
+    public List<TableName> readResult(Connection connection, ByteBuf frame) {
+      return ((Message.KeyTables) MessageCodec.readMessage(frame)).tables().stream().map(TableName::parse).toList();
+    }
+
+    @Override
+    public @Nullable Token getToken(List<TableName> result) {
+      return null;
+    }
   }
 
   /** Reads or changes a consumer group. */
