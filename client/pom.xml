@@ -53,6 +53,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- Its native methods cannot be relocated. Without it, events are not compressed. -->
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
@@ -82,6 +88,7 @@
           <createDependencyReducedPom>false</createDependencyReducedPom>
           <artifactSet>
             <excludes>
+              <exclude>com.github.luben:*</exclude>
               <exclude>org.slf4j:*</exclude>
               <exclude>org.jspecify:*</exclude>
             </excludes>

@@ -78,6 +78,24 @@ class ClusterTest(unittest.TestCase):
         self.assertCountEqual(get_ids(events), [*range(1500), *range(2**64 - 3, 2**64)])
         self.assertEqual(self.client.read_rows(events), [event.after for event in events])
 
+    def test_keys_only_events_are_read_back_and_never_taken_for_deleted_rows(self) -> None:
+        self.insert_rows(0, range(100))
+        subscription = self.client.subscribe([self.table], start="earliest", keys_only=True)
+        events = collect_events(subscription, 100)
+        self.assertEqual({event.after for event in events}, {None})
+        self.assertEqual(self.client.read_rows(events), [{"id": row_id} for row_id in range(100)])
+
+        handled: list[Event] = []
+        member = self.client.join_group(
+            self.group, [self.table], handled.extend, start="earliest", keys_only=True
+        )
+        self.executor.submit(member.run)
+        wait_until(lambda: events[-1] in handled)
+
+        self.execute_sql(0, f"DROP TABLE {self.table}")
+        with self.assertRaisesRegex(TidemarkError, "UNKNOWN_TABLE"):
+            wait_until(lambda: None in self.client.read_rows(events[:1]))
+
     def test_splits_oversized_read_and_survives_dropped_table(self) -> None:
         table = "python.`long.``keys`"
         self.insert_rows(0, range(1000))

@@ -61,18 +61,20 @@ class Client:
         start: NamedStart | Mapping[int, str] = "latest",
         shards: Sequence[int] = (),
         default_start: NamedStart | None = None,
+        keys_only: bool = False,
     ) -> Subscription:
         """Stream `tables` of `shards`. An empty sequence means all.
 
         A mapping as `start` gives each shard a token or a named start. It must have all selected
-        shards, unless `default_start` applies to the others.
+        shards, unless `default_start` applies to the others. With `keys_only`, row events have
+        neither `before` nor `after`.
         """
         tables = _copy_tables(tables)
         starts = _resolve_starts(start, shards or list(self._routers), default_start)
         routers = {shard: self._get_router(shard) for shard in starts}
         if tables and set(starts.values()) == {"snapshot"}:
             check_tables(routers[min(routers)], tables, list(starts))
-        subscription = Subscription(routers, tables, starts)
+        subscription = Subscription(routers, tables, starts, keys_only)
         self._consumers.add(subscription)
         subscription.wait_until_started(START_TIMEOUT_S)
         return subscription
@@ -87,11 +89,12 @@ class Client:
         parallelism: int = 1,
         max_attempts: int | None = None,
         drain_timeout_s: float = 5.0,
+        keys_only: bool = False,
     ) -> GroupConsumer:
         """Return a member whose `run` passes batches of one shard's events to `handler`."""
         consumer = GroupConsumer(
             self._cluster_router, self._routers, group, _copy_tables(tables), handler,
-            start, parallelism, max_attempts, drain_timeout_s,
+            start, parallelism, max_attempts, drain_timeout_s, keys_only,
         )
         self._consumers.add(consumer)
         return consumer
@@ -100,6 +103,7 @@ class Client:
         """Return the row of each event at that change or a newer one, or None if it is deleted.
 
         If later DDL has removed an event's table or changed its key, the result is its own row.
+        A keys-only event has none, so the error is raised.
         """
         indexes_by_request = defaultdict(list)
         for index, event in enumerate(events):
@@ -154,7 +158,8 @@ class Client:
         except TidemarkError as error:
             is_divisible = error.code in ("INVALID_REQUEST", "KEY_MISMATCH", "REQUEST_TOO_LARGE")
             if not is_divisible or len(events) == 1:
-                if error.code in ("KEY_MISMATCH", "UNKNOWN_TABLE"):
+                have_rows = all(event.after is not None or event.op == "d" for event in events)
+                if have_rows and error.code in ("KEY_MISMATCH", "UNKNOWN_TABLE"):
                     return [event.after for event in events]
                 raise
         middle = len(events) // 2

@@ -32,6 +32,7 @@ class GroupConsumer:
         parallelism: int,
         max_attempts: int | None,
         drain_timeout_s: float,
+        keys_only: bool = False,
     ) -> None:
         if inspect.iscoroutinefunction(handler) or inspect.isgeneratorfunction(handler):
             raise TypeError(f"handler must not be a coroutine or generator function: {handler!r}")
@@ -44,7 +45,9 @@ class GroupConsumer:
         self._heartbeat = {**self._membership, "tables": tables, "from": start}
         self._drain_timeout_s = drain_timeout_s
         executor = ThreadPoolExecutor(parallelism, "tidemark-handler")
-        self._context = WorkerContext(tables, handler, executor, max_attempts, self._record_failure)
+        self._context = WorkerContext(
+            tables, handler, executor, max_attempts, self._record_failure, keys_only
+        )
         self._workers: dict[int, ShardWorker] = {}
         self._workers_awaiting_reset: dict[int, ShardWorker] = {}  # Ended, with a lost position.
         self._heartbeat_failures: dict[int, TidemarkError] = {}

@@ -28,6 +28,7 @@ class WorkerContext:
     handler_executor: Executor
     max_attempts: int | None
     fail_consumer: Callable[[BaseException], None]
+    keys_only: bool = False
 
 
 class ShardWorker(threading.Thread):
@@ -97,7 +98,8 @@ class ShardWorker(threading.Thread):
 
     def _consume_stream(self) -> None:
         routers, starts = {self._shard: self._router}, {self._shard: self._offset}
-        with Subscription(routers, self._context.tables, starts) as subscription:
+        context = self._context
+        with Subscription(routers, context.tables, starts, context.keys_only) as subscription:
             while not self._release_requested.is_set():
                 if not subscription.wait_until_started(POLL_INTERVAL_S):
                     continue

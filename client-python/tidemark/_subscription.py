@@ -45,8 +45,13 @@ class Subscription:
     """An iterable of event batches. One thread consumes it, and any thread can close it."""
 
     def __init__(
-        self, routers: Mapping[int, Router], tables: Sequence[str], starts: Mapping[int, str]
+        self,
+        routers: Mapping[int, Router],
+        tables: Sequence[str],
+        starts: Mapping[int, str],
+        keys_only: bool = False,
     ) -> None:
+        self._keys_only = keys_only
         self._tables = list(tables)
         self._closed = threading.Event()
         lock = threading.RLock()
@@ -152,6 +157,8 @@ class Subscription:
             "from": buffer.position,
             "require_tables": "false",  # A table need not exist on every shard.
         }
+        if self._keys_only:
+            query["keys_only"] = "true"
         retry_delays = None
         while not self._closed.is_set():
             try:

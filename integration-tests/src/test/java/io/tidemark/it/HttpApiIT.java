@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,6 +89,51 @@ class HttpApiIT {
     assertThat(result.get("rows")).containsExactly(Json.MAPPER.nullNode(), first.get("after"));
     assertThat(result.get("node").asText()).startsWith("s0-");
     assertThat(result.get("token").asText()).isGreaterThanOrEqualTo(first.get("token").asText());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOCAL_NODE, FORWARDING_NODE})
+  void omitsRowsFromEventsAndSnapshotsWithKeysOnly(String node) throws Exception {
+    String start = insertOrder(0).get("token").asText();
+    JsonNode expected = insertOrder(0);
+
+    for (String from : List.of(start, "snapshot")) {
+      String query = "shard=0&table=shop.orders&keys_only=true&from=" + from;
+      try (var stream = HttpEventStream.open(cluster, node, query)) {
+        JsonNode event;
+        do {
+          event = stream.readEvent();
+          assertThat(event.get("after").isNull()).isTrue();
+        } while (!event.get("key").equals(expected.get("key")));
+      }
+    }
+    var request = cluster.newHttpRequest(node, "/v1/events?keys_only=yes");
+    assertThat(cluster.sendHttpRequest(request).body())
+        .contains("'keys_only' must be true or false");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOCAL_NODE, FORWARDING_NODE})
+  void compressesEventsForAClientThatAcceptsGzip(String node) throws Exception {
+    String query = "shard=0&table=shop.orders&from=" + insertOrder(0).get("token").asText();
+    var request =
+        cluster.newHttpRequest(node, "/v1/events?" + query).header("Accept-Encoding", "gzip");
+    String metric = "tidemark_compression_saved_bytes_total{codec=\"gzip\"";
+    double savedBytes = cluster.readMetric(node, metric);
+
+    try (var plain = HttpEventStream.open(cluster, node, query);
+        var compressed = new HttpEventStream(cluster, request)) {
+      StringJoiner rows = new StringJoiner(", ");
+      for (int count = 0; count < 100; count++) {
+        rows.add("(" + nextId++ + ", 'NEW')");
+      }
+      cluster.executeSql(0, "INSERT INTO shop.orders VALUES " + rows);
+      for (int count = 0; count < 100; count++) {
+        assertThat(compressed.readEvent()).isEqualTo(plain.readEvent());
+      }
+    }
+
+    assertThat(cluster.readMetric(node, metric) - savedBytes).isGreaterThan(10_000);
   }
 
   @ParameterizedTest

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.EventLoops;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.internal.transport.FrameAllocator;
 import io.tidemark.it.support.Gateways;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.ChildProcesses;
@@ -26,6 +29,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -81,6 +85,30 @@ class GatewayIT {
         assertThat(result.nodeId()).startsWith("gateway");
         assertThat(result.getFirstRow()).isEqualTo(event.after());
       }
+    }
+  }
+
+  @Test
+  void compressesEventsOverTls() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.documents (id INT PRIMARY KEY, content TEXT)");
+    String content = "compressible ".repeat(4_000);
+    LongAdder receivedBytes = new LongAdder();
+    FrameAllocator countingAllocator =
+        length -> {
+          receivedBytes.add(length);
+          return new byte[length];
+        };
+    try (var eventLoops = new EventLoops(1, countingAllocator);
+        var consumer =
+            TidemarkClient.connect(
+                cluster.getClientConfig().withGateways(ADDRESSES),
+                ClientOptions.DEFAULTS.withEventLoops(eventLoops));
+        Subscription subscription = subscribeTo(consumer, "shop.documents")) {
+      cluster.executeSql(0, "INSERT INTO shop.documents VALUES (1, '" + content + "')");
+
+      assertThat(takeEvents(subscription, 1).get(0).after().getString("content"))
+          .isEqualTo(content);
+      assertThat(receivedBytes.sum()).isLessThan(content.length() / 2);
     }
   }
 

@@ -12,9 +12,22 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
 /** An open response of {@code GET /v1/events}. Not thread-safe. */
 public final class HttpEventStream implements AutoCloseable {
+  /** A reader would block for more than the arrived chunks if any bytes counted as available. */
+  private static final class ChunkedGzipStream extends GZIPInputStream {
+    ChunkedGzipStream(InputStream input) throws IOException {
+      super(input);
+    }
+
+    @Override
+    public int available() {
+      return 0;
+    }
+  }
+
   private final BufferedReader reader;
 
   /** Sends {@code request} and fails the test unless the status is 200. */
@@ -22,7 +35,9 @@ public final class HttpEventStream implements AutoCloseable {
       throws IOException, InterruptedException {
     HttpResponse<InputStream> response =
         cluster.getHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
-    reader = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8));
+    boolean isGzip = response.headers().allValues("content-encoding").contains("gzip");
+    InputStream body = isGzip ? new ChunkedGzipStream(response.body()) : response.body();
+    reader = new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8));
     if (response.statusCode() != 200) {
       throw new AssertionError("status " + response.statusCode() + ": " + reader.readLine());
     }

@@ -39,6 +39,13 @@ public record Capabilities(Set<String> names) {
     return names.contains(capability.name());
   }
 
+  /** Returns these capabilities without {@code capability}. */
+  public Capabilities withoutCapability(Capability capability) {
+    Set<String> remainingNames = new HashSet<>(names);
+    remainingNames.remove(capability.name());
+    return new Capabilities(remainingNames);
+  }
+
   /** Returns {@code code} if this side understands it, and otherwise its fallback. */
   public ErrorCode mapErrorCode(ErrorCode code) {
     ErrorCode fallback = code.getFallback();

@@ -32,6 +32,8 @@ public enum Capability {
    * The server accepts READ_BATCH and HELD_MULTI_READ frames, and the client RESULT_BATCH frames.
    */
   COMPACT_READS,
+  /** The client asks for COMPRESSED_EVENTS frames. */
+  ZSTD_BLOCKS,
 
   /** The server accepts {@link Message.Probe}. */
   LOAD_REPORTS,

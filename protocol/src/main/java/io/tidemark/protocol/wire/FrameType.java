@@ -35,6 +35,7 @@ public final class FrameType {
   public static final byte MULTI_READ_RESULT = 0x49;
   public static final byte EFFECTS = 0x4b;
   public static final byte RESULT_BATCH = 0x50;
+  public static final byte COMPRESSED_EVENTS = 0x51;
   public static final byte PROBE_RESULT = 0x58;
   public static final byte TOPOLOGY_NOTICE = 0x5c;
   public static final byte TOPOLOGY = 0x5d;

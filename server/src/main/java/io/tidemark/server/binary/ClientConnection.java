@@ -73,7 +73,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     resources = group.resources;
     input = new InputBuffer(channel.alloc(), resources.buffers);
     output = new OutputQueue(channel, resources, group.sendBuffer);
-    writer = new FrameWriter(output, resources);
+    writer = new FrameWriter(output, resources, group.compressedFrames);
   }
 
   @Override

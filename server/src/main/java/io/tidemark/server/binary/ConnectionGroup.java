@@ -31,6 +31,7 @@ final class ConnectionGroup {
   final ListenerResources resources;
   final DeliveryScheduler scheduler;
   final ReadFrames readFrames = new ReadFrames(ReadFrames.CAPACITY_BYTES);
+  final CompressedFrames compressedFrames;
   final SharedResults sharedResults = new SharedResults();
   final SharedMisses<ConnectionReads.Recipient> sharedMisses = new SharedMisses<>();
   final ReusableBuffer receiveBuffer = new ReusableBuffer();
@@ -57,6 +58,7 @@ final class ConnectionGroup {
       EventExecutor executor) {
     this.context = context;
     this.resources = resources;
+    compressedFrames = new CompressedFrames(resources.compressor);
     this.executor = executor;
     scheduler =
         new DeliveryScheduler(

@@ -15,6 +15,7 @@ import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
 import io.tidemark.protocol.wire.ResultBatchWriter;
+import io.tidemark.protocol.wire.Zstandard;
 import io.tidemark.server.cache.EncodedRows;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.delivery.Delivery;
@@ -29,6 +30,7 @@ final class FrameWriter {
   private final OutputQueue output;
   private final Delivery.BytesConsumer appendShared;
   private final ListenerResources resources;
+  private final CompressedFrames compressedFrames;
   private final ResultBatchWriter resultBatch = new ResultBatchWriter();
 
   /** Each value is the last {@link Message.Schema#hasCommonKeyCollations} that was sent. */
@@ -37,9 +39,11 @@ final class FrameWriter {
   private Capabilities capabilities = Capabilities.NONE;
   private boolean hasCompactEvents;
   private boolean hasCompactReads;
+  private boolean compressesEvents;
   private int unchangedRowCount;
 
-  FrameWriter(OutputQueue output, ListenerResources resources) {
+  FrameWriter(OutputQueue output, ListenerResources resources, CompressedFrames compressedFrames) {
+    this.compressedFrames = compressedFrames;
     this.resources = resources;
     this.output = output;
     this.appendShared = output::appendShared;
@@ -54,6 +58,8 @@ final class FrameWriter {
     capabilities = clientCapabilities;
     hasCompactEvents = capabilities.hasCapability(Capability.COMPACT_EVENTS);
     hasCompactReads = capabilities.hasCapability(Capability.COMPACT_READS);
+    compressesEvents =
+        capabilities.hasCapability(Capability.ZSTD_BLOCKS) && Zstandard.isAvailable();
   }
 
   void writeMessage(Message message) {
@@ -143,8 +149,14 @@ final class FrameWriter {
                 ? parentTables
                 : List.of());
     endHeader(buffer, frameIndex, delivery.getByteCount());
-    int frameBytes = buffer.writerIndex() - frameIndex + delivery.getByteCount();
-    delivery.forEachRange(appendShared);
+    int headerBytes = buffer.writerIndex() - frameIndex;
+    if (compressesEvents && CompressedFrames.canCompress(headerBytes, delivery.getByteCount())) {
+      ByteBuf frame = compressedFrames.compressFrame(buffer, frameIndex, delivery);
+      output.appendCopy(frame.array(), 0, frame.writerIndex());
+    } else {
+      delivery.forEachRange(appendShared);
+    }
+    int frameBytes = headerBytes + delivery.getByteCount();
     return EventCodec.countCreditBytes(frameBytes, delivery.getEventCount(), hasCompactEvents);
   }
 

@@ -71,6 +71,23 @@ final class OutputQueue {
     backlogBytes += length;
   }
 
+  /** Copies a range, in buffers of {@code CHUNK_BYTES}: one more byte doubles their capacity. */
+  void appendCopy(byte[] array, int offset, int length) {
+    int copiedBytes = 0;
+    while (true) {
+      ByteBuf buffer = getBuffer();
+      int freeBytes = Math.max(0, CHUNK_BYTES - buffer.readableBytes());
+      int pieceBytes = Math.min(freeBytes, length - copiedBytes);
+      buffer.writeBytes(array, offset + copiedBytes, pieceBytes);
+      copiedBytes += pieceBytes;
+      if (copiedBytes == length) {
+        return;
+      }
+      sealBuffer();
+      setAccountedBytes(backlogCapacityBytes);
+    }
+  }
+
   /** Writes as much as the socket accepts. Call it again when the channel becomes writable. */
   void flush() {
     sealBuffer();
@@ -122,20 +139,6 @@ final class OutputQueue {
     backlogBytes = 0;
     backlogCapacityBytes = 0;
     setAccountedBytes(0);
-  }
-
-  /** Splits the range at {@code CHUNK_BYTES}, because one more byte doubles a buffer's capacity. */
-  private void appendCopy(byte[] array, int offset, int length) {
-    ByteBuf buffer = getBuffer();
-    int freeBytes = Math.max(0, CHUNK_BYTES - buffer.readableBytes());
-    if (length <= freeBytes) {
-      buffer.writeBytes(array, offset, length);
-      return;
-    }
-    buffer.writeBytes(array, offset, freeBytes);
-    sealBuffer();
-    setAccountedBytes(backlogCapacityBytes);
-    getBuffer().writeBytes(array, offset + freeBytes, length - freeBytes);
   }
 
   private ByteBuf takeChunk() {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ public final class Delivery {
   public interface EventConsumer {
     void accept(Token token, byte[] data, int offset, int length);
   }
+
+  /** See {@link #forEachBlockEnd}. Larger blocks compress little better, and fewer are shared. */
+  private static final int TARGET_BLOCK_BYTES = 8 << 10;
 
   private final List<EncodedBatch> batches = new ArrayList<>();
   private final List<TableSchema> schemas = new ArrayList<>();
@@ -79,6 +83,26 @@ public final class Delivery {
   /** Returns whether the poll stopped at a limit, so that the next one needs no notification. */
   public boolean hasMore() {
     return hasMore;
+  }
+
+  /**
+   * Divides the encoded events into blocks for compression, and passes the end offset of each. Call
+   * it before the events are read. Whether an event ends a block depends only on its own token and
+   * size, so subscribers that start at different events have all but their first and last blocks in
+   * common.
+   */
+  public void forEachBlockEnd(IntConsumer consumer) {
+    int offset = 0;
+    for (int range = 0; byteCount > TARGET_BLOCK_BYTES && range < batches.size(); range++) {
+      EncodedBatch batch = batches.get(range);
+      for (int index = bounds[2 * range]; index < bounds[2 * range + 1]; index++) {
+        offset += batch.getOffset(index + 1) - batch.getOffset(index);
+        if (offset < byteCount && batch.endsBlock(index, TARGET_BLOCK_BYTES)) {
+          consumer.accept(offset);
+        }
+      }
+    }
+    consumer.accept(byteCount);
   }
 
   /** Copies the encoded events to {@code output}. */

@@ -224,6 +224,15 @@ public final class EncodedBatch {
     return index == 0 ? 0 : headers[index - 1].endOffset();
   }
 
+  /** Returns true for about one event per {@code blockBytes}, which is a power of two. */
+  boolean endsBlock(int index, int blockBytes) {
+    int eventBytes = getOffset(index + 1) - getOffset(index);
+    int eventsPerBlock = blockBytes >>> (Integer.SIZE - Integer.numberOfLeadingZeros(eventBytes));
+    EventHeader header = headers[index];
+    return eventsPerBlock == 0
+        || ((header.position() + header.index()) & (eventsPerBlock - 1)) == 0;
+  }
+
   Token getToken(int index) {
     EventHeader header = headers[index];
     return new Token(endToken.historyId(), endToken.shard(), header.position(), header.index());

@@ -32,8 +32,8 @@ public record EventFormat(Codec codec, boolean isKeysOnly) {
     return new EventFormat(new Codec.Compact(), isKeysOnly);
   }
 
-  public static EventFormat forJson(Int64Format int64Format) {
-    return new EventFormat(new Codec.Json(int64Format), false);
+  public static EventFormat forJson(Int64Format int64Format, boolean isKeysOnly) {
+    return new EventFormat(new Codec.Json(int64Format), isKeysOnly);
   }
 
   /** Returns whether a subscriber with this format can receive a {@link #BINARY} batch as it is. */

@@ -34,7 +34,8 @@ record EventsQuery(
   private static final String ALL_SHARDS = "all shards";
 
   static EventsQuery parse(ApiRequest request, ShardDirectory shards) {
-    request.checkParameterNames(List.of("shard", "from", "table", "require_tables", "int64"));
+    request.checkParameterNames(
+        List.of("shard", "from", "table", "require_tables", "keys_only", "int64"));
     SubscriptionRequest.Builder builder = SubscriptionRequest.builder();
     for (String shard : request.getParameters("shard")) {
       builder.shard(ApiRequest.parseValue("shard", () -> Integer.parseInt(shard)));
@@ -43,10 +44,10 @@ record EventsQuery(
       builder.table(ApiRequest.<TableName>parseValue("table", () -> TableName.parse(table)));
     }
     for (String value : request.getParameters("require_tables")) {
-      if (!value.equals("true") && !value.equals("false")) {
-        throw ApiRequest.createInvalidError("'require_tables' must be true or false");
-      }
-      builder.requireTables(value.equals("true"));
+      builder.requireTables(parseBoolean("require_tables", value));
+    }
+    for (String value : request.getParameters("keys_only")) {
+      builder.keysOnly(parseBoolean("keys_only", value));
     }
     // Before the tokens, so that a named shard that this node has yet to load is no INVALID_TOKEN.
     builder.build().resolveStartPositions(shards.getShardCount());
@@ -59,6 +60,13 @@ record EventsQuery(
         starts,
         accept.toLowerCase(Locale.ROOT).contains(SERVER_SENT_TYPE),
         request.getInt64Format());
+  }
+
+  private static boolean parseBoolean(String name, String value) {
+    if (!value.equals("true") && !value.equals("false")) {
+      throw ApiRequest.createInvalidError("'" + name + "' must be true or false");
+    }
+    return value.equals("true");
   }
 
   private static void addStartPositions(

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.delivery.BlockCompressor;
 import io.tidemark.server.delivery.Failures;
 import io.tidemark.server.http.HttpRouter.Route;
 import io.tidemark.server.limit.MemoryBudget;
@@ -38,6 +40,7 @@ final class HttpExchange {
       RequestAuthorizer authorizer,
       RequestQuotas quotas,
       MemoryBudget memory,
+      BlockCompressor gzipCompressor,
       MeterRegistry registry) {}
 
   /** Receives the progress of the response. */
@@ -272,20 +275,24 @@ final class HttpExchange {
       sendComplete(ApiResponse.of(response.contentType(), new byte[0]));
       return;
     }
+    boolean usesGzip =
+        GzipEncoder.isAccepted(head.headers().getAll(HttpHeaderNames.ACCEPT_ENCODING));
+    var gzip = usesGzip ? new GzipEncoder(services.gzipCompressor()) : null;
     streamSender =
         new StreamSender(
             channel,
             schedulers,
-            services.memory(),
+            new StreamOutput(channel, services.memory(), gzip),
             principal,
-            () -> createStreamHead(response),
+            () -> createStreamHead(response, usesGzip),
             this::sendError);
     streamSender.start(response.opener());
   }
 
-  private HttpResponse createStreamHead(ApiResponse.Streaming response) {
+  private HttpResponse createStreamHead(ApiResponse.Streaming response, boolean usesGzip) {
     isKeepAlive = false;
-    HttpResponse message = ResponseMessages.createStreamHead(response, head.protocolVersion());
+    HttpResponse message =
+        ResponseMessages.createStreamHead(response, head.protocolVersion(), usesGzip);
     countResponse(message);
     return message;
   }

@@ -63,6 +63,7 @@ public final class HttpListener implements AutoCloseable {
             new RequestAuthorizer(apiKeys),
             new RequestQuotas(settings, memory),
             memory,
+            GzipEncoder.createCompressor(settings.ioThreads(), registry),
             registry);
     this.eventLoops = NettyTransport.createEventLoopGroup(settings.ioThreads(), "tidemark-http");
     eventLoops.forEach(

@@ -152,13 +152,14 @@ final class HttpShardStream implements RelaySubscription.Route, AutoCloseable {
   @Override
   public ServerSubscription subscribeLocally(StartPosition from) {
     isLocalSnapshot = StreamRequest.isSnapshot(from);
-    EventFormat jsonFormat = EventFormat.forJson(context.query().int64Format());
+    boolean isKeysOnly = context.query().subscription().isKeysOnly();
+    EventFormat jsonFormat = EventFormat.forJson(context.query().int64Format(), isKeysOnly);
     var request =
         new StreamRequest(
             from,
             Set.copyOf(context.query().subscription().getTables()),
             context.request().getPrincipal(),
-            isLocalSnapshot ? EventFormat.BINARY : jsonFormat);
+            isLocalSnapshot ? EventFormat.forBinary(isKeysOnly) : jsonFormat);
     return context.events().subscribe(request, context.onReadable());
   }
 

@@ -28,11 +28,16 @@ final class ResponseMessages {
   }
 
   /** Returns the head of a stream, which is the last response of its connection. */
-  static HttpResponse createStreamHead(ApiResponse.Streaming response, HttpVersion requestVersion) {
+  static HttpResponse createStreamHead(
+      ApiResponse.Streaming response, HttpVersion requestVersion, boolean usesGzip) {
     var message = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     setCommonHeaders(message, response.contentType(), /* isKeepAlive= */ false);
     HttpUtil.setTransferEncodingChunked(message, !requestVersion.equals(HttpVersion.HTTP_1_0));
     message.headers().set("x-accel-buffering", "no");
+    message.headers().set(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING);
+    if (usesGzip) {
+      message.headers().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+    }
     return message;
   }
 

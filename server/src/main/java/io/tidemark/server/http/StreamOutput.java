@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.tidemark.server.limit.MemoryAccount;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.limit.MemoryLease;
@@ -47,13 +49,15 @@ public final class StreamOutput extends OutputStream {
 
   private final Channel channel;
   private final MemoryAccount account;
+  private final @Nullable GzipEncoder gzip;
   private final Queue<Segment> pendingSegments = new ArrayDeque<>();
   private @Nullable ByteBuf openBuffer;
   private long lastSendTimeNs = System.nanoTime();
 
   private long sentChunkCount;
 
-  StreamOutput(Channel channel, MemoryBudget memory) {
+  StreamOutput(Channel channel, MemoryBudget memory, @Nullable GzipEncoder gzip) {
+    this.gzip = gzip;
     this.channel = channel;
     this.account = memory.getAccount("http_streams", 3 * memory.getLargeRows().getCapacityBytes());
   }
@@ -107,7 +111,8 @@ public final class StreamOutput extends OutputStream {
   boolean sendPending() {
     queueOpenBuffer();
     while (!pendingSegments.isEmpty() && channel.isWritable()) {
-      channel.writeAndFlush(new DefaultHttpContent(takeChunk()), channel.voidPromise());
+      ByteBuf chunk = gzip == null ? takeChunk() : gzip.encodeChunk(channel.alloc(), takeChunk());
+      channel.writeAndFlush(new DefaultHttpContent(chunk), channel.voidPromise());
       sentChunkCount++;
       lastSendTimeNs = System.nanoTime();
     }
@@ -115,6 +120,13 @@ public final class StreamOutput extends OutputStream {
       channel.close();
     }
     return pendingSegments.isEmpty() && channel.isWritable();
+  }
+
+  /** Returns the end of a response whose output has all been sent. */
+  LastHttpContent createLastContent() {
+    return gzip == null
+        ? LastHttpContent.EMPTY_LAST_CONTENT
+        : new DefaultLastHttpContent(gzip.createTrailer());
   }
 
   void discardPending() {

@@ -4,10 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.delivery.Failures;
-import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.pacing.EventSink;
 import io.tidemark.server.pacing.RoundTripProbe;
 import io.tidemark.server.security.Principal;
@@ -45,7 +43,7 @@ final class StreamSender implements EventSink {
   StreamSender(
       Channel channel,
       Schedulers schedulers,
-      MemoryBudget memory,
+      StreamOutput output,
       @Nullable Principal principal,
       Supplier<HttpResponse> headFactory,
       Consumer<TidemarkException> onRefused) {
@@ -54,7 +52,7 @@ final class StreamSender implements EventSink {
     this.principal = principal;
     this.headFactory = headFactory;
     this.onRefused = onRefused;
-    this.output = new StreamOutput(channel, memory);
+    this.output = output;
     this.probe = schedulers.streams().createProbe();
   }
 
@@ -115,9 +113,7 @@ final class StreamSender implements EventSink {
     }
     if (output.sendPending() && state == State.FAILED) {
       close();
-      channel
-          .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
-          .addListener(ChannelFutureListener.CLOSE);
+      channel.writeAndFlush(output.createLastContent()).addListener(ChannelFutureListener.CLOSE);
     } else if (state == State.FAILED && findAccessError() != null) {
       channel.close();
     }

@@ -62,9 +62,11 @@ class EventPipelineTest {
       List.of(
           EventFormat.BINARY,
           EventFormat.forBinary(true),
-          EventFormat.forJson(Int64Format.AUTO),
-          EventFormat.forJson(Int64Format.STRING),
-          EventFormat.forJson(Int64Format.NUMBER));
+          EventFormat.forCompact(false),
+          EventFormat.forCompact(true),
+          EventFormat.forJson(Int64Format.AUTO, false),
+          EventFormat.forJson(Int64Format.STRING, false),
+          EventFormat.forJson(Int64Format.NUMBER, false));
 
   private record LoggedEvent(Token token, Insert insert, int eventCount) {}
 
@@ -111,7 +113,7 @@ class EventPipelineTest {
                 StartPosition.earliest(),
                 Set.of(),
                 ORDERS_ONLY,
-                EventFormat.forJson(Int64Format.AUTO))
+                EventFormat.forJson(Int64Format.AUTO, false))
             .subscription;
     assertThat(subscription.poll(1000).getResumeToken()).isEqualTo(Token.endOf(HISTORY_ID, 0, 0));
     commitInserts(PAYMENTS, 1, 10);
@@ -534,7 +536,7 @@ class EventPipelineTest {
                 checkLine(token, new String(data, offset, length, UTF_8)),
             this::checkEvent);
       } else if (delivery != null) {
-        delivery.decodeEvents().forEach(this::checkEvent);
+        Deliveries.decodeFrame(delivery).forEach(this::checkEvent);
       }
       LoggedEvent next = findNextExpected();
       if (delivery != null && next != null) {
@@ -567,7 +569,9 @@ class EventPipelineTest {
     private void checkLine(Token token, String line) {
       Insert insert = takeExpected(token).insert();
       String idFormat =
-          !request.format().equals(EventFormat.forJson(Int64Format.STRING)) ? "%d" : "\"%d\"";
+          !request.format().equals(EventFormat.forJson(Int64Format.STRING, false))
+              ? "%d"
+              : "\"%d\"";
       assertThat(line)
           .startsWith("{\"token\":\"" + token)
           .contains(

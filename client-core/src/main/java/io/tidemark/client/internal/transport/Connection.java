@@ -3,6 +3,7 @@ package io.tidemark.client.internal.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
@@ -15,6 +16,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.Capabilities;
 import io.tidemark.protocol.wire.Capability;
+import io.tidemark.protocol.wire.CompressedEventsCodec;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.protocol.wire.FrameType;
 import io.tidemark.protocol.wire.Frames;
@@ -27,6 +29,7 @@ import io.tidemark.protocol.wire.ReadRequestCodec;
 import io.tidemark.protocol.wire.ReadResultCodec;
 import io.tidemark.protocol.wire.ResultBatchReader;
 import io.tidemark.protocol.wire.SchemaLookup;
+import io.tidemark.protocol.wire.Zstandard;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +69,9 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
 
   /** A decoded EVENTS frame, and the credit that it has consumed. */
   public record ReceivedBatch(EventBatch batch, int creditBytes) {}
+
+  private static final Capabilities UNCOMPRESSED_CAPABILITIES =
+      Capabilities.CURRENT.withoutCapability(Capability.ZSTD_BLOCKS);
 
   private static final int INITIAL_OUTPUT_BYTES = 1024;
   private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
@@ -272,6 +278,10 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
 
   private void handleFrame(ByteBuf frame) {
     byte type = Frames.getType(frame, 0);
+    if (type == FrameType.COMPRESSED_EVENTS) {
+      handleFrame(CompressedEventsCodec.expandFrame(frame));
+      return;
+    }
     if (type == FrameType.RESULT_BATCH) {
       handleResultBatch(frame);
       return;
@@ -328,7 +338,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
       serverCapabilities = announce.capabilities();
       hasCompactEvents = serverCapabilities.hasCapability(Capability.COMPACT_EVENTS);
       hasCompactReads = serverCapabilities.hasCapability(Capability.COMPACT_READS);
-      sendMessage(new Message.Announce(Capabilities.CURRENT));
+      sendMessage(new Message.Announce(selectCapabilities()));
     } else if (message instanceof Message.Pong pong) {
       listener.onRole(pong.role());
     } else if (message instanceof Message.Schema definition) {
@@ -348,6 +358,12 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
     } else {
       closeAsUnavailable("unexpected frame " + message);
     }
+  }
+
+  /** A connection without TLS is on loopback, where decompression costs more than the bytes. */
+  private Capabilities selectCapabilities() {
+    boolean usesTls = Objects.requireNonNull(context).pipeline().get(SslHandler.class) != null;
+    return usesTls && Zstandard.isAvailable() ? Capabilities.CURRENT : UNCOMPRESSED_CAPABILITIES;
   }
 
   private void failRefusedExchange(byte type, int id, TidemarkException error) {

@@ -1,0 +1,27 @@
+package io.tidemark.server.delivery;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.wire.EventCodec;
+import io.tidemark.protocol.wire.SchemaLookup;
+import java.util.List;
+
+/** Reads deliveries as a client does. Stateless. */
+final class Deliveries {
+  private Deliveries() {}
+
+  /** Returns the events of the EVENTS frame of {@code delivery}, in any binary format. */
+  static List<ChangeEvent> decodeFrame(Delivery delivery) {
+    ByteBuf frame = Unpooled.buffer();
+    EventCodec.beginBatch(frame, 1, delivery.getResumeToken(), null);
+    delivery.writeTo(frame);
+    SchemaLookup schemas =
+        fingerprint ->
+            delivery.getSchemas().stream()
+                .filter(schema -> schema.getFingerprint() == fingerprint)
+                .findAny()
+                .orElse(null);
+    return EventCodec.readBatch(frame, schemas).events();
+  }
+}
