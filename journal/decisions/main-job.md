@@ -37,3 +37,8 @@ seven crossings use such a link, the quorum's included. Keys-only events halve t
 
 The model's **direct** pattern (280 B per event, 8 B per request and result, a round every 25 ms) had 23 / 115 in this cluster: 64 for the consumers of one half of the replicas, and 148 for the other.
 The model never moves a consumer or a primary, so the product can beat it.
+
+## A twelfth of the fleet
+
+**Question.** One machine has no link whose round trip grows with its packets, and no slow hosts. Do compact frames, pacing by delay and routing by delay
+bring the replicas' round trip and the read-back toward the model on separate machines, and does any of them oscillate there?
