@@ -74,6 +74,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [A large transaction beside other shards](decisions/shard-isolation.md)
 - [One delivery path, and large transactions that others skip](decisions/shared-delivery.md)
 - [Equal related reads share one miss](decisions/shared-misses.md)
+- [A slow primary hands over](decisions/slow-primary.md)
 - [Snapshots without locks](decisions/snapshots.md)
 - [State that row events do not carry](decisions/state-outside-row-events.md)
 - [Rewriting row transactions for the applier](decisions/transaction-rewriter.md)

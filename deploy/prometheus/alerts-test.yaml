@@ -15,6 +15,9 @@ tests:
       - {series: 'tidemark_read_failures_total{shard="0",node="a",code="OVERLOADED"}', values: 0+1x40}
       - {series: 'tidemark_read_failures_total{shard="0",node="a",code="UNKNOWN_TABLE"}', values: 0+500x40}
       - {series: 'tidemark_failover_expected_seconds{shard="0",node="a"}', values: 1.3x40}
+      - {series: 'tidemark_machine_run_share{shard="0",node="a"}', values: 0.9x40}
+      - {series: 'tidemark_commit_latency_seconds_bucket{shard="0",le="0.1"}', values: 0+999x40}
+      - {series: 'tidemark_commit_latency_seconds_bucket{shard="0",le="+Inf"}', values: 0+1000x40}
       - {series: 'tidemark_group_lag_transactions{shard="0",node="a",group="g"}', values: 400x40}
       - {series: 'tidemark_log_half_retention_transactions{shard="0",node="a"}', values: 500x40}
       - {series: 'disk_free_bytes{job="tidemark",node="a"}', values: 50x40}
@@ -38,6 +41,10 @@ tests:
       - {series: 'tidemark_quarantine_clone_pending{node="a"}', values: 0x40}
       - {series: 'tidemark_stream_decode_fallbacks_total{node="a"}', values: 0x30 1x10}
       - {series: 'tidemark_failover_expected_seconds{shard="0",node="a"}', values: 9x40}
+      - {series: 'tidemark_machine_run_share{shard="0",node="a"}', values: 0.4x40}
+      - {series: 'tidemark_commit_latency_seconds_bucket{shard="0",le="0.1"}', values: 0+90x40}
+      - {series: 'tidemark_commit_latency_seconds_bucket{shard="0",le="0.25"}', values: 0+100x40}
+      - {series: 'tidemark_commit_latency_seconds_bucket{shard="0",le="+Inf"}', values: 0+100x40}
       - {series: 'tidemark_group_lag_transactions{shard="2",node="c",group="g"}', values: 600x40}
       - {series: 'tidemark_log_half_retention_transactions{shard="2",node="c"}', values: 500x40}
       - {series: 'tidemark_stream_failed{node="a"}', values: 1x40}
@@ -77,6 +84,20 @@ tests:
           - {labels: '{alertname="TidemarkReadsRefused"}', value: 1}
           - {labels: '{alertname="TidemarkConsumerGroupLagging"}', value: 1}
           - {labels: '{alertname="TidemarkFailoverSlow"}', value: 1}
+          - {labels: '{alertname="TidemarkCommitsSlow"}', value: 1}
+          - {labels: '{alertname="TidemarkMachineSlow"}', value: 1}
           - {labels: '{alertname="TidemarkGroupOffsetExpiring"}', value: 1}
           - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
           - {labels: '{alertname="TidemarkConfigReloadFailing"}', value: 1}
+
+  - name: a shard without failover alerts within a minute, unless a node's own alert covers it
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_failover_expected_seconds{shard="0",node="a"}', values: Inf Inf Inf}
+      - {series: 'tidemark_failover_expected_seconds{shard="1",node="b"}', values: Inf Inf Inf}
+      - {series: 'up{job="tidemark",shard="1",node="c"}', values: 0x2}
+    promql_expr_test:
+      - expr: count by (shard) (ALERTS{alertname="TidemarkFailoverImpossible",alertstate="firing"})
+        eval_time: 30s
+        exp_samples:
+          - {labels: '{shard="0"}', value: 1}

@@ -70,11 +70,37 @@ groups:
           summary: Node {{ $labels.node }} is more than 30 s behind its shard's log.
 
       - alert: TidemarkFailoverSlow
-        expr: max by (shard) (tidemark_failover_expected_seconds > 2)
+        expr: max by (shard) (tidemark_failover_expected_seconds > 2 < Inf)
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: No replica of shard {{ $labels.shard }} could take over within 2 s.
+          summary: A failover of shard {{ $labels.shard }} would take more than 2 s.
+
+      # A node that is down or recovering has its own alert.
+      - alert: TidemarkFailoverImpossible
+        expr: >-
+          max by (shard) (tidemark_failover_expected_seconds == Inf)
+          unless on (shard) (up{job="tidemark"} == 0 or tidemark_node_role{role="recovering"} == 1)
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: Writes to shard {{ $labels.shard }} would stop with its primary. See 'tidemark status'.
+
+      - alert: TidemarkCommitsSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (shard, le) (rate(tidemark_commit_latency_seconds_bucket[2m])))
+          > 0.1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: The commit p99 of shard {{ $labels.shard }} is above 100 ms.
+
+      - alert: TidemarkMachineSlow
+        expr: tidemark_machine_run_share < 0.6
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} can run less than 60% of the time. Replace its machine.
 
       - alert: TidemarkFrequentElections
         expr: max by (shard) (changes(tidemark_raft_term[15m])) > 5

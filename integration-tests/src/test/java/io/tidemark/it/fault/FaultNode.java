@@ -13,6 +13,7 @@ import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.testkit.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -78,6 +81,31 @@ record FaultNode(TestCluster cluster, ProxyNetwork network, NodeConfig config, L
           processes + " have ended",
           () -> processes.stream().noneMatch(ProcessIdentity::isRunning));
     }
+  }
+
+  /**
+   * Stops the processes for {@code stopMs} of each {@code periodMs}, until the result is closed.
+   */
+  AutoCloseable startStalling(SignalTarget signalTarget, int stopMs, int periodMs)
+      throws Exception {
+    List<ProcessIdentity> processes = sendSignal(signalTarget, "CONT");
+    var isClosed = new AtomicBoolean();
+    Future<Boolean> task =
+        Tasks.startTask(
+            "stalls",
+            () -> {
+              while (!isClosed.get()) {
+                ProcessIdentity.sendSignal(processes, "STOP");
+                Thread.sleep(stopMs);
+                ProcessIdentity.sendSignal(processes, "CONT");
+                Thread.sleep(periodMs - stopMs);
+              }
+              return true;
+            });
+    return () -> {
+      isClosed.set(true);
+      task.get();
+    };
   }
 
   void killProcesses() throws Exception {

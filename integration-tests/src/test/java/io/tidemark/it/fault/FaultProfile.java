@@ -15,8 +15,8 @@ enum FaultProfile {
   EVICTION,
   PRODUCTION,
   SQL,
-  REPAIR;
-
+  REPAIR,
+  SLOW;
   private static final int SHARD_COUNT = 2;
   private static final int RATE_PER_SECOND = 200;
   private static final double PRODUCTION_RATE_PER_SECOND = 1458;
@@ -29,6 +29,9 @@ enum FaultProfile {
   List<Scenario> listScenarios() {
     if (this == REPAIR) {
       return RepairFaults.listScenarios();
+    }
+    if (this == SLOW) {
+      return Scenarios.listSlowMachines();
     }
     List<Scenario> scenarios = new ArrayList<>();
     if (this != CLIENTS) {
@@ -46,7 +49,12 @@ enum FaultProfile {
 
   /** At the production rate, each fault adds about 200 MB to the history. */
   int getFaultsPerCluster() {
-    return this == PRODUCTION ? 10 : 20;
+    return switch (this) {
+      case PRODUCTION -> 10;
+      // A shard's third handover waits a minute, and its fourth two.
+      case SLOW -> 3;
+      default -> 20;
+    };
   }
 
   /** Returns the counts that a campaign must report, or else its load has missed a case. */

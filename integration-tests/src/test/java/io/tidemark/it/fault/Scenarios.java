@@ -39,6 +39,10 @@ final class Scenarios {
     void inject(Roles roles, FaultNode node) throws Exception;
   }
 
+  private interface Step {
+    void run() throws Exception;
+  }
+
   private final List<Scenario> scenarios = new ArrayList<>();
 
   private Scenarios() {}
@@ -62,6 +66,63 @@ final class Scenarios {
     Scenarios catalog = new Scenarios();
     catalog.addFlapping("partition-flapping-in-elections", 900, 2200);
     return catalog.scenarios;
+  }
+
+  /** Returns the faults of {@link FaultProfile#SLOW}. */
+  static List<Scenario> listSlowMachines() {
+    Scenarios catalog = new Scenarios();
+    for (SignalTarget signalTarget : SignalTarget.values()) {
+      catalog.scenarios.add(
+          createSlowPrimary("slow-" + signalTarget + "-primary", signalTarget, 70, 100));
+      catalog.scenarios.add(
+          createSlowPrimary("stalling-" + signalTarget + "-primary", signalTarget, 900, 1000));
+    }
+    catalog.addScenario(
+        "stalling-primary-in-switchover",
+        roles ->
+            runWhileStalling(
+                roles.primary(),
+                SignalTarget.BOTH,
+                900,
+                1000,
+                () -> roles.primary().runSwitchover().assertSuccess()));
+    catalog.addScenario(
+        "kill-in-slow-primary-handover",
+        roles ->
+            runWhileStalling(
+                roles.primary(),
+                SignalTarget.BOTH,
+                900,
+                1000,
+                () -> {
+                  Thread.sleep(roles.random().nextInt(5000, 11_000));
+                  roles.listNodes().get(roles.random().nextInt(3)).killProcesses();
+                  roles.holdFault();
+                }));
+    return catalog.scenarios;
+  }
+
+  /** Returns a fault that lasts until a replica has become primary. */
+  static Scenario createSlowPrimary(
+      String name, SignalTarget signalTarget, int stopMs, int periodMs) {
+    return new Scenario(
+        name,
+        roles ->
+            runWhileStalling(
+                roles.primary(),
+                signalTarget,
+                stopMs,
+                periodMs,
+                () ->
+                    roles
+                        .primary()
+                        .cluster()
+                        .waitUntil(
+                            "a replica is the primary",
+                            () ->
+                                roles.listReplicas().stream()
+                                    .anyMatch(
+                                        node -> node.getStatus().role() == NodeRole.PRIMARY))));
   }
 
   static List<Scenario> findByNames(String... names) {
@@ -238,6 +299,15 @@ final class Scenarios {
     }
     addScenario("setting-read_only=OFF", roles -> changeSetting(roles.replica(), "read_only=OFF"));
     addScenario("stalled-consumer", Scenarios::stallConsumers);
+  }
+
+  private static void runWhileStalling(
+      FaultNode node, SignalTarget signalTarget, int stopMs, int periodMs, Step step)
+      throws Exception {
+    AutoCloseable stalls = node.startStalling(signalTarget, stopMs, periodMs);
+    try (stalls) {
+      step.run();
+    }
   }
 
   private static void killWithUnsavedCommits(Roles roles) throws Exception {

@@ -77,6 +77,7 @@ public final class BinlogCapture extends ReplicationTask {
   private final RebuildMarker rebuildMarker;
   private final WriterInspector inspector;
   private final Timer acknowledgmentTimer;
+  private final CommitLatency commitLatency;
   private final Counter capturedBytes;
   private final AtomicLong inFlightBytes = new AtomicLong();
   private final ChunkBuffer buffer =
@@ -108,6 +109,7 @@ public final class BinlogCapture extends ReplicationTask {
         Timer.builder("tidemark.capture.acknowledgment")
             .description("Time from proposing a group commit to acknowledging it")
             .register(registry);
+    commitLatency = new CommitLatency(registry);
     capturedBytes = Counter.builder("tidemark.capture.binlog").baseUnit("bytes").register(registry);
     loggedCatalog = Objects.requireNonNull(log.getCatalog(), "the log has no genesis");
     rebuildMarker = new RebuildMarker(watermarks.quarantine(), log.getLastPosition());
@@ -223,7 +225,10 @@ public final class BinlogCapture extends ReplicationTask {
       recoveryPointWriter.recordTransaction(info, dump.getOffset()); // Its chunks are not analyzed.
       awaitThrottle(1);
       proposeAndAcknowledge(
-          bytes.length, dump.getOffset(), () -> writer.appendLastChunk(annotated, bytes));
+          bytes.length,
+          dump.getOffset(),
+          List.of(annotated),
+          () -> writer.appendLastChunk(annotated, bytes));
       return;
     }
     if (batchBytes + bytes.length > LogWriter.TARGET_ENTRY_BYTES) {
@@ -261,7 +266,11 @@ public final class BinlogCapture extends ReplicationTask {
     }
     recoveryPointWriter.recordBatch(transactions, batchEnd, loggedCatalog);
     awaitThrottle(transactions.size());
-    proposeAndAcknowledge(batchBytes, batchEnd, () -> writer.appendTransactions(transactions));
+    proposeAndAcknowledge(
+        batchBytes,
+        batchEnd,
+        transactions.stream().map(BinlogTransaction::info).toList(),
+        () -> writer.appendTransactions(transactions));
     batch.clear();
     batchBytes = 0;
   }
@@ -329,7 +338,10 @@ public final class BinlogCapture extends ReplicationTask {
   }
 
   private void proposeAndAcknowledge(
-      int sizeBytes, BinlogOffset end, Supplier<CompletableFuture<Long>> append)
+      int sizeBytes,
+      BinlogOffset end,
+      List<TransactionMetadata> transactions,
+      Supplier<CompletableFuture<Long>> append)
       throws IOException {
     long startNs = System.nanoTime();
     proposeEntry(
@@ -342,6 +354,7 @@ public final class BinlogCapture extends ReplicationTask {
                     (position, unused) -> {
                       acknowledger.acknowledge(position, end);
                       acknowledgmentTimer.record(System.nanoTime() - startNs, TimeUnit.NANOSECONDS);
+                      commitLatency.recordAcknowledgment(transactions);
                     }));
     annotator.forwardCorrections(this::proposeCorrection);
   }

@@ -53,6 +53,12 @@ public interface Consensus {
   /** Gives up leadership, if this node has it, which forces an election in a new term. */
   void stepDown();
 
+  /**
+   * Makes a follower in {@code term} start an election at once, which ends that term although its
+   * leader is alive.
+   */
+  void startElection(long term);
+
   /** Returns what this node reports to its peers, the same object for the life of the process. */
   LocalMemberState getLocalState();
 

@@ -19,6 +19,8 @@ public final class LocalMemberState {
   private boolean acceptsLoss;
   private @Nullable ForcedSwitchover forcedSwitchover;
   private @Nullable Demotion demotion;
+  private @Nullable MachineHealth health;
+  private @Nullable HandoverStatus handover;
 
   /** Returns the current values. */
   public synchronized MemberState getState() {
@@ -35,7 +37,9 @@ public final class LocalMemberState {
         isCloneDue,
         acceptsLoss,
         forcedSwitchover,
-        demotion);
+        demotion,
+        health,
+        handover);
   }
 
   /** The first call also ends {@link MemberState#isStarting}. */
@@ -80,5 +84,13 @@ public final class LocalMemberState {
 
   public synchronized void setDemotion(Demotion demotion) {
     this.demotion = demotion;
+  }
+
+  public synchronized void setHealth(@Nullable MachineHealth health) {
+    this.health = health;
+  }
+
+  public synchronized void setHandover(HandoverStatus handover) {
+    this.handover = handover;
   }
 }

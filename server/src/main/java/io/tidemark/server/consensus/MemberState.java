@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     mayLackChanges}
  * @param forcedSwitchover the forced switchover that it is running
  * @param demotion the end of its last term as the primary
+ * @param health null until measured, and in commit e2265c8d
+ * @param handover null if it takes no part in replacing a slow primary
  */
 public record MemberState(
     NodeRole role,
@@ -34,7 +36,9 @@ public record MemberState(
     boolean isCloneDue,
     boolean acceptsLoss,
     @Nullable ForcedSwitchover forcedSwitchover,
-    @Nullable Demotion demotion) {
+    @Nullable Demotion demotion,
+    @Nullable MachineHealth health,
+    @Nullable HandoverStatus handover) {
   /** Returns whether the node serves data of {@code expectedHistoryId}. */
   public boolean isServingHistory(long expectedHistoryId) {
     return role.isServing() && historyId == expectedHistoryId;

@@ -6,11 +6,19 @@ import java.time.Duration;
 /**
  * What a peer last reported about itself. A node polls each peer every 100 ms. Immutable.
  *
+ * @param durablePosition a lower bound of its {@code durable} watermark
  * @param visiblePosition its {@code visible} watermark, negative while unknown; {@code state} is at
  *     least as new
  * @param ageMillis the time since the report arrived
+ * @param roundTripMicros the time from the request to the report
  */
-public record PeerStatus(String nodeId, MemberState state, long visiblePosition, long ageMillis) {
+public record PeerStatus(
+    String nodeId,
+    MemberState state,
+    long durablePosition,
+    long visiblePosition,
+    long ageMillis,
+    long roundTripMicros) {
   /** The age from which a report no longer describes its peer. */
   public static final Duration STALE_AGE = Duration.ofSeconds(2);
 

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.watermark.Watermark;
@@ -20,20 +21,18 @@ public final class FlowController {
   /** Half of the interval of the peers' reports. */
   public static final Duration STEP_INTERVAL = Duration.ofMillis(50);
 
-  /** The time from the end of the election timeout and of the backlog to the first write. */
-  private static final double PROMOTION_SECONDS = 0.3;
-
   private static final double MIN_REPORTED_BACKLOG_SECONDS = 2;
   private static final long MIN_BULK_BYTES = 64 << 10;
 
   private final Consensus consensus;
   private final Watermarks watermarks;
   private final CommitThrottle throttle;
-  private final double electionSeconds;
+  private final FailoverEstimator failover;
   private final FlowPolicy policy = new FlowPolicy(this::isBulkPosition);
   private @Nullable ApplyProgress localProgress;
   private volatile double localBacklogSeconds = Double.NaN;
   private volatile double failoverSeconds = Double.NaN;
+  private volatile double logLagSeconds = Double.NaN;
 
   public FlowController(
       Consensus consensus,
@@ -44,7 +43,11 @@ public final class FlowController {
     this.consensus = consensus;
     this.watermarks = watermarks;
     this.throttle = throttle;
-    electionSeconds = electionTimeout.toNanos() / 1e9;
+    failover = new FailoverEstimator(electionTimeout, policy::getBacklogSeconds);
+    Gauge.builder("tidemark.follower.log.lag", () -> logLagSeconds)
+        .description("How long this primary's slower follower needs to receive the rest of the log")
+        .baseUnit("seconds")
+        .register(registry);
     Gauge.builder("tidemark.failover.expected", () -> failoverSeconds)
         .description("How long writes would pause if this primary failed now")
         .baseUnit("seconds")
@@ -67,13 +70,11 @@ public final class FlowController {
   public void runStep() {
     long nowNs = System.nanoTime();
     long durablePosition = watermarks.durable().get();
-    throttle.setCommitRate(
-        policy.computeCommitRate(nowNs, durablePosition, consensus.getMembers().peers()));
-    // A replica goes on applying during the election.
-    failoverSeconds =
-        watermarks.isPrimary()
-            ? Math.max(electionSeconds, policy.getMinBacklogSeconds()) + PROMOTION_SECONDS
-            : Double.NaN;
+    ShardMembers members = consensus.getMembers();
+    throttle.setCommitRate(policy.computeCommitRate(nowNs, durablePosition, members.peers()));
+    double expectedSeconds = failover.estimateSeconds(nowNs, durablePosition, members);
+    failoverSeconds = watermarks.isPrimary() ? expectedSeconds : Double.NaN;
+    logLagSeconds = watermarks.isPrimary() ? failover.getMaxLogLagSeconds() : Double.NaN;
     sampleLocalProgress(nowNs, durablePosition);
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class FlowPolicy {
 
   /** Half of the interval of reports. A smaller difference is the same report again. */
-  private static final long MIN_SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  static final long MIN_SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final LongPredicate isBulkPosition;
   private final Map<String, ReplicaLimit> replicasById = new HashMap<>();
@@ -62,14 +62,12 @@ final class FlowPolicy {
         reserve.computeCommitRate(nowNs, successor, lagging.getProgress()));
   }
 
-  /** Returns the smallest backlog of a replica, or infinity if no peer applies the log. */
-  double getMinBacklogSeconds() {
-    return replicasById.values().stream()
-        .map(ReplicaLimit::getProgress)
-        .filter(ApplyProgress::isBacklogKnown)
-        .mapToDouble(ApplyProgress::getBacklogSeconds)
-        .min()
-        .orElse(Double.POSITIVE_INFINITY);
+  /** Returns the backlog of {@code peerId}, or infinity unless it applies the log. */
+  double getBacklogSeconds(String peerId) {
+    ReplicaLimit replica = replicasById.get(peerId);
+    return replica != null && replica.getProgress().isBacklogKnown()
+        ? replica.getProgress().getBacklogSeconds()
+        : Double.POSITIVE_INFINITY;
   }
 
   private void recordReport(long nowNs, long durablePosition, PeerStatus peer) {

@@ -28,6 +28,7 @@ import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.log.ReplicatedState;
+import io.tidemark.server.machine.MachineProbe;
 import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.read.LocalReadService;
 import io.tidemark.server.repair.RepairContext;
@@ -150,6 +151,8 @@ public final class Node implements AutoCloseable {
     var diskWatchdog =
         new DiskWatchdog(roleContext, diskProbe, settings.consensus().electionTimeout());
     startTimer("disk-watchdog", DiskWatchdog.CHECK_INTERVAL, diskWatchdog::checkDisk);
+    addComponent(new MachineProbe(consensus, mysql, settings.role().mysqlTimeout(), registry))
+        .start();
     startTimer("binlog-purge", BINLOG_PURGE_INTERVAL, mysql::purgeBinlog);
     var rotator =
         new BinlogRotator(

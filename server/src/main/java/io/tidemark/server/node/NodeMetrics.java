@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.admin.ProcessMetrics;
+import io.tidemark.server.consensus.HandoverStatus;
 import io.tidemark.server.quarantine.QuarantineSet;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
@@ -43,6 +44,18 @@ final class NodeMetrics {
           .tag("role", role.toString())
           .register(registry);
     }
+    Gauge.builder(
+            "tidemark.slow.primary.handovers",
+            () -> {
+              HandoverStatus status = node.consensus().getLocalState().getState().handover();
+              return status == null
+                  ? 0
+                  : status.handovers().stream()
+                      .filter(handover -> handover.nodeId().equals(node.getStatus().id()))
+                      .count();
+            })
+        .description("How often this node lost the primary role for being slow in the last hour")
+        .register(registry);
     QuarantineSet quarantine = watermarks.quarantine();
     Gauge.builder("tidemark.quarantine.tables", () -> quarantine.getState().marks().size())
         .description("Quarantined tables of this copy")

@@ -48,10 +48,14 @@ final class Primary implements RoleState {
     }
   }
 
-  /** Lets running commits finish, and then transfers leadership to {@code targetId}. */
-  RoleState switchOver(String targetId) throws DatabaseException {
+  /**
+   * Lets running commits finish, and then transfers leadership to {@code targetId}. An operator
+   * gives an empty {@code cause}.
+   */
+  RoleState switchOver(String targetId, String cause) throws DatabaseException {
     return stepDown(
-        "switchover to " + targetId, () -> context.transferLeadershipOrStepDown(targetId));
+        "switchover to " + targetId + (cause.isEmpty() ? "" : ", because " + cause),
+        () -> context.transferLeadershipOrStepDown(targetId));
   }
 
   private RoleState stepDown(String reason, Runnable resignation) throws DatabaseException {

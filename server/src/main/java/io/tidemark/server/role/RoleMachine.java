@@ -41,6 +41,7 @@ public final class RoleMachine {
   private final CloneScheduler cloneScheduler;
   private final LossAcceptance lossAcceptance;
   private final DataRedundancy redundancy;
+  private final SlowPrimaryHandover handover;
   private volatile RoleState state;
   private volatile @Nullable Switchover switchover;
 
@@ -56,6 +57,7 @@ public final class RoleMachine {
     cloneScheduler = new CloneScheduler(context);
     lossAcceptance = new LossAcceptance(context);
     redundancy = new DataRedundancy(context);
+    handover = new SlowPrimaryHandover(context);
     QuarantineRank.startReporting(context);
     state = new Stopped(context, "the node is starting", Duration.ZERO);
     leaderDeadline = context.startDeadline(Duration.ZERO);
@@ -68,10 +70,12 @@ public final class RoleMachine {
       lossAcceptance.publishLease(state);
       state = state.runStep();
       state = cloneScheduler.runStep(state);
+      handover.judgePrimary(state);
       Switchover request = switchover;
-      if (request != null && !request.getResult().isDone()) {
-        state = request.runStep(state);
-      }
+      state =
+          request != null && !request.getResult().isDone()
+              ? request.runStep(state)
+              : handover.serveRequest(state);
     } catch (DatabaseException e) {
       state = handleFailure(e);
     } catch (RuntimeException e) {
@@ -145,11 +149,17 @@ public final class RoleMachine {
     if (isReplica && observed.getKind() == DatabaseException.Kind.UNRESPONSIVE) {
       return new Unresponsive(context);
     }
+    boolean wasDeposed =
+        context.watermarks().isPrimary()
+            && (!context.consensus().getState().isLeader() || state instanceof AwaitingWriters);
     servingState.update(NodeRole.RECOVERING, servingState.hasLeader());
     context.getLocalState().setRole(NodeRole.RECOVERING, state.canRecoverLocally());
     context.resignLeadership();
     if (observed.getKind() == DatabaseException.Kind.UPGRADE_REQUIRED) {
       return AwaitingOperator.requestUpgrade(context, String.valueOf(observed.getMessage()));
+    }
+    if (wasDeposed) {
+      flushCommits();
     }
     context.mysql().kill();
     context.watermarks().setPrimary(false);
@@ -170,6 +180,18 @@ public final class RoleMachine {
     }
     int delaySteps = Math.min(failureCount++, MAX_RETRY_DELAY_STEPS);
     return new Stopped(context, reason, RETRY_DELAY_STEP.multipliedBy(delaySteps));
+  }
+
+  /**
+   * The server may hold the only exact result of its last transactions, and no successor waits for
+   * the kill.
+   */
+  private void flushCommits() {
+    try {
+      context.fence().flushCommits();
+    } catch (DatabaseException e) {
+      LOGGER.info("Killing MySQL without a flush: {}", e.getMessage());
+    }
   }
 
   private boolean canClone() {

@@ -29,6 +29,13 @@ public record RoleSettings(
             description = "How long a primary goes on serving after SIGTERM while its replicas lag")
         Duration handoverTimeout,
     @Setting(
+            defaultValue = "5s",
+            min = "0s",
+            max = "1h",
+            description =
+                "How long the primary's machine may be much slower than a replica's before that replica takes over. 0s turns this off")
+        Duration slowPrimaryTimeout,
+    @Setting(
             defaultValue = "1ms",
             min = "0ms",
             max = "20ms",

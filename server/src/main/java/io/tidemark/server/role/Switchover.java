@@ -1,6 +1,7 @@
 package io.tidemark.server.role;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.consensus.ForcedSwitchover;
@@ -26,6 +27,9 @@ final class Switchover {
 
   /** The limit doubles up to this, which exceeds the lag that flow control maintains. */
   private static final Duration MAX_LAG_LIMIT = Duration.ofSeconds(1);
+
+  /** A longer interval between two steps is a stall of this node. */
+  private static final Duration MAX_STEP_INTERVAL = Duration.ofMillis(200);
 
   /** Limits the transactions that the role thread reads for one prepared XA transaction. */
   private static final long MAX_XA_READ_COUNT = 20_000;
@@ -55,9 +59,11 @@ final class Switchover {
   private Duration lagLimit = INITIAL_LAG_LIMIT;
   private Deadline lagDeadline;
   private long awaitedPosition;
+  private long lastStepNs;
 
   private boolean hasTransferred;
   private boolean awaitsXaTransaction;
+  private String cause = "";
 
   Switchover(RoleContext context, @Nullable String requestedId, Mode mode) {
     this(context, requestedId, mode, Set.of());
@@ -83,6 +89,32 @@ final class Switchover {
             mode == Mode.SHUTDOWN ? context.settings().handoverTimeout() : TIMEOUT);
     lagDeadline = context.startDeadline(Duration.ZERO);
     transferDeadline = lagDeadline;
+    lastStepNs = context.clockNs().getAsLong();
+  }
+
+  static Switchover createAutomatic(RoleContext context, String targetId, String cause) {
+    var switchover = new Switchover(context, targetId, Mode.SAFE);
+    switchover.cause = cause;
+    return switchover;
+  }
+
+  /**
+   * Returns whether the log has a prepared XA transaction of which only the primary has the exact
+   * result. Its demotion would discard that.
+   */
+  static boolean hasInexactXaTransaction(CommittedLog log) {
+    return log.listPreparedTransactions().stream()
+        .anyMatch(
+            prepared ->
+                QuarantineCauseFinder.isInexactWhenRepeated(log, prepared, MAX_XA_READ_COUNT));
+  }
+
+  boolean hasTarget(String nodeId) {
+    return nodeId.equals(requestedId);
+  }
+
+  boolean hasTransferred() {
+    return hasTransferred;
   }
 
   CompletableFuture<String> getResult() {
@@ -91,6 +123,7 @@ final class Switchover {
 
   /** Advances the request and returns the node's next state. */
   RoleState runStep(RoleState state) throws DatabaseException {
+    excludeStallFromLag();
     if (hasTransferred && mode == Mode.SHUTDOWN && state instanceof Primary) {
       // One of the last transactions has quarantined a table on the target.
       hasTransferred = false;
@@ -119,7 +152,7 @@ final class Switchover {
             : context.listReplicas().filter(peer -> peer.nodeId().equals(requestedId)).findAny();
     if (requestedId != null && context.getSeriesPolicy().isOnlyUpgradedNode(requestedId)) {
       fail(requestedId + " has a newer MySQL series than both peers; upgrade another node first");
-    } else if (target.isEmpty() && isAwaitingRecovery()) {
+    } else if (target.isEmpty() && (isAwaitingRecovery() || isAwaitingReport())) {
       return state;
     } else if (target.isEmpty()) {
       fail(
@@ -134,7 +167,7 @@ final class Switchover {
               ? "a new primary may not reproduce a prepared XA transaction; commit or roll back those that XA RECOVER lists"
               : "replica " + target.get().nodeId() + " is too far behind");
     } else if (isCurrent(target.get())) {
-      awaitsXaTransaction = hasInexactXaTransaction();
+      awaitsXaTransaction = hasInexactXaTransaction(context.getLog());
       if (awaitsXaTransaction) {
         return state;
       }
@@ -143,7 +176,7 @@ final class Switchover {
       if (mode == Mode.FORCED) {
         announceForcedTarget(target.get().nodeId());
       }
-      return primary.switchOver(target.get().nodeId());
+      return primary.switchOver(target.get().nodeId(), cause);
     }
     return state;
   }
@@ -155,6 +188,16 @@ final class Switchover {
   private void disconnectWriters() throws DatabaseException {
     context.fence().setOffline(true);
     context.fence().setOffline(false);
+  }
+
+  /** After a stall of this node, all reports are old although the replicas run. */
+  private boolean isAwaitingReport() {
+    return !deadline.hasPassed()
+        && context
+            .getMembers()
+            .listLivePeers()
+            .filter(peer -> requestedId == null || hasTarget(peer.nodeId()))
+            .anyMatch(peer -> peer.role() == NodeRole.REPLICA && !peer.isReachable());
   }
 
   /** A stopping primary also waits for a peer that catches up and is not yet a replica. */
@@ -181,17 +224,6 @@ final class Switchover {
     };
   }
 
-  /**
-   * Only this primary has the exact result of such a transaction, and its demotion discards that.
-   */
-  private boolean hasInexactXaTransaction() {
-    CommittedLog log = context.getLog();
-    return log.listPreparedTransactions().stream()
-        .anyMatch(
-            prepared ->
-                QuarantineCauseFinder.isInexactWhenRepeated(log, prepared, MAX_XA_READ_COUNT));
-  }
-
   private void awaitRepair(PeerStatus target) throws DatabaseException {
     if (mode == Mode.SHUTDOWN) {
       pauses.runStep();
@@ -209,6 +241,16 @@ final class Switchover {
         chosenTables.stream().map(TableName::toSql).collect(Collectors.toSet());
     context.getLocalState().setForcedSwitchover(new ForcedSwitchover(targetId, tableNames));
     result.whenComplete((primaryId, failure) -> context.getLocalState().setForcedSwitchover(null));
+  }
+
+  /** While this node is stalled, it neither sends entries nor receives the target's progress. */
+  private void excludeStallFromLag() {
+    long nowNs = context.clockNs().getAsLong();
+    long intervalNs = nowNs - lastStepNs;
+    if (intervalNs > MAX_STEP_INTERVAL.toNanos() && lagDeadline.timeNs() - lastStepNs > 0) {
+      lagDeadline = new Deadline(context.clockNs(), lagDeadline.timeNs() + intervalNs);
+    }
+    lastStepNs = nowNs;
   }
 
   private boolean isCurrent(PeerStatus target) {
@@ -229,7 +271,7 @@ final class Switchover {
         context.getMembers().findReachablePrimary().map(PeerStatus::nodeId);
     if (primaryId.isEmpty()
         && !transferDeadline.hasPassed()
-        && context.findMostCurrentReplica().isPresent()) {
+        && context.getMembers().listLivePeers().anyMatch(peer -> peer.role().isServing())) {
       return;
     }
     // Before the result, so that no connection that the caller opens afterwards is closed.

@@ -16,6 +16,9 @@ public interface WriteFence {
   /** Returns once no commit is in progress and none can start. Times out while a commit waits. */
   void refuseWrites() throws DatabaseException;
 
+  /** Makes the completed commits durable, also while another commit waits. */
+  void flushCommits() throws DatabaseException;
+
   /** Returns what the sessions that {@link #setOffline} has killed still do. */
   WriterActivity readWriterActivity() throws DatabaseException;
 }

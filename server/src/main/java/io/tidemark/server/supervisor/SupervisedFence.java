@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * For the role thread.
  */
 final class SupervisedFence implements WriteFence {
+  /** Allows for a machine that hardly runs. */
+  private static final int FLUSH_TIMEOUT_FACTOR = 3;
+
   private final AdminSession session;
   private final MysqlAdmin admin;
   private final ScheduledEvents scheduledEvents;
@@ -84,6 +87,13 @@ final class SupervisedFence implements WriteFence {
   public void refuseWrites() throws DatabaseException {
     throttle.setEnabled(false);
     run("setting super_read_only", () -> admin.refuseWrites(timeout.dividedBy(2)));
+  }
+
+  @Override
+  public void flushCommits() throws DatabaseException {
+    run(
+        "flushing the redo log",
+        () -> admin.flushEngineLogs(timeout.multipliedBy(FLUSH_TIMEOUT_FACTOR)));
   }
 
   @Override

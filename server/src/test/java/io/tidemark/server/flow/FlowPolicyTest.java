@@ -63,7 +63,12 @@ class FlowPolicyTest {
 
     PeerStatus getStatus() {
       return new PeerStatus(
-          id, new LocalMemberState().getState(), reportedPosition, timeMs - reportTimeMs);
+          id,
+          new LocalMemberState().getState(),
+          reportedPosition,
+          reportedPosition,
+          timeMs - reportTimeMs,
+          0);
     }
   }
 
@@ -79,7 +84,7 @@ class FlowPolicyTest {
     assertThat(maxTakeoverSeconds).isLessThan(0.7);
     assertThat((double) rates.getMin()).isGreaterThan(0.85 * applyRate);
     assertThat(rates.getAverage()).isGreaterThan(0.98 * applyRate);
-    assertThat(policy.getMinBacklogSeconds()).isBetween(0.2, 0.7);
+    assertThat(getMinBacklogSeconds()).isBetween(0.2, 0.7);
     runWriters(applyRate / 2, 5);
     assertThat(throttle.getCommitRate()).isInfinite();
   }
@@ -139,7 +144,7 @@ class FlowPolicyTest {
     first.ddlMs = 10_000;
     second.ddlMs = 11_000;
     assertThat(runWriters(offeredRate, 9).getMin()).isGreaterThan(expectedRate);
-    assertThat(policy.getMinBacklogSeconds()).isGreaterThan(8);
+    assertThat(getMinBacklogSeconds()).isGreaterThan(8);
     assertThat(runWriters(offeredRate, 90).getMin()).isGreaterThan(expectedRate);
     runWriters(offeredRate, 40);
     assertThat(second.getBacklogSeconds()).isLessThan(1);
@@ -152,7 +157,11 @@ class FlowPolicyTest {
     second.isDown = true;
     runWriters(10_000, 2);
     assertThat(throttle.getCommitRate()).isInfinite();
-    assertThat(policy.getMinBacklogSeconds()).isInfinite();
+    assertThat(getMinBacklogSeconds()).isInfinite();
+  }
+
+  private double getMinBacklogSeconds() {
+    return Math.min(policy.getBacklogSeconds(first.id), policy.getBacklogSeconds(second.id));
   }
 
   /** Returns the commits of each second, and sets {@link #maxTakeoverSeconds}. */

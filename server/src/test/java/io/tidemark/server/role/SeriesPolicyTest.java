@@ -16,7 +16,7 @@ class SeriesPolicyTest {
   private static final PeerStatus UNREACHABLE_OLD_PEER =
       createPeer(OLD_VERSION, true, EXPIRED_AGE_MILLIS);
   private static final PeerStatus STARTING_PEER =
-      new PeerStatus("starting", new LocalMemberState().getState(), -1, 0);
+      new PeerStatus("starting", new LocalMemberState().getState(), 0, -1, 0, 0);
 
   @Test
   void defersPromotionUntilTheVoterReportsItsData() {
@@ -58,6 +58,6 @@ class SeriesPolicyTest {
     var state = new LocalMemberState();
     state.setRole(NodeRole.RECOVERING, canRecoverLocally);
     state.setMysqlVersion(MysqlVersion.parse(version));
-    return new PeerStatus("peer", state.getState(), -1, ageMillis);
+    return new PeerStatus("peer", state.getState(), 0, -1, ageMillis, 0);
   }
 }

@@ -50,14 +50,14 @@ final class FaultInjector {
     this.endTimeUs = endTimeUs;
   }
 
-  void scheduleNextFault() {
-    long delayUs = scheduler.drawDurationUs(2000, 8_000_000);
+  void scheduleNextFault(long minDelayUs) {
+    long delayUs = minDelayUs + scheduler.drawDurationUs(2000, 8_000_000);
     if (scheduler.getTimeUs() + delayUs < endTimeUs) {
       scheduler.scheduleEvent(
           delayUs,
           () -> {
             injectFault(scheduler.drawElement(List.of(Fault.values())), drawMachine());
-            scheduleNextFault();
+            scheduleNextFault(0);
           });
     }
   }

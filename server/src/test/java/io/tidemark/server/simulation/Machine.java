@@ -13,6 +13,7 @@ final class Machine {
     final Machine target;
     long blockedUntilUs;
     long lastDeliveryTimeUs;
+    long addedDelayUs;
 
     Link(Machine target) {
       this.target = target;
@@ -22,7 +23,8 @@ final class Machine {
       SimulatedNode receiver = target.node;
       long nowUs = scheduler.getTimeUs();
       if (receiver != null && nowUs >= blockedUntilUs) {
-        lastDeliveryTimeUs = Math.max(lastDeliveryTimeUs, nowUs + scheduler.drawLatencyUs(500));
+        lastDeliveryTimeUs =
+            Math.max(lastDeliveryTimeUs, nowUs + addedDelayUs + scheduler.drawLatencyUs(500));
         receiver.process.scheduleAction(
             lastDeliveryTimeUs - nowUs, () -> delivery.accept(receiver));
       }
@@ -52,6 +54,25 @@ final class Machine {
     this.id = id;
     this.scheduler = scheduler;
     this.history = history;
+  }
+
+  /**
+   * Stops the node and MySQL for {@code stopUs} of each {@code periodUs}, until {@code untilUs}.
+   */
+  void startStalling(long stopUs, long periodUs, long untilUs) {
+    if (scheduler.getTimeUs() + stopUs > untilUs) {
+      return;
+    }
+    if (node != null) {
+      MysqlModel mysql = node.database.server;
+      if (node.process.isRunning()) {
+        node.process.pauseFor(stopUs);
+      }
+      if (mysql != null && mysql.process.isRunning()) {
+        mysql.process.pauseFor(stopUs);
+      }
+    }
+    scheduler.scheduleEvent(periodUs, () -> startStalling(stopUs, periodUs, untilUs));
   }
 
   Link getLink(String peerId) {

@@ -97,6 +97,12 @@ final class RaftModel {
     }
   }
 
+  void startElection(long term) {
+    if (getTerm() == term && followers.isEmpty() && storage.isParticipating()) {
+      requestVotes(false);
+    }
+  }
+
   void commitIfPresent(EntryId id) {
     if (id.index() > commitIndex && RaftDisk.hasEntry(storage.entries, id)) {
       commitIndex = (int) id.index();

@@ -21,14 +21,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 
 /** The {@link Consensus} contract on top of the Raft model. Like JRaft, it applies with a delay. */
 final class SimulatedConsensus implements Consensus {
   private static final long POLL_INTERVAL_US = 100_000;
   private static final int RETAINED_TRANSACTION_COUNT = 60;
 
-  private record ReceivedStatus(LongFunction<PeerStatus> statusByAgeMillis, long timeUs) {}
+  private record Report(
+      String nodeId, MemberState state, long durablePosition, long visiblePosition) {}
+
+  private record ReceivedStatus(Report report, long requestTimeUs, long timeUs) {
+    PeerStatus toPeerStatus(long nowUs) {
+      return new PeerStatus(
+          report.nodeId(),
+          report.state(),
+          report.durablePosition(),
+          report.visiblePosition(),
+          (nowUs - timeUs) / 1000,
+          timeUs - requestTimeUs);
+    }
+  }
 
   final RaftModel raft;
   private final Machine machine;
@@ -132,6 +144,12 @@ final class SimulatedConsensus implements Consensus {
   }
 
   @Override
+  public void startElection(long term) {
+    machine.history.incrementCount("elections against slow primaries");
+    raft.startElection(term);
+  }
+
+  @Override
   public LocalMemberState getLocalState() {
     return localState;
   }
@@ -140,9 +158,7 @@ final class SimulatedConsensus implements Consensus {
   public ShardMembers getMembers() {
     long nowUs = machine.scheduler.getTimeUs();
     return new ShardMembers(
-        statusesByPeer.values().stream()
-            .map(received -> received.statusByAgeMillis().apply((nowUs - received.timeUs()) / 1000))
-            .toList());
+        statusesByPeer.values().stream().map(received -> received.toPeerStatus(nowUs)).toList());
   }
 
   @Override
@@ -245,16 +261,18 @@ final class SimulatedConsensus implements Consensus {
 
   private void pollPeer(Link link) {
     RecoveryRule recovery = storage.recovery;
+    long requestTimeUs = machine.scheduler.getTimeUs();
     long round = recovery == null ? 0 : recovery.getRound();
     link.sendMessage(
         peer -> {
           PeerReport report = peer.consensus.storage.getReport();
-          LongFunction<PeerStatus> status = peer.consensus.captureStatus();
+          Report status = peer.consensus.captureStatus();
           link.getReverse()
               .sendMessage(
                   node -> {
                     long nowUs = machine.scheduler.getTimeUs();
-                    statusesByPeer.put(link.target.id, new ReceivedStatus(status, nowUs));
+                    statusesByPeer.put(
+                        link.target.id, new ReceivedStatus(status, requestTimeUs, nowUs));
                     if (recovery != null) {
                       recovery.recordReport(round, link.target.id, report);
                     }
@@ -262,11 +280,9 @@ final class SimulatedConsensus implements Consensus {
         });
   }
 
-  private LongFunction<PeerStatus> captureStatus() {
-    MemberState memberState = localState.getState();
-    long visiblePosition = watermarks.visible().get();
-
-    return ageMillis -> new PeerStatus(machine.id, memberState, visiblePosition, ageMillis);
+  private Report captureStatus() {
+    return new Report(
+        machine.id, localState.getState(), watermarks.durable().get(), watermarks.visible().get());
   }
 
   @Override

@@ -271,6 +271,13 @@ final class SimulatedDatabase implements MysqlLifecycle, ReplicationControl, Wri
   }
 
   @Override
+  public void flushCommits() throws DatabaseException {
+    MysqlData data = waitUntil(() -> true, 3 * TIMEOUT_US).data;
+    data.syncedPosition = data.getPosition();
+    machine.history.incrementCount("flushes of deposed primaries");
+  }
+
+  @Override
   public WriterActivity readWriterActivity() throws DatabaseException {
     return runStatement().isCommitting() ? WriterActivity.COMMITTING : WriterActivity.NONE;
   }

@@ -1,5 +1,7 @@
 package io.tidemark.server.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.quarantine.QuarantineState;
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
 final class Simulation {
   private static final long FAULT_PHASE_US = 25_000_000;
   private static final long RECOVERY_TIMEOUT_US = 20_000_000;
+  private static final long SLOW_PRIMARY_START_US = 6_000_000;
 
   /** Covers the backoff between the clones that three hazards can cause. */
   private static final long HAZARD_RECOVERY_TIMEOUT_US = 100_000_000;
@@ -24,6 +27,8 @@ final class Simulation {
 
   /** Whether the known issue of {@link History#hasFailedReplay} may need an operator. */
   boolean excusesFailedReplay = true;
+
+  private long faultDelayUs;
 
   Simulation(long seed) {
     scheduler = new Scheduler(seed);
@@ -59,6 +64,31 @@ final class Simulation {
     scheduleRepair();
   }
 
+  /**
+   * Makes the primary's machine slow until the end of the faults, and delays the other faults so
+   * that they meet the handover. Half of these primaries do not respond to requests for a while.
+   */
+  void drawSlowPrimary() {
+    long periodUs = scheduler.drawDurationUs(50_000, 550_000);
+    long stopUs = periodUs * scheduler.random.nextLong(60, 98) / 100;
+    boolean isBlocked = scheduler.drawChance(0.5);
+    faultDelayUs = SLOW_PRIMARY_START_US + scheduler.random.nextLong(4_000_000, 12_000_000);
+    scheduler.scheduleEvent(
+        SLOW_PRIMARY_START_US,
+        () ->
+            machines.stream()
+                .filter(Simulation::isPrimary)
+                .forEach(
+                    machine -> {
+                      SimulatedNode node = requireNonNull(machine.node);
+                      machine.startStalling(stopUs, periodUs, FAULT_PHASE_US);
+                      node.isRoleThreadBlocked = isBlocked;
+                      scheduler.scheduleEvent(
+                          scheduler.random.nextLong(8_000_000, 14_000_000),
+                          () -> node.isRoleThreadBlocked = false);
+                    }));
+  }
+
   private void scheduleRepair() {
     scheduler.scheduleEvent(
         scheduler.drawDurationUs(100_000, 5_000_000),
@@ -90,7 +120,7 @@ final class Simulation {
   void run() {
     machines.forEach(Machine::startNode);
     Workload workload = new Workload(scheduler, history, machines);
-    new FaultInjector(scheduler, machines, FAULT_PHASE_US).scheduleNextFault();
+    new FaultInjector(scheduler, machines, FAULT_PHASE_US).scheduleNextFault(faultDelayUs);
     scheduler.runFor(FAULT_PHASE_US + FaultInjector.MAX_FAULT_DURATION_US);
 
     int positionAfterFaults = history.getLastPosition();

@@ -181,6 +181,14 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
+  public void startElection(long term) {
+    RaftNode node = supervisor.getNode();
+    if (node != null) {
+      node.startElection(term);
+    }
+  }
+
+  @Override
   public LocalMemberState getLocalState() {
     return statusExchange.getLocalState();
   }

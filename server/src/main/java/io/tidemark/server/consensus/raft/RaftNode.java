@@ -3,6 +3,7 @@ package io.tidemark.server.consensus.raft;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import io.tidemark.server.consensus.recovery.VoteStore;
 import io.tidemark.server.consensus.transport.PeerTransport;
 import io.tidemark.server.log.ApplyResult;
@@ -179,6 +180,22 @@ final class RaftNode {
 
   void stepDown() {
     internals.stepDownLeader(votes.getVote().term());
+  }
+
+  /**
+   * Acts as if the leader of {@code term} had transferred leadership to this node. JRaft ignores
+   * that in any other term.
+   */
+  void startElection(long term) {
+    String serverId = node.getServerId().toString();
+    TimeoutNowRequest request =
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(serverId)
+            .setPeerId(serverId)
+            .setTerm(term)
+            .build();
+    requestHandler.handleRequest(MessageType.TIMEOUT_NOW, request.toByteArray());
   }
 
   /** Gives up on the leader, unless an election has already ended {@code term}. May block. */

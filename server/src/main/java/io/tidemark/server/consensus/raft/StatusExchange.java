@@ -22,10 +22,16 @@ final class StatusExchange {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
-  private record ReceivedStatus(StatusResponse response, long timeNs) {
+  private record ReceivedStatus(StatusResponse response, long requestTimeNs, long timeNs) {
     PeerStatus toPeerStatus(String peerId) {
       long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timeNs);
-      return new PeerStatus(peerId, response.state(), response.visiblePosition(), ageMillis);
+      return new PeerStatus(
+          peerId,
+          response.state(),
+          response.durablePosition(),
+          response.visiblePosition(),
+          ageMillis,
+          TimeUnit.NANOSECONDS.toMicros(timeNs - requestTimeNs));
     }
   }
 
@@ -90,6 +96,7 @@ final class StatusExchange {
     PeerReport report = supervisor.getReport();
     return new StatusResponse(
             localState.getState(),
+            context.watermarks().durable().get(),
             visiblePosition,
             report,
             report == null ? 0 : context.log().getGenesisId(),
@@ -102,6 +109,7 @@ final class StatusExchange {
   private CompletableFuture<@Nullable PeerReport> pollPeer(String peerId) {
     RecoveryRule recovery = supervisor.getRecovery();
     long round = recovery == null ? 0 : recovery.getRound();
+    long requestTimeNs = System.nanoTime();
     return context
         .transport()
         .sendRequest(
@@ -109,7 +117,8 @@ final class StatusExchange {
         .<@Nullable PeerReport>thenApply(
             body -> {
               StatusResponse response = StatusResponse.fromByteArray(body);
-              statusesByPeer.put(peerId, new ReceivedStatus(response, System.nanoTime()));
+              statusesByPeer.put(
+                  peerId, new ReceivedStatus(response, requestTimeNs, System.nanoTime()));
               context
                   .capabilities()
                   .recordPeer(

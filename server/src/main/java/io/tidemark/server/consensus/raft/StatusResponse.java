@@ -16,14 +16,15 @@ import io.tidemark.server.log.store.EntryId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's response to a status poll, and its encoding. New fields go into the attributes of the
- * {@link NodeDescription}, where a peer ignores unknown names. Immutable.
+ * A node's response to a status poll, and its encoding. New fields go into the {@link
+ * NodeDescription}. Immutable.
  *
  * @param report null while the node's Raft storage has failed
  * @param genesisId the first history of its log, or 0
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StatusResponse(
     MemberState state,
+    long durablePosition,
     long visiblePosition,
     @Nullable PeerReport report,
     long genesisId,
@@ -63,7 +65,13 @@ record StatusResponse(
   byte[] toByteArray() {
     byte[] description =
         Json.toBytes(
-            new NodeDescription(supportedCapabilities, enabledCapabilities, encodeAttributes()));
+            new NodeDescription(
+                supportedCapabilities,
+                enabledCapabilities,
+                encodeAttributes(),
+                durablePosition,
+                state.health(),
+                state.handover()));
     ByteBuf output = Unpooled.buffer();
     output.writeByte(FORMAT_VERSION).writeInt(description.length).writeBytes(description);
     output.writeBoolean(report != null);
@@ -93,7 +101,8 @@ record StatusResponse(
     long visiblePosition = input.readLong();
     boolean canRecoverLocally = input.readBoolean();
     return new StatusResponse(
-        decodeState(NodeRole.valueOf(input.toString(UTF_8)), canRecoverLocally, attributes),
+        decodeState(NodeRole.valueOf(input.toString(UTF_8)), canRecoverLocally, description),
+        Objects.requireNonNullElse(description.durablePosition(), visiblePosition),
         visiblePosition,
         report,
         getLong(attributes, GENESIS_ID),
@@ -137,7 +146,8 @@ record StatusResponse(
   }
 
   private static MemberState decodeState(
-      NodeRole role, boolean canRecoverLocally, Map<String, String> attributes) {
+      NodeRole role, boolean canRecoverLocally, NodeDescription description) {
+    Map<String, String> attributes = description.attributes();
     String version = attributes.get(MYSQL_VERSION);
     String demotion = attributes.get(DEMOTION);
     return new MemberState(
@@ -153,7 +163,9 @@ record StatusResponse(
         getBoolean(attributes, CLONE_DUE),
         getBoolean(attributes, ACCEPTS_LOSS),
         decodeForcedSwitchover(attributes),
-        demotion == null ? null : decodeDemotion(demotion));
+        demotion == null ? null : decodeDemotion(demotion),
+        description.health(),
+        description.handover());
   }
 
   private static @Nullable ForcedSwitchover decodeForcedSwitchover(Map<String, String> attributes) {

@@ -11,7 +11,9 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.consensus.Demotion;
 import io.tidemark.server.consensus.ForcedSwitchover;
+import io.tidemark.server.consensus.HandoverStatus;
 import io.tidemark.server.consensus.LocalMemberState;
+import io.tidemark.server.consensus.MachineHealth;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.log.store.EntryId;
 import java.util.List;
@@ -56,6 +58,7 @@ class StatusResponseTest {
         new StatusResponse(
             state.getState(),
             50,
+            50,
             new PeerReport(5, new EntryId(4, 70), true, 2),
             9,
             Map.of("b", 6),
@@ -99,10 +102,21 @@ class StatusResponseTest {
   }
 
   @Test
+  void preservesHealthAndHandovers() {
+    var state = new LocalMemberState();
+    state.setHealth(new MachineHealth(0.25, 300));
+    state.setHandover(new HandoverStatus(4, List.of(new HandoverStatus.Handover("a", 3, 1000))));
+    var response =
+        new StatusResponse(state.getState(), 9, 7, null, 0, Map.of(), Set.of(), Set.of());
+
+    assertThat(StatusResponse.fromByteArray(response.toByteArray())).isEqualTo(response);
+  }
+
+  @Test
   void preservesTheStateOfAStartingNode() {
     var response =
         new StatusResponse(
-            new LocalMemberState().getState(), -1, null, 0, Map.of(), Set.of(), Set.of());
+            new LocalMemberState().getState(), 0, -1, null, 0, Map.of(), Set.of(), Set.of());
 
     assertThat(StatusResponse.fromByteArray(response.toByteArray())).isEqualTo(response);
   }

@@ -1,0 +1,1 @@
+# A slow primary hands over

@@ -1,0 +1,68 @@
+package io.tidemark.server.role;
+
+import io.tidemark.server.consensus.HandoverStatus;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The shard's handovers from slow primaries in the last hour, which limit the rate of further ones.
+ * Each node copies its peers' records, so they outlast the restart of any two nodes in turn. It
+ * reads no clock. Not thread-safe.
+ */
+final class HandoverHistory {
+  private static final long RETENTION_NS = TimeUnit.HOURS.toNanos(1);
+
+  /** The least time from a handover to the next. It doubles with each one in the history. */
+  private static final long MIN_BACKOFF_NS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Leaves the backoff below the retention. */
+  private static final int MAX_DOUBLING_COUNT = 6;
+
+  private record Entry(String nodeId, long timeNs) {}
+
+  private final NavigableMap<Long, Entry> entriesByTerm = new TreeMap<>();
+  private long lastExpiredTerm;
+
+  /**
+   * Keeps the first time that it learns for a term, so that copying between nodes cannot renew a
+   * record.
+   */
+  void addHandover(long nowNs, HandoverStatus.Handover handover) {
+    if (handover.term() > lastExpiredTerm) {
+      entriesByTerm.putIfAbsent(
+          handover.term(),
+          new Entry(
+              handover.nodeId(), nowNs - TimeUnit.MILLISECONDS.toNanos(handover.ageMillis())));
+    }
+  }
+
+  void removeExpired(long nowNs) {
+    while (!entriesByTerm.isEmpty()
+        && nowNs - entriesByTerm.firstEntry().getValue().timeNs() >= RETENTION_NS) {
+      lastExpiredTerm = entriesByTerm.pollFirstEntry().getKey();
+    }
+  }
+
+  List<HandoverStatus.Handover> listHandovers(long nowNs) {
+    return entriesByTerm.entrySet().stream()
+        .map(
+            entry ->
+                new HandoverStatus.Handover(
+                    entry.getValue().nodeId(),
+                    entry.getKey(),
+                    TimeUnit.NANOSECONDS.toMillis(nowNs - entry.getValue().timeNs())))
+        .toList();
+  }
+
+  boolean hasHandoverFrom(String nodeId) {
+    return entriesByTerm.values().stream().anyMatch(entry -> entry.nodeId().equals(nodeId));
+  }
+
+  boolean permitsHandover(long nowNs) {
+    return entriesByTerm.isEmpty()
+        || nowNs - entriesByTerm.lastEntry().getValue().timeNs()
+            >= MIN_BACKOFF_NS << Math.min(entriesByTerm.size() - 1, MAX_DOUBLING_COUNT);
+  }
+}
