@@ -392,8 +392,14 @@
                 <include>%regex[io/tidemark/mysql/.*IT.class]</include>
                 <include>%regex[io/tidemark/server/(?!consensus/).*IT.class]</include>
                 <include>%regex[io/tidemark/it/(adoption|differential|repair|schema)/.*IT.class]</include>
-                <include>%regex[.*/(Demo|HttpApi|LargeRow|Launcher|Quarantine|RoleRecovery)IT.class]</include>
+                <include>%regex[.*/(Demo|HttpApi|LargeRow|Quarantine|RoleRecovery)IT.class]</include>
               </includes>
+              <!-- These test which copy the nodes compare and promote, or use MySQL 8.4 anyway. -->
+              <excludes>
+                <exclude>%regex[.*/(InexactPromotion|KnownRepairIssues|LostExactCopy|UncomparedCopy)IT.class]</exclude>
+                <exclude>%regex[.*/InPlaceRebuildIT.class]</exclude>
+                <exclude>**/*$*</exclude>
+              </excludes>
             </configuration>
           </plugin>
         </plugins>

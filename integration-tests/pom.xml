@@ -102,4 +102,36 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- Also runs the classes of mysql and server here, so that no module waits for its slowest one. -->
+      <id>pool</id>
+      <dependencies>
+        <dependency>
+          <groupId>io.tidemark</groupId>
+          <artifactId>tidemark-server</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <dependenciesToScan>
+                <dependency>io.tidemark:tidemark-mysql:test-jar</dependency>
+                <dependency>io.tidemark:tidemark-server:test-jar</dependency>
+              </dependenciesToScan>
+              <!-- Longest first, by the file .surefire-pool, which .ci/run writes. -->
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>pool</runOrderStatisticsFileChecksum>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -103,6 +103,27 @@
 
   <profiles>
     <profile>
+      <!-- The module integration-tests runs this module's integration tests. -->
+      <id>pool</id>
+      <properties>
+        <skipITs>true</skipITs>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>test-jar</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
       <!-- Runs microbenchmarks: mvn -Dquick -DskipTests -pl server -am clean test -Djmh=PATTERN -->
       <id>jmh</id>
       <activation>

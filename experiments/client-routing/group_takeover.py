@@ -1,4 +1,6 @@
-"""Time a consumer group's takeover with two example consumers. See journal/decisions/consumer-groups.md.
+"""Time a consumer group's takeover with two example consumers.
+
+See journal/decisions/consumer-groups.md.
 
 Run it from the repository's root against a one-shard cluster that has examples/schema.sql:
 group_takeover.py CLIENT_JSON GROUP CONSUMER_COMMAND...
