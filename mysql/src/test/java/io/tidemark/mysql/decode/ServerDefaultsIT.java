@@ -180,7 +180,8 @@ class ServerDefaultsIT {
   void repairsWithTheValuesOfTheServersDefaults() throws Exception {
     createInvoices();
     session.recordChanges(
-        "ALTER TABLE t ADD created_at TIMESTAMP DEFAULT '2027-01-01 22:00:00', ADD day DATE AS (DATE(created_at))");
+        "ALTER TABLE t ADD created_at TIMESTAMP DEFAULT '2027-01-01 22:00:00' AFTER id, ALGORITHM = INSTANT",
+        "ALTER TABLE t ADD day DATE AS (DATE(created_at)), ALGORITHM = INSTANT");
 
     assertThat(selectRepairedValues("CONCAT_WS(' ', due_on, day)"))
         .containsExactly("2027-01-01", "2027-01-01");
@@ -222,7 +223,7 @@ class ServerDefaultsIT {
     session.recordEvents(
         "CREATE TABLE t (id INT PRIMARY KEY, due_text VARCHAR(10))",
         "INSERT INTO t VALUES (1, ''), (2, '2027-02-30')",
-        "ALTER TABLE t ADD due_on DATE AS (STR_TO_DATE(due_text, '%Y-%m-%d'))");
+        "ALTER TABLE t ADD due_on DATE AS (STR_TO_DATE(due_text, '%Y-%m-%d')), ALGORITHM = INSTANT");
   }
 
   /** Returns {@code expression} for each row that a repair of the whole table logs. */
