@@ -51,7 +51,8 @@ final class NodeMetrics {
               return status == null
                   ? 0
                   : status.handovers().stream()
-                      .filter(handover -> handover.nodeId().equals(node.getStatus().id()))
+                      .filter(
+                          handover -> handover.nodeId().equals(node.configs().get().self().id()))
                       .count();
             })
         .description("How often this node lost the primary role for being slow in the last hour")
