@@ -4,12 +4,16 @@ import java.util.concurrent.TimeUnit;
 
 /** A link's capacity, which connections share in the order of their transfers. Thread-safe. */
 public final class BandwidthLimit {
-  private final long bytesPerSecond;
+  private long bytesPerSecond;
   private long idleTimeNs = System.nanoTime();
 
   /** Creates an idle link. */
   public BandwidthLimit(long bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
+  }
+
+  public synchronized void setRate(long newBytesPerSecond) {
+    bytesPerSecond = newBytesPerSecond;
   }
 
   /** Blocks until the link has carried {@code byteCount} more bytes. */

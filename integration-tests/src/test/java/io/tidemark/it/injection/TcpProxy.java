@@ -7,8 +7,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -28,6 +35,8 @@ public final class TcpProxy implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private ServerSocket listener;
   private volatile boolean isClosed;
+  private volatile Duration requestDelay = Duration.ZERO;
+  private volatile Duration responseDelay = Duration.ZERO;
   private boolean isRequestBlocked;
   private boolean isResponseBlocked;
 
@@ -47,6 +56,12 @@ public final class TcpProxy implements AutoCloseable {
   /** Returns the bytes that the proxy has read from the target. */
   public long getResponseBytes() {
     return responseBytes.get();
+  }
+
+  /** Delays each direction's later bytes, without limiting their rate. */
+  public void setDelays(Duration requests, Duration responses) {
+    requestDelay = requests;
+    responseDelay = responses;
   }
 
   synchronized void setBlocked(boolean blocksRequests, boolean blocksResponses) {
@@ -131,6 +146,8 @@ public final class TcpProxy implements AutoCloseable {
       throws IOException, InterruptedException {
     byte[] buffer = new byte[BUFFER_BYTES];
     long totalBytes = 0;
+    ExecutorService delayedWriter = Executors.newSingleThreadExecutor();
+    Future<?> lastDelayedWrite = CompletableFuture.completedFuture(null);
     try {
       destination.setTcpNoDelay(true);
       for (int length = 0; length >= 0; length = source.getInputStream().read(buffer)) {
@@ -139,11 +156,25 @@ public final class TcpProxy implements AutoCloseable {
           responseLimit.awaitTransfer(length);
         }
         awaitUnblocked(isRequest);
-        destination.getOutputStream().write(buffer, 0, length);
+        Duration delay = isRequest ? requestDelay : responseDelay;
+        if (delay.isZero() && lastDelayedWrite.isDone()) {
+          destination.getOutputStream().write(buffer, 0, length);
+        } else {
+          long dueNs = System.nanoTime() + delay.toNanos();
+          byte[] bytes = Arrays.copyOf(buffer, length);
+          lastDelayedWrite =
+              delayedWriter.submit(
+                  () -> {
+                    TimeUnit.NANOSECONDS.sleep(dueNs - System.nanoTime());
+                    destination.getOutputStream().write(bytes);
+                    return null;
+                  });
+        }
         totalBytes += length;
       }
       return totalBytes;
     } finally {
+      delayedWriter.shutdownNow();
       // A partition also hides that the other side has closed the connection.
       awaitUnblocked(isRequest);
       destination.close();
