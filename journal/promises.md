@@ -245,7 +245,7 @@ This list is a frozen record of the brief and the manual at commit 80b3936. The 
 
 - **L1** Every queue and buffer of a node is bounded: what can never fit fails at once with `REQUEST_TOO_LARGE`, and what does not fit now with the retryable `OVERLOADED`. (docs/limits.md)
 - **L2** Over 10,000 keys, 1,000 reads, 100,000 `where` rows, 16 MiB in a result of several rows or 1 MiB in a request is `REQUEST_TOO_LARGE`. (docs/limits.md, docs/http-api.md)
-- **L3** A miss waits at most 3 s for its query (`UNAVAILABLE`), and a primary reads at most 200,000 keys a second (`OVERLOADED`). (docs/limits.md)
+- **L3** A miss waits at most 3 s for its query (`OVERLOADED`), and a primary reads at most 200,000 keys a second (`OVERLOADED`). (docs/limits.md)
 - **L4** A row of up to a seventh of the heap is delivered, so 256 MiB suffices for any change of a 32 MiB row; a subscription ends before a larger one and skips nothing, while all else continues. (docs/limits.md)
 - **L5** The heap does not limit a transaction's size. (docs/replication.md)
 - **L6** One API key gets at most half of a shared limit or of a node's snapshots, and HTTP threads divide their time equally among keys. (docs/limits.md)

@@ -50,7 +50,7 @@ public record ClientOptions(
       Duration hedgeDelay,
       int maxPendingRequests,
       @Nullable EventLoops eventLoops) {
-    this(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, false);
+    this(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, true);
   }
 
   /** Returns these options with another {@code clientName}. */

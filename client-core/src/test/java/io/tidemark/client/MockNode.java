@@ -45,8 +45,10 @@ final class MockNode implements AutoCloseable {
   final String id;
   final AtomicInteger readCount = new AtomicInteger();
   final AtomicInteger sentEventCount = new AtomicInteger();
+  final AtomicInteger subscriptionCount = new AtomicInteger();
   final AtomicInteger pingCount = new AtomicInteger();
   volatile NodeRole role;
+  volatile long historyId = 1;
   volatile long logPosition;
   volatile boolean frozen;
   volatile boolean mysqlPaused;
@@ -168,6 +170,7 @@ final class MockNode implements AutoCloseable {
         long namedPosition = subscribe.start() == StartPosition.latest() ? logPosition : 0;
         sentPosition = token == null ? namedPosition : token.position() - redeliveryCount;
         subscription = subscribe;
+        subscriptionCount.incrementAndGet();
         creditBytes = subscribe.creditBytes();
         sendBatch(0);
       } else if (message instanceof Message.Credit credit) {
@@ -216,7 +219,7 @@ final class MockNode implements AutoCloseable {
 
     private void sendBatch(long eventCount) {
       int shard = subscription.shard();
-      Token resumeToken = Token.endOf(1, shard, sentPosition + eventCount);
+      Token resumeToken = Token.endOf(historyId, shard, sentPosition + eventCount);
       int frameIndex = EventCodec.beginBatch(output, subscription.id(), resumeToken, snapshot);
       while (sentPosition < resumeToken.position()) {
         sentPosition++;

@@ -9,6 +9,7 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,6 +180,24 @@ class NetworkClientTest {
     replicas.forEach(node -> node.readError = null);
     assertThat(result.get().getFirstRow()).isEqualTo(EVENT.after());
     assertThat(primary.readCount).hasValue(0);
+  }
+
+  @Test
+  void overloadedReplicasGetFewRetries() throws Exception {
+    replicas.forEach(node -> node.readError = ErrorCode.OVERLOADED);
+    int readCount = 5000;
+    var results =
+        Stream.generate(
+                () ->
+                    client.readAsync(
+                        EVENT.token(), EVENT.table(), List.of(EVENT.key()), Duration.ofSeconds(2)))
+            .limit(readCount)
+            .toList();
+
+    assertThatThrownBy(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))::get)
+        .hasCauseInstanceOf(RetryableException.class);
+    assertThat(replicas.stream().mapToInt(node -> node.readCount.get()).sum())
+        .isLessThan(readCount * 3 / 2);
   }
 
   @Test

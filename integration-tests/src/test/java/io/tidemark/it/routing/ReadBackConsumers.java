@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,6 +43,7 @@ final class ReadBackConsumers implements AutoCloseable {
   }
 
   final Queue<String> violations = new ConcurrentLinkedQueue<>();
+  final Set<String> answeringServers = ConcurrentHashMap.newKeySet();
   private final EventLoops eventLoops;
   private final List<TidemarkClient> clients = new ArrayList<>();
   private volatile Period period = new Period();
@@ -104,6 +106,7 @@ final class ReadBackConsumers implements AutoCloseable {
                     "the read of " + event.key() + " gave " + (error == null ? result : error));
                 return;
               }
+              answeringServers.add(result.nodeId());
               Period current = period;
               current
                   .latenciesUs()

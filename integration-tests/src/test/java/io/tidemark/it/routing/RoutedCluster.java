@@ -186,12 +186,13 @@ final class RoutedCluster implements AutoCloseable {
                         node.mysqlAddress()))
             .toList();
     return new ClientConfig(
-        config.apiKey(),
-        config.adminKey(),
-        null,
-        config.caCertificate(),
-        List.of(new ClientConfig.Shard(0, proxiedNodes)),
-        List.of());
+            config.apiKey(),
+            config.adminKey(),
+            null,
+            config.caCertificate(),
+            List.of(new ClientConfig.Shard(0, proxiedNodes)),
+            List.of())
+        .withFixedAddresses();
   }
 
   private NodeSpec addRaftProxies(ClusterConfig config, NodeSpec node) {

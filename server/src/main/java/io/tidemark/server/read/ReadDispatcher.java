@@ -495,7 +495,7 @@ public final class ReadDispatcher implements AutoCloseable {
         failRequest(
             read,
             TidemarkException.of(
-                ErrorCode.UNAVAILABLE, "the query for uncached rows exceeded query_timeout"));
+                ErrorCode.OVERLOADED, "the query for uncached rows exceeded query_timeout"));
       } else {
         pendingMisses.add(miss);
       }
