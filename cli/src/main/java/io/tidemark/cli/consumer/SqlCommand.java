@@ -1,5 +1,6 @@
 package io.tidemark.cli.consumer;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
@@ -8,6 +9,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.mysql.control.MysqlLocator;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.server.admin.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,6 +51,13 @@ public final class SqlCommand extends BaseCommand {
       paramLabel = "TOKEN",
       description = "Use a replica on which this token is visible.")
   private @Nullable Token token;
+
+  @Option(
+      names = "--account",
+      paramLabel = "FILE",
+      description =
+          "Log in with this --output file of 'accounts create', instead of client.json's account.")
+  private @Nullable Path accountFile;
 
   @Option(
       names = {"-D", "--database"},
@@ -135,8 +144,19 @@ public final class SqlCommand extends BaseCommand {
         : client.getPrimary(Objects.requireNonNullElse(shard, 0)).mysqlAddress();
   }
 
-  private String formatAccount(ClientConfig config) {
-    ClientConfig.MysqlAccount account = config.mysql();
+  private ClientConfig.MysqlAccount readAccount(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    JsonNode login = parseArgument(() -> Json.fromBytes(content, JsonNode.class));
+    checkUsage(
+        login.path("user").isTextual() && login.path("password").isTextual(),
+        file + " needs the string fields 'user' and 'password'");
+    return new ClientConfig.MysqlAccount(
+        login.path("user").asText(), login.path("password").asText());
+  }
+
+  private String formatAccount(ClientConfig config) throws IOException {
+    ClientConfig.MysqlAccount account =
+        accountFile == null ? config.mysql() : readAccount(accountFile);
     if (account == null) {
       throw new CommandException(clientConfig.getFile() + " has no mysql account");
     }

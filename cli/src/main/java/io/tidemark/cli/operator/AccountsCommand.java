@@ -41,7 +41,8 @@ public final class AccountsCommand {
         names = "--role",
         required = true,
         paramLabel = "ROLE",
-        description = "reader, or writer, which can also change rows.")
+        description =
+            "reader; writer, which can also change rows; or admin, which can see and kill sessions.")
     private String role;
 
     @Option(

@@ -1,6 +1,7 @@
 package io.tidemark.cli.operator;
 
 import io.tidemark.cli.support.CommandException;
+import io.tidemark.mysql.control.AccountRole;
 import io.tidemark.mysql.control.MysqlLogins.Login;
 import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.protocol.ErrorCode;
@@ -61,6 +62,9 @@ final class ClusterAccounts {
                 "a MySQL user named '" + account.name() + "' exists on shard " + primary.shard());
           }
         });
+    if (account.role() == AccountRole.ADMIN) {
+      checkAdminSupport();
+    }
     shards.forEachPrimary(primary -> submitAccount(primary.id(), account, credentials));
     shards.forEachPrimary(
         primary -> {
@@ -99,6 +103,21 @@ final class ClusterAccounts {
                       && listLoginIds(nodeId).stream().noneMatch(droppedIds::contains));
         });
     warnOfFailedShards("accept the login until they have a primary that reaches another shard.");
+  }
+
+  /** A shard of an earlier release could no longer copy any key or account from the others. */
+  private void checkAdminSupport() throws InterruptedException {
+    shards.forEachPrimary(
+        primary -> {
+          if (!accountClient.supportsAdminRole(primary.id())) {
+            throw new CommandException(
+                "upgrade all nodes of shard " + primary.shard() + " to use the role admin");
+          }
+        });
+    if (!shards.listFailedShards().isEmpty()) {
+      throw new CommandException(
+          "the role admin needs all shards, but " + shards.listFailedShards() + " did not respond");
+    }
   }
 
   private void submitAccount(String nodeId, ServiceAccount account, Credentials credentials)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.mysql.cj.jdbc.JdbcConnection;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.Launcher;
@@ -21,8 +22,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -56,6 +59,7 @@ class AccountsIT {
     cluster.executeSql(0, "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT KEY)");
     createAccount("reports", "reader");
     createAccount("check-out.v2", "writer");
+    createAccount("on-call", "admin");
     cluster.runCommand("cluster", "add-shard").assertSuccess();
     cluster.waitUntilHealthy();
   }
@@ -69,6 +73,7 @@ class AccountsIT {
   void addedShardCopiesTheAccounts() throws Exception {
     waitForAllNodes("reports", true);
     waitForAllNodes("check-out.v2", true);
+    waitForAllNodes("on-call", true);
 
     assertThat(listAccounts())
         .containsPattern("reports +reader +2/2")
@@ -80,7 +85,10 @@ class AccountsIT {
   @Test
   void rolesHaveOnlyTheirPrivileges() throws Exception {
     try (Connection reader = openConnection(cluster.waitForPrimary(0), "reports");
+        Connection admin = openConnection(cluster.waitForPrimary(0), "on-call");
         Connection writer = openConnection(cluster.waitForPrimary(0), "check-out.v2")) {
+      assertDenied(admin, "DELETE FROM shop.orders");
+      assertDenied(writer, "CALL mysql.tidemark_set_slow_log(1)");
       executeSql(writer, "INSERT shop.orders SET id = 1");
       executeSql(reader, "SELECT * FROM shop.orders");
       assertDenied(reader, "DELETE FROM shop.orders");
@@ -99,7 +107,47 @@ class AccountsIT {
               "FLUSH LOGS")) {
         assertDenied(reader, sql);
         assertDenied(writer, sql);
+        assertDenied(admin, sql);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void adminSeesAndKillsOnlyApplicationSessions(boolean usesPrimary) throws Exception {
+    NodeStatus node = usesPrimary ? cluster.waitForPrimary(0) : cluster.getReplicas(0).get(0);
+    try (Connection service = openConnection(node, "reports");
+        Connection admin = openConnection(node, "on-call")) {
+      executeSql(service, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+      long serviceId = service.unwrap(JdbcConnection.class).getId();
+      assertThat(
+              queryColumn(admin, "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX"))
+          .contains(Long.toString(serviceId));
+      executeSql(admin, "SHOW ENGINE INNODB STATUS");
+      executeSql(admin, "SELECT * FROM sys.innodb_lock_waits, sys.schema_table_lock_waits");
+      assertThat(queryColumn(admin, "CALL mysql.tidemark_set_slow_log(0.5)")).containsExactly("1");
+      assertThat(queryColumn(admin, "CALL mysql.tidemark_set_slow_log(NULL)")).containsExactly("0");
+      List<String> nodeIds =
+          queryColumn(
+              admin,
+              "SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE PROCESSLIST_USER NOT IN ('reports', 'on-call', 'tidemark_app', 'check-out.v2')");
+      assertThat(nodeIds).isNotEmpty();
+      for (String id : nodeIds) {
+        assertThatThrownBy(() -> executeSql(admin, "CALL mysql.tidemark_kill_session(" + id + ")"))
+            .hasMessageContaining("not the id of an application session");
+      }
+
+      executeSql(admin, "CALL mysql.tidemark_kill_query(" + serviceId + ")");
+      assertThat(service.isValid(0)).isTrue();
+      cluster
+          .runCommand(
+              "sql",
+              "--node-id=" + node.id(),
+              "--account",
+              outputDirectory.resolve("on-call"),
+              "CALL mysql.tidemark_kill_session(" + serviceId + ")")
+          .assertSuccess();
+      assertThat(service.isValid(0)).isFalse();
     }
   }
 
@@ -239,7 +287,8 @@ class AccountsIT {
   @Test
   void rejectsInvalidCommands() throws Exception {
     assertThat(runCreate("o'neil", "reader", "invalid").stderr()).contains("account name");
-    assertThat(runCreate("other", "replication", "invalid").stderr()).contains("[reader, writer]");
+    assertThat(runCreate("other", "replication", "invalid").stderr())
+        .contains("[reader, writer, admin]");
     assertThat(runCreate("reports", "writer", "invalid").stderr()).contains("exists on shard 0");
     assertThat(runCreate("other", "reader", "reports").stderr()).contains("already exists");
     assertThat(cluster.runCommand("accounts", "drop", "other").exitStatus()).isEqualTo(1);
@@ -324,6 +373,17 @@ class AccountsIT {
         "jdbc:mysql://" + node.mysqlAddress(),
         login.path("user").asText(),
         login.path("password").asText());
+  }
+
+  private static List<String> queryColumn(Connection connection, String sql) throws SQLException {
+    List<String> values = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      while (result.next()) {
+        values.add(result.getString(1));
+      }
+    }
+    return values;
   }
 
   private static void assertDenied(Connection connection, String sql) {

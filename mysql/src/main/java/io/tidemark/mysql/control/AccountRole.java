@@ -10,7 +10,9 @@ public enum AccountRole {
   /** Lacks LOCK TABLES, under which a failed statement makes MySQL commit unlogged rows. */
   WRITER(
       "SHOW VIEW, INSERT, UPDATE, DELETE, EXECUTE, CREATE TEMPORARY TABLES",
-      "REPLICATION CLIENT, XA_RECOVER_ADMIN");
+      "REPLICATION CLIENT, XA_RECOVER_ADMIN"),
+  /** A reader that also sees all sessions, and can call the {@link AdminProcedures}. */
+  ADMIN("SHOW VIEW", "REPLICATION CLIENT, PROCESS");
 
   private final String schemaPrivileges;
   private final String globalPrivileges;

@@ -59,6 +59,11 @@ public record MysqlLogins(AdminSession session) {
     }
     session.execute(
         TIMEOUT, "REVOKE IF EXISTS INSERT, UPDATE, DELETE ON performance_schema.* FROM " + user);
+    if (role == AccountRole.ADMIN) {
+      for (String statement : AdminProcedures.formatGrants(user)) {
+        session.execute(TIMEOUT, statement);
+      }
+    }
     session.execute(
         TIMEOUT,
         "ALTER USER " + user + " ACCOUNT UNLOCK ATTRIBUTE ?",

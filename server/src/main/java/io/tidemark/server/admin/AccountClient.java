@@ -27,6 +27,14 @@ public record AccountClient(AdminClient client) {
     return response.path("changed").asBoolean();
   }
 
+  /** Returns whether all nodes of the shard of {@code nodeId} can store the role admin. */
+  public boolean supportsAdminRole(String nodeId) throws IOException {
+    return client
+        .sendAdminRequest(nodeId, AccountRoutes.RECONCILE_PATH, Map.of())
+        .path("supports_admin")
+        .asBoolean();
+  }
+
   /** Makes {@code nodeId} apply its log's accounts now, and returns all logins of its MySQL. */
   public List<Login> reconcileLogins(String nodeId) throws IOException {
     JsonNode response = client.sendAdminRequest(nodeId, AccountRoutes.RECONCILE_PATH, Map.of());

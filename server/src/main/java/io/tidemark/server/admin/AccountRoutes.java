@@ -3,6 +3,7 @@ package io.tidemark.server.admin;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.mysql.control.AccountRole;
 import io.tidemark.mysql.control.ServiceAccount;
+import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.http.ApiRequest;
 import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
@@ -29,7 +30,10 @@ record AccountRoutes(
         request ->
             reconciler
                 .requestReconciliation()
-                .thenApply(logins -> ApiResponse.ofJson(Map.of("logins", logins))));
+                .thenApply(
+                    logins ->
+                        ApiResponse.ofJson(
+                            Map.of("logins", logins, "supports_admin", supportsAdminRole()))));
   }
 
   private CompletableFuture<ApiResponse> createAccount(ApiRequest request) {
@@ -45,8 +49,15 @@ record AccountRoutes(
                     body.getString("name"),
                     AccountRole.parse(body.getString("role")),
                     body.getString("password_hash")));
+    if (account.role() == AccountRole.ADMIN && !supportsAdminRole()) {
+      throw ApiRequest.createInvalidError("upgrade all nodes of the shard to use the role admin");
+    }
     return keyRoutes.submitCommand(
         ServiceKeyStore.encodeAccountCreation(account), "Created account " + account.name());
+  }
+
+  private boolean supportsAdminRole() {
+    return keyRoutes.consensus().isEnabled(NodeCapability.LOG_FORMAT_3);
   }
 
   private CompletableFuture<ApiResponse> dropAccount(ApiRequest request) {

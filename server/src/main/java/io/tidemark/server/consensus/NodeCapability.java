@@ -6,6 +6,6 @@ package io.tidemark.server.consensus;
  * commit e2265c8d supports needs no constant, because nodes refuse older peers.
  */
 public enum NodeCapability {
-  /** The replicated states {@code topology} and {@code voters}. */
+  /** The replicated states {@code topology} and {@code voters}, and the account role admin. */
   LOG_FORMAT_3,
 }
