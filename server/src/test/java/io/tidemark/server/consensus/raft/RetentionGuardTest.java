@@ -39,7 +39,9 @@ class RetentionGuardTest {
       log.storeEntries();
     }
     log.persistentLog.maintainCheckpoints(UNKNOWN, UNKNOWN);
-    PeerStatus peer = new PeerStatus("peer", new LocalMemberState().getState(), LAST_POSITION, 0);
+    PeerStatus peer =
+        new PeerStatus(
+            "peer", new LocalMemberState().getState(), LAST_POSITION, LAST_POSITION, 0, 0);
     guard = new RetentionGuard(directory, () -> new ShardMembers(List.of(peer, peer)));
   }
 
