@@ -43,6 +43,13 @@ final class CommonSchemas {
           .field("ddl", Schema.OPTIONAL_STRING_SCHEMA)
           .build();
 
+  /** Unique, so that a compacted topic accepts a cascade and keeps it. */
+  static final Schema CASCADE_KEY =
+      SchemaBuilder.struct()
+          .name("io.tidemark.kafka.CascadeKey")
+          .field("token", Schema.STRING_SCHEMA)
+          .build();
+
   static final Schema HEARTBEAT_KEY =
       SchemaBuilder.struct()
           .name("io.debezium.connector.common.ServerNameKey")

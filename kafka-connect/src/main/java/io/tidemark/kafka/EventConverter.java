@@ -3,6 +3,7 @@ package io.tidemark.kafka;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.time.InstantSource;
@@ -18,6 +19,7 @@ import org.apache.kafka.connect.header.Headers;
 final class EventConverter {
   static final String TOKEN_HEADER = "tidemark.token";
 
+  private static final String EMPTY_STATEMENT = "/* offset marker */";
   private static final int MAX_CACHED_FORMATS = 4096;
 
   private record FormatKey(TableSchema schema, RecordKind kind) {}
@@ -38,9 +40,9 @@ final class EventConverter {
   void convertEvent(ChangeEvent event, List<TopicMessage> output) {
     if (event.operation() == Operation.DDL) {
       if (config.getBoolean(TidemarkSourceConfig.INCLUDE_SCHEMA_CHANGES)) {
-        output.add(convertSchemaChange(event));
+        output.add(createSchemaChange(event));
       }
-    } else if (event.operation() != Operation.TRUNCATE || config.includesTruncates()) {
+    } else if (isIncluded(event.operation())) {
       TopicMessage message = convertDataChange(event);
       output.add(message);
       if (event.operation() == Operation.DELETE
@@ -58,6 +60,30 @@ final class EventConverter {
         new Struct(CommonSchemas.HEARTBEAT_KEY).put("serverName", topicPrefix),
         new Struct(CommonSchemas.HEARTBEAT_VALUE).put("ts_ms", clock.millis()),
         createHeaders(token));
+  }
+
+  /** Returns a record for the DDL topic whose statement has no effect. */
+  TopicMessage createEmptyStatement(Token token) {
+    var transaction = new TransactionInfo("", clock.millis(), 0);
+    return createSchemaChange(
+        new ChangeEvent(
+            token,
+            Operation.DDL,
+            new TableName("", ""),
+            null,
+            null,
+            null,
+            null,
+            EMPTY_STATEMENT,
+            transaction));
+  }
+
+  private boolean isIncluded(Operation operation) {
+    return switch (operation) {
+      case TRUNCATE -> config.includesTruncates();
+      case CASCADE -> config.getBoolean(TidemarkSourceConfig.INCLUDE_CASCADES);
+      default -> true;
+    };
   }
 
   private TopicMessage convertDataChange(ChangeEvent event) {
@@ -78,10 +104,14 @@ final class EventConverter {
               .put("total_order", event.token().index() + 1L)
               .put("event_count", (long) event.transaction().eventCount()));
     }
-    return new TopicMessage(format.getTopic(), format.convertKey(event), value, headers);
+    Struct key =
+        event.operation() == Operation.CASCADE
+            ? new Struct(CommonSchemas.CASCADE_KEY).put("token", event.token().toString())
+            : format.convertKey(event);
+    return new TopicMessage(format.getTopic(), key, value, headers);
   }
 
-  private TopicMessage convertSchemaChange(ChangeEvent event) {
+  private TopicMessage createSchemaChange(ChangeEvent event) {
     String database = event.table().database();
     return new TopicMessage(
         topicPrefix,

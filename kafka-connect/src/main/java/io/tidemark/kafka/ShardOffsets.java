@@ -3,7 +3,9 @@ package io.tidemark.kafka;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TableSets;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,9 @@ final class ShardOffsets {
   private static final String TABLES_FIELD = "tables";
   private static final String STREAMED_TABLES_FIELD = "streamed_tables";
   private static final String SHARD_COUNT_FIELD = "initial_shard_count";
+
+  private static final List<String> FIELDS =
+      List.of(POSITION_FIELD, TABLES_FIELD, STREAMED_TABLES_FIELD, SHARD_COUNT_FIELD);
 
   private final int shard;
   private final int shardCount;
@@ -125,11 +130,53 @@ final class ShardOffsets {
     requiresWholeLog = false;
   }
 
+  /** Throws unless a task would continue from {@code offset}, which an operator has written. */
+  static void checkEditedOffset(
+      Map<String, ?> partition,
+      Map<String, ?> offset,
+      int shardCount,
+      TidemarkSourceConfig config) {
+    int shard =
+        IntStream.range(0, shardCount)
+            .filter(
+                each -> new ShardOffsets(each, shardCount, config).getPartition().equals(partition))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new ConnectException(
+                        "the partition %s is not {\"server\": \"%s\", \"shard\": \"N\"} with N from 0 to %d"
+                            .formatted(
+                                partition,
+                                config.getString(TidemarkSourceConfig.TOPIC_PREFIX),
+                                shardCount - 1)));
+    try {
+      if (!FIELDS.containsAll(offset.keySet())
+          || offset.values().stream().anyMatch(Objects::isNull)) {
+        throw new IllegalArgumentException(
+            "expected only the fields " + FIELDS + ", none of them null");
+      }
+      Token token = parsePosition(offset).getLogToken();
+      if (token != null && token.shard() != shard) {
+        throw new IllegalArgumentException("the position belongs to shard " + token.shard());
+      }
+      Map<String, Object> fields = Map.copyOf(offset);
+      for (String field : List.of(TABLES_FIELD, STREAMED_TABLES_FIELD)) {
+        parseTables(fields.getOrDefault(field, "")).forEach(TableName::parse);
+      }
+      if (!fields.getOrDefault(SHARD_COUNT_FIELD, 1).toString().matches("\\d{1,9}")) {
+        throw new IllegalArgumentException(SHARD_COUNT_FIELD + " is not a number");
+      }
+    } catch (IllegalArgumentException | TidemarkException e) {
+      throw new ConnectException(
+          "the offset %s of shard %d is invalid: %s".formatted(offset, shard, e.getMessage()), e);
+    }
+  }
+
   private Map<Map<String, String>, Map<String, Object>> readOffsets(OffsetStorageReader storage) {
     return storage.offsets(IntStream.range(0, shardCount).mapToObj(this::createPartition).toList());
   }
 
-  private static StartPosition parsePosition(Map<String, Object> stored) {
+  private static StartPosition parsePosition(Map<String, ?> stored) {
     return StartPosition.parse(String.valueOf(stored.get(POSITION_FIELD)));
   }
 

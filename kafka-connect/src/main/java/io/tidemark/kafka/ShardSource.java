@@ -7,7 +7,6 @@ import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.StartPosition;
 import java.util.List;
 import java.util.function.Function;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads one shard's records. A shard without a stored offset sends its first heartbeat, and then
- * waits until the worker has stored that record's offset. A restart would otherwise choose a later
- * start, and skip the changes of rows that were already sent. Not thread-safe, except {@link
- * #recordDrop}.
+ * Reads one shard's records. A shard without a stored offset sends its first marker, and then waits
+ * until the worker has stored that record's offset. A restart would otherwise choose a later start,
+ * and skip the changes of rows that were already sent. Not thread-safe, except {@link #recordDrop}.
  */
 final class ShardSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardSource.class);
@@ -33,7 +31,6 @@ final class ShardSource {
   private boolean isStartStored;
   private boolean isStartSent;
   private long nextStorageCheckNs = System.nanoTime();
-  private volatile boolean hasDroppedRecord;
 
   /** Creates a reader from {@code start}; {@code subscriber} opens the shard of {@code offsets}. */
   ShardSource(
@@ -81,7 +78,10 @@ final class ShardSource {
 
   /** Returns the records of the next batch, or null if no batch is available or may be sent. */
   @Nullable List<SourceRecord> pollRecords() {
-    EventBatch batch = isWaitingForStorage() ? null : pollBatch();
+    if (isWaitingForStorage()) {
+      return converter.repeatFirstMarker();
+    }
+    EventBatch batch = pollBatch();
     if (batch == null) {
       return null;
     }
@@ -94,9 +94,7 @@ final class ShardSource {
 
   /** Notes that the worker dropped {@code record}, whose offset it then does not store. */
   void recordDrop(SourceRecord record) {
-    if (offsets.getPartition().equals(record.sourcePartition())) {
-      hasDroppedRecord = true;
-    }
+    converter.recordDrop(record);
   }
 
   private @Nullable EventBatch pollBatch() {
@@ -118,12 +116,6 @@ final class ShardSource {
   private boolean isWaitingForStorage() {
     if (isStartStored || !isStartSent) {
       return false;
-    }
-    if (hasDroppedRecord) {
-      throw new ConnectException(
-          "the first offset cannot be stored, because the worker dropped its heartbeat record; transformations must pass the topic "
-              + TopicNames.HEARTBEAT_PREFIX
-              + "PREFIX");
     }
     if (System.nanoTime() - nextStorageCheckNs >= 0) {
       isStartStored = offsets.isStartStored(storage);

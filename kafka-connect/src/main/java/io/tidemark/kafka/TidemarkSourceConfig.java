@@ -28,6 +28,7 @@ final class TidemarkSourceConfig extends AbstractConfig {
   static final String TOMBSTONES_ON_DELETE = "tombstones.on.delete";
   static final String INCLUDE_SCHEMA_CHANGES = "include.schema.changes";
   static final String INCLUDE_TRUNCATES = "include.truncates";
+  static final String INCLUDE_CASCADES = "include.cascades";
   static final String TEMPORAL_AS_STRING = "temporal.as.string";
   static final String HEARTBEAT_INTERVAL_MS = "heartbeat.interval.ms";
   static final String BIGINT_UNSIGNED_MODE = "bigint.unsigned.handling.mode";
@@ -123,6 +124,12 @@ final class TidemarkSourceConfig extends AbstractConfig {
               Importance.MEDIUM,
               "Whether TRUNCATE is sent. Its record has no key, which a compacted topic refuses.")
           .define(
+              INCLUDE_CASCADES,
+              ConfigDef.Type.BOOLEAN,
+              true,
+              Importance.MEDIUM,
+              "Whether foreign key cascades are sent, to topics that Debezium does not use.")
+          .define(
               TEMPORAL_AS_STRING,
               ConfigDef.Type.BOOLEAN,
               false,
@@ -131,10 +138,10 @@ final class TidemarkSourceConfig extends AbstractConfig {
           .define(
               HEARTBEAT_INTERVAL_MS,
               ConfigDef.Type.LONG,
-              10_000L,
-              Range.atLeast(1),
+              0L,
+              Range.atLeast(0),
               Importance.LOW,
-              "The interval of the records that advance a shard's offset while its tables are idle.")
+              "The interval of the heartbeats that advance an idle shard's offset. With 0, a record in the topic PREFIX does so each minute.")
           .define(
               BIGINT_UNSIGNED_MODE,
               ConfigDef.Type.STRING,
@@ -215,6 +222,14 @@ final class TidemarkSourceConfig extends AbstractConfig {
 
   boolean includesTruncates() {
     return getBoolean(INCLUDE_TRUNCATES) && !"t".equals(getString(SKIPPED_OPERATIONS));
+  }
+
+  /**
+   * Returns whether the worker surely commits each poll's records and offset in one transaction.
+   */
+  boolean requiresExactlyOnce() {
+    return "required"
+        .equalsIgnoreCase(String.valueOf(originals().get("exactly.once.support")).trim());
   }
 
   /** Returns whether one of the connector's transformations is Debezium's outbox router. */

@@ -12,6 +12,7 @@ import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
 
 /** Copies a cluster's events to Kafka in Debezium's record format. Not thread-safe. */
@@ -74,6 +75,26 @@ public final class TidemarkSourceConnector extends SourceConnector {
       configs.add(config);
     }
     return configs;
+  }
+
+  @Override
+  public ExactlyOnceSupport exactlyOnceSupport(Map<String, String> connectorProperties) {
+    return ExactlyOnceSupport.SUPPORTED;
+  }
+
+  @Override
+  public boolean alterOffsets(
+      Map<String, String> connectorProperties, Map<Map<String, ?>, Map<String, ?>> offsets) {
+    var config = new TidemarkSourceConfig(connectorProperties);
+    int currentShardCount = config.loadClientConfig().get().shards().size();
+    offsets.forEach(
+        (partition, offset) -> {
+          // Any partition can be deleted, also one of an earlier topic.prefix.
+          if (offset != null) {
+            ShardOffsets.checkEditedOffset(partition, offset, currentShardCount, config);
+          }
+        });
+    return true;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.task.GuardedScheduler;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * one thread, except {@link #commitRecord}.
  */
 public final class TidemarkSourceTask extends SourceTask {
+  private final DeliveryWatchdog watchdog = new DeliveryWatchdog(System::nanoTime);
+  private final ScheduledExecutorService timer =
+      new GuardedScheduler("tidemark-delivery-watchdog", 1);
   private @Nullable TidemarkClient client;
   private volatile @Nullable RecordPoller poller;
 
@@ -74,15 +80,20 @@ public final class TidemarkSourceTask extends SourceTask {
     var failures =
         new ShardFailures(properties.getOrDefault("name", ""), shards, InstantSource.system());
     poller = new RecordPoller(readers, failures);
+    timer.scheduleWithFixedDelay(watchdog::interruptIfStalled, 1, 1, TimeUnit.SECONDS);
   }
 
   @Override
   public List<SourceRecord> poll() throws InterruptedException {
-    return Objects.requireNonNull(poller).pollRecords();
+    watchdog.setUnsentRecords(List.of());
+    List<SourceRecord> records = Objects.requireNonNull(poller).pollRecords();
+    watchdog.setUnsentRecords(records);
+    return records;
   }
 
   @Override
   public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
+    watchdog.recordCommit(record);
     if (metadata == null) {
       Objects.requireNonNull(poller).recordDrop(record);
     }
@@ -90,6 +101,7 @@ public final class TidemarkSourceTask extends SourceTask {
 
   @Override
   public void stop() {
+    timer.shutdownNow();
     if (poller != null) {
       poller.close();
     }

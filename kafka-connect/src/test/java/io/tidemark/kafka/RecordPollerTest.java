@@ -59,6 +59,9 @@ class RecordPollerTest {
         var failures = new ShardFailures("dropped", List.of(0), InstantSource.system())) {
       RecordPoller poller = createPoller(client, failures, InstantSource.system());
       poller.recordDrop(poller.pollRecords().get(0));
+      SourceRecord heartbeat = poller.pollRecords().get(0);
+      assertThat(heartbeat.topic()).isEqualTo("__debezium-heartbeat.p");
+      poller.recordDrop(heartbeat);
       assertThatThrownBy(poller::pollRecords).hasMessageContaining("__debezium-heartbeat.");
     }
   }

@@ -16,11 +16,13 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +73,7 @@ class ShardConverterTest {
 
   @Test
   void advancesTheOffsetOfIdleTablesOncePerInterval() {
+    converter = createConverter(Map.of("heartbeat.interval.ms", "10000"));
     assertThat(convertHeartbeat())
         .extracting(SourceRecord::topic)
         .containsExactly("__debezium-heartbeat.p");
@@ -80,6 +83,49 @@ class ShardConverterTest {
     assertThat(convertHeartbeat()).hasSize(1);
     now = now.plusSeconds(10);
     assertThat(convertHeartbeat()).isEmpty();
+  }
+
+  @Test
+  void advancesTheOffsetPastDroppedRecordsWithoutTheHeartbeatTopic() {
+    assertThat(convertHeartbeat()).extracting(SourceRecord::topic).containsExactly("p");
+    List<SourceRecord> kept = new ArrayList<>();
+    for (int second = 0; second < 200; second++) {
+      now = now.plusSeconds(1);
+      List<SourceRecord> records =
+          second < 100
+              ? convertChange(Operation.CREATE, null, Row.of(ORDERS, 7, null))
+              : convertHeartbeat();
+      for (SourceRecord record : records) {
+        if (record.topic().equals("p")) {
+          kept.add(record);
+        } else {
+          converter.recordDrop(record);
+        }
+      }
+    }
+    assertThat(kept).hasSize(2);
+    assertThat(kept.get(1).sourceOffset().get("position")).isEqualTo(getEndToken().toString());
+  }
+
+  @Test
+  void givesEveryRecordOfATransactionTheEndOffset() {
+    converter = createConverter(Map.of("exactly.once.support", "required"));
+    assertThat(convertChange(Operation.DELETE, Row.of(ORDERS, 7, null), null))
+        .hasSize(2)
+        .allMatch(record -> record.sourceOffset().get("position").equals(getEndToken().toString()));
+    assertThat(new TidemarkSourceConnector().exactlyOnceSupport(Map.of()))
+        .isEqualTo(ExactlyOnceSupport.SUPPORTED);
+  }
+
+  @Test
+  void givesEachCascadeItsOwnKeyOrOmitsIt() {
+    Row row = Row.of(new TableSchema(ORDERS.getTable(), COLUMNS, List.of()), 7, null);
+    assertThat(convertChange(Operation.CASCADE, row, null).get(0).key())
+        .isNotNull()
+        .isNotEqualTo(convertChange(Operation.CASCADE, row, null).get(0).key());
+    converter = createConverter(Map.of("include.cascades", "false"));
+    assertThat(convertChange(Operation.CASCADE, row, null))
+        .noneMatch(record -> record.topic().contains("cascade"));
   }
 
   @Test
