@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 final class DeliveryWatchdog {
-  static final Duration TIMEOUT = Duration.ofMinutes(2);
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DeliveryWatchdog.class);
 

@@ -141,7 +141,7 @@ class RecordPollerTest {
 
   private RecordPoller createPoller(
       InMemoryClient client, ShardFailures failures, InstantSource clock) {
-    var config = ShardConverterTest.createConfig(Map.of());
+    var config = ShardConverterTest.createConfig(Map.of("heartbeat.interval.ms", "0"));
     var events = new EventConverter(config, InstantSource.system());
     StartPosition start = StartPosition.earliest();
     for (int shard = 0; shard < client.getShardCount(); shard++) {
