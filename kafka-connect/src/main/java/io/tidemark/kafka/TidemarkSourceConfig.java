@@ -138,7 +138,8 @@ final class TidemarkSourceConfig extends AbstractConfig {
           .define(
               HEARTBEAT_INTERVAL_MS,
               ConfigDef.Type.LONG,
-              10_000L, Range.atLeast(0),
+              10_000L,
+              Range.atLeast(0),
               Importance.LOW,
               "The interval of the heartbeats that advance an idle shard's offset. With 0, a record in the topic PREFIX does so each minute.")
           .define(

@@ -73,7 +73,7 @@ class ShardConverterTest {
 
   @Test
   void advancesTheOffsetOfIdleTablesOncePerInterval() {
-    
+
     assertThat(convertHeartbeat())
         .extracting(SourceRecord::topic)
         .containsExactly("__debezium-heartbeat.p");
@@ -87,7 +87,7 @@ class ShardConverterTest {
 
   @Test
   void advancesTheOffsetPastDroppedRecordsWithoutTheHeartbeatTopic() {
- converter = createConverter(Map.of("heartbeat.interval.ms", "0"));
+    converter = createConverter(Map.of("heartbeat.interval.ms", "0"));
     assertThat(convertHeartbeat()).extracting(SourceRecord::topic).containsExactly("p");
     List<SourceRecord> kept = new ArrayList<>();
     for (int second = 0; second < 200; second++) {
