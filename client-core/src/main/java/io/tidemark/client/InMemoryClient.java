@@ -153,7 +153,8 @@ public final class InMemoryClient extends TidemarkClient {
     return runRequest(List::of);
   }
 
-  @Override public CompletableFuture<List<GroupStatus>> sendGroupRequest(
+  @Override
+  public CompletableFuture<List<GroupStatus>> sendGroupRequest(
       GroupRequest request, Duration timeout) {
     return runRequest(
         () -> {

@@ -209,7 +209,8 @@ final class NetworkClient extends TidemarkClient {
     }
   }
 
-  @Override public CompletableFuture<List<GroupStatus>> sendGroupRequest(
+  @Override
+  public CompletableFuture<List<GroupStatus>> sendGroupRequest(
       GroupRequest request, Duration timeout) {
     try {
       checkTextLength("the group request", request.toString().length());

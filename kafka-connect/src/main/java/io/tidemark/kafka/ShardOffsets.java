@@ -42,7 +42,8 @@ final class ShardOffsets {
   }
 
   /** Creates offsets for {@code deliveredTables}: those of the setting, or else of the API key. */
-  ShardOffsets(int shard, int shardCount, TidemarkSourceConfig config, List<TableName> deliveredTables) {
+  ShardOffsets(
+      int shard, int shardCount, TidemarkSourceConfig config, List<TableName> deliveredTables) {
     this.shard = shard;
     this.shardCount = shardCount;
     this.config = config;

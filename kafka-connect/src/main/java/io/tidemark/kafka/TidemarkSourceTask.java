@@ -1,20 +1,16 @@
 package io.tidemark.kafka;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
-import io.tidemark.protocol.row.TableName;
-import org.slf4j.Logger;
-import java.util.function.Function;
-import java.util.concurrent.ExecutionException;
-import io.tidemark.protocol.RetryableException;
 
 import io.tidemark.client.ClientConfigFile;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.RetryableException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.task.GuardedScheduler;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,14 +18,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Subscribes to some shards, from their stored offsets. The client retries every temporary failure;
@@ -38,16 +38,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TidemarkSourceTask extends SourceTask {
   private static final Logger LOGGER = LoggerFactory.getLogger(TidemarkSourceTask.class);
- private static final Duration KEY_REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration KEY_REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
- private final DeliveryWatchdog watchdog = new DeliveryWatchdog(System::nanoTime);
+  private final DeliveryWatchdog watchdog = new DeliveryWatchdog(System::nanoTime);
   private final ScheduledExecutorService timer =
       new GuardedScheduler("tidemark-delivery-watchdog", 1);
   private @Nullable TidemarkClient client;
   private @Nullable Function<List<TableName>, RecordPoller> pollerFactory;
- private volatile @Nullable RecordPoller poller;
- private int shardCount;
- private int keyRequestCount;
+  private volatile @Nullable RecordPoller poller;
+  private int shardCount;
+  private int keyRequestCount;
 
   @Override
   public String version() {
@@ -59,10 +59,16 @@ public final class TidemarkSourceTask extends SourceTask {
     var config = new TidemarkSourceConfig(properties);
     ClientConfigFile clientConfig = config.loadClientConfig();
     List<Integer> shards =
-        Arrays.stream(Objects.requireNonNull(properties.get(TidemarkSourceConfig.TASK_SHARDS)).split(",", -1)).map(Integer::valueOf).toList();
-    TidemarkClient connectedClient = TidemarkClient.connect(clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
+        Arrays.stream(
+                Objects.requireNonNull(properties.get(TidemarkSourceConfig.TASK_SHARDS))
+                    .split(",", -1))
+            .map(Integer::valueOf)
+            .toList();
+    TidemarkClient connectedClient =
+        TidemarkClient.connect(
+            clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
     client = connectedClient;
- shardCount = clientConfig.get().shards().size();
+    shardCount = clientConfig.get().shards().size();
     pollerFactory = tables -> createPoller(connectedClient, config, shards, tables);
     if (!config.getTables().isEmpty()) {
       if (config.getBoolean(TidemarkSourceConfig.REQUIRE_TABLES)) {
@@ -108,7 +114,11 @@ public final class TidemarkSourceTask extends SourceTask {
     }
   }
 
-  private RecordPoller createPoller(TidemarkClient connectedClient, TidemarkSourceConfig config, List<Integer> shards, List<TableName> deliveredTables) {
+  private RecordPoller createPoller(
+      TidemarkClient connectedClient,
+      TidemarkSourceConfig config,
+      List<Integer> shards,
+      List<TableName> deliveredTables) {
     var events = new EventConverter(config, InstantSource.system());
     SubscriptionRequest.Builder request = SubscriptionRequest.builder();
     config.getTables().forEach(request::table);
@@ -118,13 +128,22 @@ public final class TidemarkSourceTask extends SourceTask {
       var offsets = new ShardOffsets(shard, shardCount, config, deliveredTables);
       StartPosition start = offsets.restoreStart(storage);
       var converter = new ShardConverter(offsets, start, config, events, InstantSource.system());
-      readers.add(new ShardSource(from -> connectedClient.subscribe(request.build().restrictToShard(shard, from)), start, converter, offsets, storage));
+      readers.add(
+          new ShardSource(
+              from -> connectedClient.subscribe(request.build().restrictToShard(shard, from)),
+              start,
+              converter,
+              offsets,
+              storage));
     }
     String connectorName = config.originalsStrings().getOrDefault("name", "");
-    return new RecordPoller(readers, new ShardFailures(connectorName, shards, InstantSource.system()));
+    return new RecordPoller(
+        readers, new ShardFailures(connectorName, shards, InstantSource.system()));
   }
 
-  /** Asks the next shard, so that one that is down delays no other. Returns null without a response. */
+  /**
+   * Asks the next shard, so that one that is down delays no other. Returns null without a response.
+   */
   private @Nullable List<TableName> fetchKeyTables() throws InterruptedException {
     int shard = Math.floorMod(keyRequestCount++, shardCount);
     try {

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the connector's task without a worker, so that a test chooses the offset of each restart.
@@ -79,7 +78,6 @@ class AddedTablesIT {
   }
 
   @Test
-  
   void sendsRowsOfATableThatOnlyANewApiKeyAllows() throws Exception {
     cluster.executeSql(
         0,

@@ -23,7 +23,7 @@ public final class FrameType {
 
   public static final byte DESCRIBE_KEY = 0x22;
 
- /** The only type that travels in both directions. */
+  /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;
 
   public static final byte WELCOME = 0x41;
@@ -44,5 +44,5 @@ public final class FrameType {
 
   public static final byte KEY_TABLES = 0x62;
 
- private FrameType() {}
+  private FrameType() {}
 }

@@ -97,7 +97,9 @@ public final class MessageCodec {
       case FrameType.SCHEMA -> readSchema(input);
       case FrameType.WAIT_RESULT -> new Message.WaitResult(id, readToken(input), readString(input));
       case FrameType.DESCRIBE_KEY -> new Message.DescribeKey(id);
-      case FrameType.KEY_TABLES -> new Message.KeyTables(id, List.of(Json.fromBytes(Fields.readBytes(input), String[].class)));
+      case FrameType.KEY_TABLES ->
+          new Message.KeyTables(
+              id, List.of(Json.fromBytes(Fields.readBytes(input), String[].class)));
       case FrameType.GROUP ->
           new Message.Group(id, Json.fromBytes(Fields.readBytes(input), GroupRequest.class));
       case FrameType.GROUP_RESULT ->
@@ -222,8 +224,8 @@ public final class MessageCodec {
           .writeInt(report.lastDelayUs());
       return FrameType.PROBE;
     } else if (message instanceof Message.DescribeKey) {
- return FrameType.DESCRIBE_KEY;
- } else if (message instanceof Message.Group group) {
+      return FrameType.DESCRIBE_KEY;
+    } else if (message instanceof Message.Group group) {
       Fields.writeBytes(output, Json.toBytes(group.request()));
       return FrameType.GROUP;
     } else if (message instanceof Message.GetTopology) {
@@ -265,9 +267,9 @@ public final class MessageCodec {
       output.writeByte(load.busyPercent()).writeInt(load.medianDelayUs());
       return FrameType.PROBE_RESULT;
     } else if (message instanceof Message.KeyTables result) {
- Fields.writeBytes(output, Json.toBytes(result.tables()));
- return FrameType.KEY_TABLES;
- } else if (message instanceof Message.GroupResult result) {
+      Fields.writeBytes(output, Json.toBytes(result.tables()));
+      return FrameType.KEY_TABLES;
+    } else if (message instanceof Message.GroupResult result) {
       Fields.writeBytes(output, Json.toBytes(result.groups()));
       return FrameType.GROUP_RESULT;
     } else if (message instanceof Message.TopologyNotice notice) {

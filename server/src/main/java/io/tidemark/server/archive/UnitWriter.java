@@ -29,7 +29,7 @@ final class UnitWriter implements Closeable {
   static final int TRAILER_OVERHEAD_BYTES = 3 * Integer.BYTES;
 
   /** Level 3 saves 1 to 3% of the size for twice the time; see journal/decisions/log-fetch.md. */
- private static final int COMPRESSION_LEVEL = 1;
+  private static final int COMPRESSION_LEVEL = 1;
 
   private final Path temporaryFile;
   private final FileChannel channel;

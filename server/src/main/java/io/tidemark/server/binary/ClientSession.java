@@ -1,11 +1,11 @@
 package io.tidemark.server.binary;
-import io.tidemark.protocol.TableSets;
-import java.util.List;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.security.Principal;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -53,7 +53,10 @@ final class ClientSession {
     } else if (message instanceof Message.GetTopology) {
       connection.sendMessage(group.context.topology().get());
     } else if (message instanceof Message.DescribeKey) {
-      List<String> tables = principal.canReadAllTables() ? List.of() : TableSets.normalize(principal.getTablePatterns());
+      List<String> tables =
+          principal.canReadAllTables()
+              ? List.of()
+              : TableSets.normalize(principal.getTablePatterns());
       connection.sendMessage(new Message.KeyTables(message.id(), tables));
     } else if (message instanceof Message.Group request) {
       answerLater(request, () -> handleGroupRequest(request));

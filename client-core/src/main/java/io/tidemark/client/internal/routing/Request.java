@@ -1,5 +1,4 @@
 package io.tidemark.client.internal.routing;
-import io.tidemark.protocol.row.TableName;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.transport.Connection;
@@ -9,6 +8,7 @@ import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.wire.HeldRow;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
@@ -39,7 +39,8 @@ public interface Request<T> {
 
     @Override
     public List<TableName> readResult(Connection connection, ByteBuf frame) {
-      return ((Message.KeyTables) MessageCodec.readMessage(frame)).tables().stream().map(TableName::parse).toList();
+      return ((Message.KeyTables) MessageCodec.readMessage(frame))
+          .tables().stream().map(TableName::parse).toList();
     }
 
     @Override

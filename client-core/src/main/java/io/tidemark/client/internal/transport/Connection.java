@@ -291,6 +291,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
         && type != FrameType.MULTI_READ_RESULT
         && type != FrameType.WAIT_RESULT
         && type != FrameType.PROBE_RESULT
+        && type != FrameType.KEY_TABLES
         && type != FrameType.GROUP_RESULT) {
       handleMessage(MessageCodec.readMessage(frame));
       return;
