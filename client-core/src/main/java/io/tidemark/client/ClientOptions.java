@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param eventLoops I/O threads shared with other clients; null for a thread of this client's own
  * @param redundantStreams whether a live subscription through gateways follows two of them, and
  *     takes each event from the earlier one
+ * @param replicaFallback whether the replicas serve while no gateway does. It keeps a consumer
+ *     running through the loss of all gateways. It is off because all consumers would then load the
+ *     replicas, which can slow commits; turn it on for critical consumers, or if the replicas can
+ *     carry all. See journal/decisions/routing-by-delay.md
  */
 public record ClientOptions(
     String clientName,
@@ -22,7 +26,8 @@ public record ClientOptions(
     Duration hedgeDelay,
     int maxPendingRequests,
     @Nullable EventLoops eventLoops,
-    boolean redundantStreams) {
+    boolean redundantStreams,
+    boolean replicaFallback) {
 
   /** A 30 s request timeout, a 100 ms hedge delay and 65,536 pending requests per shard. */
   public static final ClientOptions DEFAULTS =
@@ -43,49 +48,97 @@ public record ClientOptions(
     }
   }
 
-  /** Creates options with the default {@code redundantStreams}. */
+  /** Creates options with {@code redundantStreams} and without {@code replicaFallback}. */
   public ClientOptions(
       String clientName,
       Duration requestTimeout,
       Duration hedgeDelay,
       int maxPendingRequests,
       @Nullable EventLoops eventLoops) {
-    this(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, true);
+    this(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, true, false);
   }
 
   /** Returns these options with another {@code clientName}. */
   public ClientOptions withClientName(String value) {
     return new ClientOptions(
-        value, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, redundantStreams);
+        value,
+        requestTimeout,
+        hedgeDelay,
+        maxPendingRequests,
+        eventLoops,
+        redundantStreams,
+        replicaFallback);
   }
 
   /** Returns these options with another {@code requestTimeout}. */
   public ClientOptions withRequestTimeout(Duration value) {
     return new ClientOptions(
-        clientName, value, hedgeDelay, maxPendingRequests, eventLoops, redundantStreams);
+        clientName,
+        value,
+        hedgeDelay,
+        maxPendingRequests,
+        eventLoops,
+        redundantStreams,
+        replicaFallback);
   }
 
   /** Returns these options with another {@code hedgeDelay}. */
   public ClientOptions withHedgeDelay(Duration value) {
     return new ClientOptions(
-        clientName, requestTimeout, value, maxPendingRequests, eventLoops, redundantStreams);
+        clientName,
+        requestTimeout,
+        value,
+        maxPendingRequests,
+        eventLoops,
+        redundantStreams,
+        replicaFallback);
   }
 
   /** Returns these options with another {@code maxPendingRequests}. */
   public ClientOptions withMaxPendingRequests(int value) {
     return new ClientOptions(
-        clientName, requestTimeout, hedgeDelay, value, eventLoops, redundantStreams);
+        clientName,
+        requestTimeout,
+        hedgeDelay,
+        value,
+        eventLoops,
+        redundantStreams,
+        replicaFallback);
   }
 
   /** Returns these options with shared {@code eventLoops}. */
   public ClientOptions withEventLoops(EventLoops value) {
     return new ClientOptions(
-        clientName, requestTimeout, hedgeDelay, maxPendingRequests, value, redundantStreams);
+        clientName,
+        requestTimeout,
+        hedgeDelay,
+        maxPendingRequests,
+        value,
+        redundantStreams,
+        replicaFallback);
   }
 
   /** Returns these options with another {@code redundantStreams}. */
   public ClientOptions withRedundantStreams(boolean value) {
     return new ClientOptions(
-        clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, value);
+        clientName,
+        requestTimeout,
+        hedgeDelay,
+        maxPendingRequests,
+        eventLoops,
+        value,
+        replicaFallback);
+  }
+
+  /** Returns these options with another {@code replicaFallback}. */
+  public ClientOptions withReplicaFallback(boolean value) {
+    return new ClientOptions(
+        clientName,
+        requestTimeout,
+        hedgeDelay,
+        maxPendingRequests,
+        eventLoops,
+        redundantStreams,
+        value);
   }
 }

@@ -190,7 +190,9 @@ final class ShardRoutes {
                             each.address(), each.address(), each.tls(), null, Server.Kind.GATEWAY))
                 .toList());
     router.setRedundantStreams(options.redundantStreams());
-    router.setFallback(shard -> routes.get(shard).nodeRouter());
+    if (options.replicaFallback()) {
+      router.setFallback(shard -> routes.get(shard).nodeRouter());
+    }
     return router;
   }
 

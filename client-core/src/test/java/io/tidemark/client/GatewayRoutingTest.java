@@ -42,7 +42,8 @@ class GatewayRoutingTest {
                 List.of(shard),
                 gateways.stream()
                     .map(gateway -> new ClientConfig.Gateway(gateway.getConfig().address(), false))
-                    .toList()));
+                    .toList()),
+            ClientOptions.DEFAULTS.withReplicaFallback(true));
     subscription =
         client.subscribe(SubscriptionRequest.builder().from(StartPosition.earliest()).build());
   }

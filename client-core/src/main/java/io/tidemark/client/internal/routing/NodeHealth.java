@@ -87,9 +87,11 @@ final class NodeHealth implements ProbeRound.Listener {
   private final RandomGenerator random;
   private final ProbeSchedule schedule;
   private final ProbeRound round;
+  private final RedundancyGate redundancyGate = new RedundancyGate();
   private final NodeRecord[] records = new NodeRecord[NodeSelector.MAX_NODE_COUNT];
   private @Nullable Token trafficToken;
   private int activeNode = NO_NODE;
+  private boolean hasRedundantStreams;
   private int lastProbedNode;
   private int recoveringMask;
   private long nextRecoveryNs;
@@ -127,6 +129,16 @@ final class NodeHealth implements ProbeRound.Listener {
     records[node].isRemoteReplica = isRemoteReplica;
   }
 
+  /** Sets whether the client follows a second node while it can carry both streams. */
+  void setRedundantStreams(boolean value) {
+    hasRedundantStreams = value;
+  }
+
+  /** Records that the client's event loop has run a tick {@code latenessNs} late. */
+  void recordLateness(long latenessNs) {
+    redundancyGate.recordLateness(latenessNs, clockNs.getAsLong());
+  }
+
   /** Records a position that some node has served. */
   void recordToken(Token token) {
     Token previous = trafficToken;
@@ -160,6 +172,7 @@ final class NodeHealth implements ProbeRound.Listener {
   void onTick(boolean hasStreams, long readWaitNs) {
     long nowNs = clockNs.getAsLong();
     followSelector();
+    selector.setUsesSecondNode(hasRedundantStreams && hasStreams && redundancyGate.isOpen(nowNs));
     schedule.onTick(hasStreams, readWaitNs, nowNs);
     round.onTick(nowNs);
     Token token = trafficToken;
@@ -217,6 +230,9 @@ final class NodeHealth implements ProbeRound.Listener {
     DelayComparison comparison = records[standbyNode].comparison;
     comparison.addSample(sample);
     schedule.recordSample(nowNs);
+    if (standbyNode == selector.getSecondNode()) {
+      redundancyGate.recordDelays(sample.activeNs(), sample.standbyNs(), nowNs);
+    }
     selector.setSlow(standbyNode, comparison.isStandbySlow());
     normalSampleCount = findSuspectingStandby() == NO_NODE ? normalSampleCount + 1 : 0;
     if (normalSampleCount > 0) {

@@ -128,8 +128,10 @@ public final class NodeSelector {
   }
 
   void setUsesSecondNode(boolean value) {
-    usesSecondNode = value;
-    updateNodes();
+    if (usesSecondNode != value) {
+      usesSecondNode = value;
+      updateSecondNode();
+    }
   }
 
   /** Sets whether {@code node} ranks after the other replicas. It does not move the client. */

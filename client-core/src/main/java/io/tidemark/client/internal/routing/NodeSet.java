@@ -159,7 +159,7 @@ final class NodeSet {
    * @param readWaitNs the age of the oldest unanswered read
    */
   void onTick(int activeMask, boolean hasStreams, long readWaitNs) {
-    probeClock.advanceTime(System.nanoTime());
+    health.recordLateness(probeClock.advanceTime(System.nanoTime()));
     for (int mask = linkMask; mask != 0; mask &= mask - 1) {
       int node = Integer.numberOfTrailingZeros(mask);
       getLink(node).onTick((activeMask & (1 << node)) != 0);

@@ -72,7 +72,7 @@ public final class Router {
 
   /** Sets whether live streams follow two servers, and reads go to the one that is ahead. */
   public void setRedundantStreams(boolean value) {
-    runOnEventLoop(() -> nodes.getSelector().setUsesSecondNode(value));
+    runOnEventLoop(() -> nodes.getHealth().setRedundantStreams(value));
   }
 
   /** Sets each shard's router of nodes, which serves while none of this router's gateways does. */

@@ -16,10 +16,13 @@ public final class TickClock {
     lastTickNs = systemTimeNs;
   }
 
-  public void advanceTime(long systemTimeNs) {
+  /** Runs a tick, and returns the time since the last one that this clock does not count. */
+  public long advanceTime(long systemTimeNs) {
+    long skippedNs = Math.max(0, systemTimeNs - lastTickNs - maxStepNs);
     previousTimeNs = timeNs;
     timeNs = interpolateTimeNs(systemTimeNs);
     lastTickNs = systemTimeNs;
+    return skippedNs;
   }
 
   /** Returns whether {@code durationNs}, and one whole tick, have passed since {@code startNs}. */

@@ -202,7 +202,7 @@ class NodeHealthTest {
   @Test
   void clientsOfTwoGatewaysEachReplaceASlowOneAndSpreadAgain() {
     SimulatedFleet fleet = startFleet(3);
-    fleet.clients.forEach(client -> client.selector.setUsesSecondNode(true));
+    fleet.clients.forEach(client -> client.health.setRedundantStreams(true));
     fleet.servers.get(0).lagNs = MILLISECONDS.toNanos(100);
     fleet.run(30);
     assertThat(fleet.countClients(0)).isZero();
@@ -212,6 +212,29 @@ class NodeHealthTest {
     fleet.run(120);
     assertThat(IntStream.range(0, 3).map(fleet::countClients))
         .allSatisfy(count -> assertThat(count).isBetween(185, 215));
+  }
+
+  @Test
+  void clientThatCannotCarryTwoStreamsFollowsOneGatewayForAWhile() {
+    SimulatedFleet fleet = startFleet(3);
+    fleet.clients.forEach(client -> client.health.setRedundantStreams(true));
+    ClientModel slowLink = fleet.clients.get(0);
+    ClientModel saturated = fleet.clients.get(1);
+    ClientModel pausedOnce = fleet.clients.get(2);
+    slowLink.ownQueueNs = MILLISECONDS.toNanos(200);
+    pausedOnce.health.recordLateness(MILLISECONDS.toNanos(5000));
+    for (int index = 0; index < 80; index++) {
+      saturated.health.recordLateness(MILLISECONDS.toNanos(150));
+      fleet.run(0.1);
+    }
+    assertThat(fleet.clients)
+        .filteredOn(client -> client.selector.getSecondNode() == NodeSelector.NO_NODE)
+        .containsExactly(slowLink, saturated);
+
+    slowLink.ownQueueNs = 0;
+    fleet.run(35);
+    assertThat(fleet.clients)
+        .noneMatch(client -> client.selector.getSecondNode() == NodeSelector.NO_NODE);
   }
 
   private static SimulatedFleet startFleet(int serverCount) {

@@ -66,7 +66,7 @@ final class SimulatedFleet {
     final NodeSelector selector = new NodeSelector(random);
     final NodeHealth health = new NodeHealth(selector, this, () -> nowNs, random);
 
-    /** The queue of the client's own link, on whichever connection carries its events. */
+    /** The queue of the client's own link, on the connections that carry its events. */
     long ownQueueNs;
 
     int moveCount;
@@ -92,7 +92,9 @@ final class SimulatedFleet {
       schedule(
           responseNs
               + drawOneWayDelay(server)
-              + (target == node ? computeQueueNs() : server.queueNs),
+              + (target == node
+                  ? computeQueueNs()
+                  : server.queueNs + (usesNode(this, target) ? ownQueueNs : 0)),
           () -> {
             health.recordBytes(target);
             listener.accept(result);
