@@ -59,6 +59,9 @@ class RecordPollerTest {
         var failures = new ShardFailures("dropped", List.of(0), InstantSource.system())) {
       RecordPoller poller = createPoller(client, failures, InstantSource.system());
       poller.recordDrop(poller.pollRecords().get(0));
+      SourceRecord heartbeat = poller.pollRecords().get(0);
+      assertThat(heartbeat.topic()).isEqualTo("__debezium-heartbeat.p");
+      poller.recordDrop(heartbeat);
       assertThatThrownBy(poller::pollRecords).hasMessageContaining("__debezium-heartbeat.");
     }
   }
@@ -138,7 +141,7 @@ class RecordPollerTest {
 
   private RecordPoller createPoller(
       InMemoryClient client, ShardFailures failures, InstantSource clock) {
-    var config = ShardConverterTest.createConfig(Map.of());
+    var config = ShardConverterTest.createConfig(Map.of("heartbeat.interval.ms", "0"));
     var events = new EventConverter(config, InstantSource.system());
     StartPosition start = StartPosition.earliest();
     for (int shard = 0; shard < client.getShardCount(); shard++) {
