@@ -10,6 +10,11 @@
   <artifactId>tidemark-integration-tests</artifactId>
   <description>Tests of running clusters through the public interfaces</description>
 
+  <properties>
+    <!-- The module has no jar. -->
+    <maven.install.skip>true</maven.install.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
