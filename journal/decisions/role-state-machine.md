@@ -52,6 +52,20 @@ The versions alternated on the shared machine (load average 40 to 48), with the 
 
 The step is shorter in every run, but the whole pause is too noisy here to show it, and its worst case still misses 300 ms. After the change that was always a run's first switchover, with an election of 100 to 165 ms and a promotion of 108 to 154 ms. `STOP REPLICA` took 34 to 108 ms in first switchovers and mostly under 45 ms in later ones. An untested explanation is that it fsyncs the relay log, which `sync_relay_log=0` leaves dirty.
 
+### Handshakes on a real network
+
+When a zone failed in a fleet, new primaries were ready after 1.3 s, but commits were 3.5 s late. On loopback, 128 writers at 1,000 tx/s committed again 1.2 to 1.5 s after their primary froze, with or without TLS and on JDK 17 or 25. The guess that aborting a TLS socket blocks was wrong: the writers' aborts ended within about 0.1 s of the promotion in most runs.
+
+A socket factory that adds 20 ms to each of the writers' round trips reproduced it. A handshake then takes about 170 ms, and 128 of them, 8 at a time, take 16 rounds. Three freezes each, with TLS, on 4 cores of a busy machine; the variants were not alternated:
+
+| Concurrent handshakes | First commit, ms | Longest write, ms |
+| --- | --- | --- |
+| 8 | 1,602, 1,345, 1,463 | 4,480, 3,895, 3,665 |
+| 128 | 1,769, 1,989, 1,634 | 2,087, 1,191, 1,086 |
+| **8, and one more per success, up to 64** | 1,642, 1,425, 1,399 | 2,043, 2,088, 2,081 |
+
+Without a limit, the first commit waits behind all the other handshakes. The growing limit keeps the first round as fast as before. It has not been measured in a fleet.
+
 ## Faults found by reading the code
 
 Each has a test on real MySQL.

@@ -40,7 +40,12 @@ public final class PrimaryDataSource extends AbstractDataSource {
    * After a failover all writers reconnect at once, and a server does the full authentication for
    * each login that starts before the first one ends. See journal/decisions/role-state-machine.md.
    */
-  private static final int MAX_CONCURRENT_HANDSHAKES = 8;
+  private static final int INITIAL_HANDSHAKE_LIMIT = 8;
+
+  /**
+   * A handshake takes about eight round trips, so each successful one raises the limit up to this.
+   */
+  private static final int MAX_HANDSHAKE_LIMIT = 64;
 
   private final int shard;
   private final MysqlConnector connector;
@@ -53,6 +58,7 @@ public final class PrimaryDataSource extends AbstractDataSource {
   private final Condition handshakeEnded = lock.newCondition();
   private final Set<Connection> connections = Collections.newSetFromMap(new WeakHashMap<>());
   private final Set<Object> handshakes = new HashSet<>();
+  private int handshakeLimit = INITIAL_HANDSHAKE_LIMIT;
   private @Nullable String primaryAddress;
   private @Nullable String lastPrimaryAddress;
   private @Nullable TidemarkException rejection;
@@ -77,6 +83,7 @@ public final class PrimaryDataSource extends AbstractDataSource {
         JdbcTasks.EXECUTOR.execute(() -> staleConnections.forEach(JdbcTasks::abortConnection));
         connections.clear();
         handshakes.clear();
+        handshakeLimit = INITIAL_HANDSHAKE_LIMIT;
         handshakeEnded.signalAll();
       }
       if (error == null) {
@@ -169,7 +176,7 @@ public final class PrimaryDataSource extends AbstractDataSource {
   }
 
   private boolean canStartHandshake() {
-    return primaryAddress != null && handshakes.size() < MAX_CONCURRENT_HANDSHAKES;
+    return primaryAddress != null && handshakes.size() < handshakeLimit;
   }
 
   private void signalQueuedWriter() {
@@ -194,10 +201,12 @@ public final class PrimaryDataSource extends AbstractDataSource {
     endHandshake(attempt);
   }
 
-  private void endHandshake(Object attempt) {
+  private void endHandshake(CompletableFuture<Connection> attempt) {
     lock.lock();
     try {
-      handshakes.remove(attempt);
+      if (handshakes.remove(attempt) && !attempt.isCompletedExceptionally()) {
+        handshakeLimit = Math.min(MAX_HANDSHAKE_LIMIT, handshakeLimit + 1);
+      }
       handshakeEnded.signalAll();
       signalQueuedWriter();
     } finally {

@@ -73,12 +73,15 @@ class PrimaryDataSourceTest {
   }
 
   @Test
-  void connectsEveryQueuedWriterWithEightHandshakesAtATime() throws Exception {
+  void startsWithEightHandshakesAndDoublesThemAsTheySucceed() throws Exception {
     List<Future<Connection>> writers = startWriters();
     dataSource.setPrimary(FIRST_ADDRESS, null);
 
-    startedHandshakes.acquire(8);
-    assertThat(startedHandshakes.tryAcquire(100, MILLISECONDS)).isFalse();
+    for (int handshakeCount : List.of(8, 16, 32)) {
+      assertThat(startedHandshakes.tryAcquire(handshakeCount, 60_000, MILLISECONDS)).isTrue();
+      assertThat(startedHandshakes.tryAcquire(100, MILLISECONDS)).isFalse();
+      allowedHandshakes.release(handshakeCount);
+    }
     allowedHandshakes.release(WRITER_COUNT);
     for (Future<Connection> writer : writers) {
       assertThat(writer.get()).isNotNull();
