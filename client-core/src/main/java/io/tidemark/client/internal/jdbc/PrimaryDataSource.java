@@ -198,13 +198,13 @@ public final class PrimaryDataSource extends AbstractDataSource {
         JdbcTasks.abortConnection(connection);
       }
     }
-    endHandshake(attempt);
+    endHandshake(attempt, !attempt.isCompletedExceptionally());
   }
 
-  private void endHandshake(CompletableFuture<Connection> attempt) {
+  private void endHandshake(Object attempt, boolean hasSucceeded) {
     lock.lock();
     try {
-      if (handshakes.remove(attempt) && !attempt.isCompletedExceptionally()) {
+      if (handshakes.remove(attempt) && hasSucceeded) {
         handshakeLimit = Math.min(MAX_HANDSHAKE_LIMIT, handshakeLimit + 1);
       }
       handshakeEnded.signalAll();
