@@ -15,6 +15,7 @@ import shlex
 import shutil
 import signal
 import ssl
+import statistics
 import subprocess
 import time
 import urllib.request
@@ -35,7 +36,7 @@ class RouterState(ctypes.Structure):
 
 
 def run_command(command: str) -> None:
-    subprocess.run(shlex.split(command), check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(shlex.split(command), check=True, capture_output=True)
 
 
 def start_process(stack: ExitStack, command: str, log: Path, **environment: str) -> subprocess.Popen[bytes]:
@@ -79,7 +80,7 @@ def start_nodes(stack: ExitStack, directory: Path, arguments: argparse.Namespace
                           .replace("mysql_options: {}", f"mysql_options: {arguments.mysql_options}"))
         nodes.append(start_process(
             stack, f"ip netns exec host{host} {launcher} node --config {config} --node-id {node_id}",
-            directory / f"{node_id}.log", TIDEMARK_NODE_JAVA_OPTS=f"-Xmx2g {arguments.java_options}"))
+            directory / f"{node_id}.log", TIDEMARK_NODE_JAVA_OPTS=f"-Xmx2g -Dphase={directory}/phase {arguments.java_options}"))
     status = [launchers[0], "status", "--client-config", f"{directory}/cluster/client.json"]
     for _ in range(100):
         time.sleep(2)
@@ -136,30 +137,43 @@ def wait_for_load(state: RouterState, bench: subprocess.Popen[bytes]) -> None:
         busy_count = busy_count + 1 if state.packet_counts[3][0][0][1] - packet_count > 5 else 0
 
 
-def measure_phases(directory: Path, state: RouterState, nodes: list[subprocess.Popen[bytes]],
-                   arguments: argparse.Namespace) -> None:
-    for phase in arguments.phases:
-        apply_phase(phase, state, nodes)
-        start = read_counters(state, nodes)
-        pacing = []
-        while (remaining_s := start["time_s"] + arguments.phase_s - time.monotonic()) > 0:
-            time.sleep(min(1, remaining_s))
-            metrics = read_metrics(directory, arguments.pacing_host) if arguments.pacing_host >= 0 else {}
-            if "pacing_interval_seconds" in metrics:
-                pacing.append("/".join(f"{1e3 * metrics[f'pacing_{name}_seconds']:.1f}" for name in ("interval", "queueing_delay")))
-        end = read_counters(state, nodes)
-        rates = {name: round((end[name] - start[name]) / (end["time_s"] - start["time_s"])) for name in end}
-        print(f"[{phase}] per second:", ", ".join(f"{name} {rate}" for name, rate in rates.items() if rate >= 40))
-        if pacing:
-            print("  interval/delay in ms:", *pacing, flush=True)
+def measure_phase(phase: str, directory: Path, state: RouterState, nodes: list[subprocess.Popen[bytes]],
+                  arguments: argparse.Namespace) -> dict[str, float]:
+    """Returns the counters' rates, and prints the pacing of each second."""
+    apply_phase(phase, state, nodes)
+    (directory / "phase").write_text(phase)  # For patches that switch a variant at run time.
+    start = read_counters(state, nodes)
+    pacing = []
+    while (remaining_s := start["time_s"] + arguments.phase_s - time.monotonic()) > 0:
+        time.sleep(min(1, remaining_s))
+        metrics = read_metrics(directory, arguments.pacing_host) if arguments.pacing_host >= 0 else {}
+        if "pacing_interval_seconds" in metrics:
+            pacing.append("/".join(f"{1e3 * metrics[f'pacing_{name}_seconds']:.1f}" for name in ("interval", "queueing_delay")))
+    end = read_counters(state, nodes)
+    if pacing:
+        print(f"[{phase}] interval/delay in ms:", *pacing, flush=True)
+    return {name: (end[name] - start[name]) / (end["time_s"] - start["time_s"]) for name in end}
 
 
-def print_latencies(report: dict, arguments: argparse.Namespace) -> None:
-    print({name: report[name] for name in ("commit_ms", "read_back_ms", "commits_per_s", "wrong_count")})
+def print_summary(report: dict, rates_by_step: list[dict[str, float]], arguments: argparse.Namespace) -> None:
+    """Prints medians over each phase's inner seconds, because the phases' times are inexact."""
+    print("wrong", report["wrong_count"], "commits/s", report["commits_per_s"])
+    print("phase | commit p50/p99 | read-back p50/p99 | packets/s of a: raft, all; of b | cores: a's node, b and c, all MySQL")
     for index, phase in enumerate(arguments.phases):
-        for name in ("commit", "read_back"):
-            seconds = report["details"][f"{name}_ms_by_second"][index * arguments.phase_s:(index + 1) * arguments.phase_s]
-            print(f"[{phase}] {name} p50/p99:", *(f"{second['p50']:.1f}/{second['p99']:.0f}" for second in seconds))
+        steps = range(index, len(rates_by_step), len(arguments.phases))
+
+        def sum_rates(pattern: str) -> float:
+            return statistics.mean(sum(rate for name, rate in rates_by_step[step].items() if re.search(pattern, name))
+                                   for step in steps)
+
+        def format_latency(name: str) -> str:
+            seconds = [second for step in steps for second in report["details"][f"{name}_ms_by_second"]
+                       [step * arguments.phase_s + 1:(step + 1) * arguments.phase_s - 1]]
+            return "/".join(f"{statistics.median(second[key] for second in seconds):.1f}" for key in ("p50", "p99"))
+
+        print(phase, format_latency("commit"), format_latency("read_back"),
+              " ".join(f"{sum_rates(pattern):.0f}" for pattern in ("^raft.*s0-a", "^[^c].*s0-a", "^[^c].*s0-b")),
+              " ".join(f"{sum_rates(pattern) / 1e3:.2f}" for pattern in ("s0-a node", "s0-[bc] node", "^cpu.*mysql")), sep=" | ")
 
 
 def main() -> None:
@@ -167,13 +181,14 @@ def main() -> None:
     parser.add_argument("--data-directory", type=Path, required=True, help="is deleted and created")
     parser.add_argument("--launchers", nargs="+", required=True, help="bin/tidemark of all nodes, or of each")
     parser.add_argument("--bench-launcher", required=True)
-    parser.add_argument("--bench-options", default="--rate 400 --consumers 60")
+    parser.add_argument("--bench-options", default="--workload single-row --rate 300 --consumers 40")
     parser.add_argument("--java-options", default="")
     parser.add_argument("--settings", default="{}")
     parser.add_argument("--mysql-options", default="{}")
     parser.add_argument("--pacing-host", type=int, default=1, help="whose pacing to print; -1 for none")
     parser.add_argument("--warmup-s", type=int, default=20)
     parser.add_argument("--phase-s", type=int, default=20)
+    parser.add_argument("--rotations", type=int, default=1, help="how often the phases repeat")
     parser.add_argument("phases", nargs="+", help=apply_phase.__doc__)
     arguments = parser.parse_args()
     if len(subprocess.check_output(["ip", "-oneline", "link"]).splitlines()) > 1:
@@ -188,14 +203,15 @@ def main() -> None:
         apply_phase(arguments.phases[0], state, nodes)
         bench = start_process(
             stack, f"{arguments.bench_launcher} bench --client-config {directory}/cluster/client.json --json"
-                   f" --workload single-row --orders 5000 --key-skew 0.3 --warmup {arguments.warmup_s}s"
-                   f" --duration {arguments.phase_s * len(arguments.phases)}s {arguments.bench_options}",
+                   f" --orders 5000 --key-skew 0.3 --warmup {arguments.warmup_s}s"
+                   f" --duration {arguments.phase_s * len(arguments.phases) * arguments.rotations}s {arguments.bench_options}",
             directory / "bench.json")
         wait_for_load(state, bench)
         time.sleep(arguments.warmup_s - 1)
-        measure_phases(directory, state, nodes, arguments)
+        rates_by_step = [measure_phase(phase, directory, state, nodes, arguments)
+                         for phase in arguments.phases * arguments.rotations]
         bench.wait()
-        print_latencies(json.loads((directory / "bench.json").read_text()), arguments)
+        print_summary(json.loads((directory / "bench.json").read_text()), rates_by_step, arguments)
 
 
 if __name__ == "__main__":
