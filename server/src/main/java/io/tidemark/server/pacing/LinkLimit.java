@@ -24,6 +24,7 @@ final class LinkLimit {
   private static final long MIN_DELAY_NS = 1_500_000;
 
   private static final double STRETCH_FACTOR = 1.5;
+  private static final double STEP_PER_GAIN = 3;
 
   /** The control lasts while the delay rises, because a queue takes time to fill, up to this. */
   private static final int MAX_CONTROL_WINDOWS = 3;
@@ -44,10 +45,10 @@ final class LinkLimit {
 
   private static final long MAX_BACKOFF_NS = 8 * MIN_BACKOFF_NS;
 
-  private static final double SHRINK_RATE_PER_S = 0.25;
+  private static final double SHRINK_RATE_PER_S = 0.2;
 
   /** Near a known limit, the rate of shrinking rises from 0 to its full value in this time. */
-  private static final double SHRINK_RAMP_S = 12;
+  private static final double SHRINK_RAMP_S = 20;
 
   /** The round trips that started in one period, and their queueing delays. */
   record Window(long lowerTercileDelayNs, long medianDelayNs, long medianRoundTripNs) {}
@@ -79,9 +80,6 @@ final class LinkLimit {
   private long initialDelayNs;
   private long trialDelayNs;
   private long requiredGainNs;
-
-  /** Whether the limit was binding and near the trial's interval, as in a steady overload. */
-  private boolean isLimitKnown;
 
   private int controlWindowCount;
   private long noiseDelayNs;
@@ -123,7 +121,7 @@ final class LinkLimit {
       case STEADY -> considerTrial(window, intervalNs, sinkCount, nowNs);
       // The higher quantile counts against the trial, so that jitter rarely looks like a gain.
       case TRIAL -> finishTrial(window.medianDelayNs(), intervalNs, nowNs);
-      case CONTROL -> evaluateControl(window.lowerTercileDelayNs(), nowNs);
+      case CONTROL -> evaluateControl(window.lowerTercileDelayNs(), intervalNs, sinkCount, nowNs);
     };
   }
 
@@ -148,7 +146,6 @@ final class LinkLimit {
     phase = Phase.TRIAL;
     trialCount.increment();
     initialDelayNs = delayNs;
-    isLimitKnown = trialIntervalNs <= 2 * getIntervalNs(sinkCount, nowNs);
     requiredGainNs = Math.max(costNs, Math.max(MIN_DELAY_NS / 2, lastingDelayNs / 4));
     // Not the delay, which is too low for connections that have never met an empty queue.
     long settleTimeNs =
@@ -170,14 +167,9 @@ final class LinkLimit {
     return trialIntervalNs;
   }
 
-  private long evaluateControl(long delayNs, long nowNs) {
+  private long evaluateControl(long delayNs, long intervalNs, int sinkCount, long nowNs) {
     if (delayNs - trialDelayNs >= requiredGainNs) {
-      phase = Phase.STEADY;
-      stretchCount.increment();
-      previousDelayNs = 0;
-      backoffNs = 0;
-      backoffEndNs = nowNs;
-      schedule = new Schedule(new Decay(schedule.trialSpacingNs(), nowNs, isLimitKnown), 0, nowNs);
+      acceptTrial(Math.min(initialDelayNs, delayNs) - trialDelayNs, intervalNs, sinkCount, nowNs);
       return Math.min(MAX_DRAIN_NS, DRAIN_FACTOR * delayNs);
     }
     boolean isRising = delayNs > previousDelayNs;
@@ -186,6 +178,25 @@ final class LinkLimit {
       rejectTrial(delayNs, nowNs);
     }
     return 0;
+  }
+
+  /**
+   * The step follows the gain, because a trial is longer than needed if part of the delay is noise.
+   */
+  private void acceptTrial(long gainNs, long intervalNs, int sinkCount, long nowNs) {
+    double newIntervalNs =
+        Math.max(STRETCH_FACTOR * intervalNs, intervalNs + STEP_PER_GAIN * gainNs);
+    double spacingNs = Math.min(schedule.trialSpacingNs(), newIntervalNs / sinkCount);
+    boolean isLimitKnown =
+        stretchCount.sum() > 0
+            && nowNs - schedule.decay().startNs() < SHRINK_RAMP_S * 1e9
+            && spacingNs * sinkCount <= 2 * intervalNs;
+    schedule = new Schedule(new Decay(spacingNs, nowNs, isLimitKnown), 0, nowNs);
+    phase = Phase.STEADY;
+    stretchCount.increment();
+    previousDelayNs = 0;
+    backoffNs = 0;
+    backoffEndNs = nowNs;
   }
 
   private void rejectTrial(long delayNs, long nowNs) {

@@ -71,7 +71,7 @@ class PacingControllerTest {
     assertThat(doubled.meanIntervalMs()).isGreaterThan(22);
 
     simulation.packetsPerSecond = 1e9;
-    simulation.measure(15);
+    simulation.measure(25);
     assertThat(simulation.measure(1).meanIntervalMs()).isLessThan(4);
   }
 
