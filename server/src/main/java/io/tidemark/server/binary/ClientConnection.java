@@ -158,6 +158,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   }
 
   @Override
+  public long getMinIntervalNs() {
+    return probe == null ? 0 : probe.getMinIntervalNs();
+  }
+
+  @Override
   public void abortConnection() {
     isClosed = true;
     channel.close();

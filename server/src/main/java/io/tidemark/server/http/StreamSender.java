@@ -120,6 +120,11 @@ final class StreamSender implements EventSink {
   }
 
   @Override
+  public long getMinIntervalNs() {
+    return probe.getMinIntervalNs();
+  }
+
+  @Override
   public void abortConnection() {
     channel.close();
     close();

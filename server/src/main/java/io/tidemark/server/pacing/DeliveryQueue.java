@@ -35,6 +35,9 @@ public final class DeliveryQueue {
   /** A round takes this part of the link's interval, so that a late thread can catch up. */
   private static final double SPREAD_FRACTION = 0.8;
 
+  /** Keeps a thread with a very short interval from spinning until a slow sink is due. */
+  private static final long MIN_SKIP_NS = 250_000;
+
   private static final double INITIAL_POLL_COST_NS = 10_000;
   private static final double POLL_COST_STEP = 1.02;
   private static final double ACTIVE_FRACTION_WEIGHT = 1.0 / 64;
@@ -42,6 +45,7 @@ public final class DeliveryQueue {
   private static final class Entry {
     final EventSink sink;
     long polledVersion;
+    long turnVersion;
     long pollTimeNs;
     long dueTimeNs;
 
@@ -53,12 +57,13 @@ public final class DeliveryQueue {
   private final PacingController controller;
   private final int threadCount;
   private final EventLoop eventLoop;
-  // In the order of the last poll, so no sink has missed events unless the first one has.
+  // In the order of the last turn, so no sink needs one unless the first does.
   private final Map<EventSink, Entry> entries = new LinkedHashMap<>();
   private final AtomicLong version = new AtomicLong();
   private final AtomicBoolean isWaiting = new AtomicBoolean(true);
   private final Runnable sliceTask = this::runSlice;
   private volatile long wakeUpTimeNs;
+  private long skipCount;
   private long intervalNs;
   private long spacingNs;
   private long leadTimeNs;
@@ -79,6 +84,7 @@ public final class DeliveryQueue {
   public void addSink(EventSink sink) {
     Entry entry = new Entry(sink);
     entry.polledVersion = version.get();
+    entry.turnVersion = entry.polledVersion + skipCount;
     entry.pollTimeNs = controller.getTimeNs();
     entry.dueTimeNs = entry.pollTimeNs;
     if (entries.putIfAbsent(sink, entry) == null) {
@@ -117,7 +123,7 @@ public final class DeliveryQueue {
       return;
     }
     long nowNs = controller.getTimeNs();
-    if (nowNs - entry.pollTimeNs >= intervalNs / 2) {
+    if (nowNs - entry.pollTimeNs >= Math.max(intervalNs, sink.getMinIntervalNs()) / 2) {
       entry.dueTimeNs = nowNs + leadTimeNs; // A separate write follows after a whole interval.
       pollSink(entry, currentVersion, nowNs);
     }
@@ -141,11 +147,11 @@ public final class DeliveryQueue {
     for (Entry entry = getFirstEntry();
         entry != null
             && flushCount < FLUSHES_PER_SLICE
-            && entry.polledVersion != currentVersion
+            && needsTurn(entry, currentVersion)
             && startNs - getEarliestTimeNs(entry) >= 0;
         entry = getFirstEntry()) {
       nextPollTimeNs = getLater(nextPollTimeNs, startNs) + spacingNs;
-      flushCount += pollSink(entry, currentVersion, startNs) ? 1 : 0;
+      flushCount += takeTurn(entry, currentVersion, startNs) ? 1 : 0;
       pollCount++;
     }
     if (pollCount > 0) {
@@ -166,13 +172,36 @@ public final class DeliveryQueue {
         Math.min(intervalNs / 2, Math.max(TIMER_SLACK_NS, (intervalNs - linkIntervalNs) / 2));
   }
 
-  /** Moves {@code entry} to the end of the queue, and returns whether its sink had events. */
-  private boolean pollSink(Entry entry, long currentVersion, long nowNs) {
-    entry.polledVersion = currentVersion;
-    entry.pollTimeNs = nowNs;
-    entry.dueTimeNs = getLater(entry.dueTimeNs, nowNs) + intervalNs;
+  /** Polls a sink unless it is current or slow, and returns whether it had events. */
+  private boolean takeTurn(Entry entry, long currentVersion, long nowNs) {
+    if (entry.polledVersion == currentVersion) {
+      moveToEnd(entry, currentVersion, nowNs, intervalNs);
+      return false;
+    }
+    if (nowNs - entry.pollTimeNs + intervalNs < entry.sink.getMinIntervalNs()) {
+      moveToEnd(entry, currentVersion, nowNs, Math.max(MIN_SKIP_NS, intervalNs));
+      skipCount++; // Causes another round even without new events.
+      return false;
+    }
+    return pollSink(entry, currentVersion, nowNs);
+  }
+
+  private boolean needsTurn(Entry entry, long currentVersion) {
+    return entry.turnVersion != currentVersion + skipCount;
+  }
+
+  private void moveToEnd(Entry entry, long currentVersion, long nowNs, long delayNs) {
+    entry.turnVersion = currentVersion + skipCount;
+    entry.dueTimeNs = getLater(entry.dueTimeNs, nowNs) + delayNs;
     entries.remove(entry.sink);
     entries.put(entry.sink, entry);
+  }
+
+  /** Returns whether the sink had events. */
+  private boolean pollSink(Entry entry, long currentVersion, long nowNs) {
+    moveToEnd(entry, currentVersion, nowNs, intervalNs);
+    entry.polledVersion = currentVersion;
+    entry.pollTimeNs = nowNs;
     boolean hasSent = false;
     try {
       hasSent = entry.sink.sendEvents();
@@ -189,15 +218,18 @@ public final class DeliveryQueue {
     long nowNs = controller.getTimeNs();
     Entry first = getFirstEntry();
     long earliestTimeNs = first == null ? nowNs : getEarliestTimeNs(first);
-    wakeUpTimeNs = earliestTimeNs;
+    boolean needsTimer = earliestTimeNs - nowNs > 0;
+    // Frequent events would otherwise wake the thread once for each sink.
+    long quietEndNs = nowNs + Math.min(leadTimeNs, TIMER_SLACK_NS);
+    wakeUpTimeNs = needsTimer ? getLater(earliestTimeNs, quietEndNs) : nowNs;
     // Before the version is read, so that either this thread or the notifier sees the other.
     isWaiting.set(true);
     if (first == null) {
       return;
     }
-    if (earliestTimeNs - nowNs > 0) {
+    if (needsTimer) {
       eventLoop.setTimer(sliceTask, getLater(first.dueTimeNs, nextPollTimeNs) - nowNs);
-    } else if (first.polledVersion != version.get() && isWaiting.compareAndSet(true, false)) {
+    } else if (needsTurn(first, version.get()) && isWaiting.compareAndSet(true, false)) {
       eventLoop.setTimer(sliceTask, 0);
     }
   }

@@ -105,6 +105,11 @@ public final class PacingController {
     return Math.max(localIntervalNs, getLinkIntervalNs(getTimeNs()));
   }
 
+  /** Returns the part of one connection's delay that the others do not share, as an interval. */
+  long computeExcessDelayNs(long delayNs) {
+    return Math.max(0, Math.min(maxIntervalNs, delayNs - queueingDelayNs));
+  }
+
   /** Records a round trip that has just ended, of which {@code delayNs} exceeds the minimum. */
   synchronized void recordSample(long sampleRoundTripNs, long delayNs) {
     long nowNs = getTimeNs();

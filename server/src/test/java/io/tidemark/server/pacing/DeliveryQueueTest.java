@@ -21,7 +21,14 @@ class DeliveryQueueTest {
   private static final class Simulation implements DeliveryQueue.EventLoop {
     private final class Connection implements EventSink {
       long sentPosition = position;
+      long minIntervalNs;
+      int batchCount;
       boolean isFailing;
+
+      @Override
+      public long getMinIntervalNs() {
+        return minIntervalNs;
+      }
 
       @Override
       public void abortConnection() {
@@ -38,6 +45,7 @@ class DeliveryQueueTest {
           return false;
         }
         sentPosition = position;
+        batchCount++;
         flushCount++;
         nowNs += writeCostNs;
         return true;
@@ -131,6 +139,17 @@ class DeliveryQueueTest {
   }
 
   @Example
+  void slowConnectionGetsFewerBatchesAndDelaysNoOther() {
+    var simulation = new Simulation(12);
+    simulation.connections.get(0).minIntervalNs = 20 * MS;
+
+    simulation.measureIntervalMs();
+
+    assertThat(simulation.connections.get(0).batchCount).isBetween(50, 56);
+    assertThat(simulation.connections.subList(1, 12)).allMatch(other -> other.batchCount > 560);
+  }
+
+  @Example
   void eventsThatArriveShortlyBeforeARoundStartIt() {
     var simulation = new Simulation(200);
     simulation.writeCostNs = 0;
@@ -164,17 +183,18 @@ class DeliveryQueueTest {
     var simulation = new Simulation(1 + random.nextInt(40));
     for (int step = 0; step < 100; step++) {
       var connection = simulation.connections.get(random.nextInt(simulation.connections.size()));
-      switch (random.nextInt(6)) {
+      switch (random.nextInt(7)) {
         case 0 -> {
           connection.abortConnection();
           simulation.addConnection();
         }
         case 1 -> simulation.queue.piggybackEvents(connection);
+        case 4 -> connection.minIntervalNs = random.nextInt(15) * MS;
         case 2, 3 -> simulation.publishEvent();
         default -> simulation.runUntil(simulation.nowNs + random.nextInt(2_000_000));
       }
     }
-    simulation.runUntil(simulation.nowNs + 20 * MS);
+    simulation.runUntil(simulation.nowNs + 30 * MS);
 
     assertThat(simulation.timerTask).isNull();
     assertThat(simulation.isEveryConnectionCurrent()).isTrue();

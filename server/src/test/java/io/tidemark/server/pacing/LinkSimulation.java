@@ -221,6 +221,11 @@ final class LinkSimulation {
     }
 
     @Override
+    public long getMinIntervalNs() {
+      return probe.getMinIntervalNs();
+    }
+
+    @Override
     public void abortConnection() {
       throw new AssertionError("the connection was aborted");
     }

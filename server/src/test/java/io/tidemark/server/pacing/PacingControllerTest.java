@@ -105,6 +105,28 @@ class PacingControllerTest {
   }
 
   @Test
+  void consumerThatIsShortOfCpuKeepsUpWithLargerBatches() {
+    var simulation = new LinkSimulation(1);
+    simulation.addConsumers(11, 1, () -> 0, false);
+    long[] busyEndNs = {0};
+    long[] packetCostNs = {0};
+    LongSupplier stallNs =
+        () -> {
+          busyEndNs[0] = Math.max(busyEndNs[0], simulation.getTimeNs()) + packetCostNs[0];
+          return busyEndNs[0] - simulation.getTimeNs();
+        };
+    simulation.addConsumers(1, 1, stallNs, true);
+    simulation.measure(2);
+    packetCostNs[0] = 3 * MS;
+    simulation.measure(2);
+
+    Result result = simulation.measure(10);
+
+    assertThat(result.readBackP50Ms()).isLessThan(30);
+    assertThat(result.meanIntervalMs()).isLessThan(2);
+  }
+
+  @Test
   void eventsShareThePacketsOfResultsWhenTheRoundTripIsNearTheInterval() {
     var simulation = new LinkSimulation(1);
     simulation.commitIntervalNs = MS / 4;
