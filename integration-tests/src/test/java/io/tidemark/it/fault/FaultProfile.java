@@ -80,7 +80,7 @@ enum FaultProfile {
                   "unlogged_snapshot_batches");
           default -> List.of("counter_reads");
         });
-    if (this == NODES) {
+    if (!hasExtendedChecks()) {
       // Elsewhere, reads of uncached tables suspend the batching that leaves MySQL behind the
       // cache.
       names.add("queries_behind_cache");
@@ -104,7 +104,7 @@ enum FaultProfile {
       if (!hasSchemaChanges) {
         run.setWrapper(this == SQL ? new RandomSqlFaults() : new RepairFaults(cluster));
       }
-      if (this == NODES) {
+      if (!hasExtendedChecks()) {
         cluster.startGateway();
       } else {
         cluster.startClientNetwork(listJavaOptions());
@@ -112,6 +112,10 @@ enum FaultProfile {
       }
       return run.runScenarios(scenarios);
     }
+  }
+
+  private boolean hasExtendedChecks() {
+    return this != NODES && this != SLOW;
   }
 
   private TestCluster.Builder createBuilder() {
@@ -124,7 +128,7 @@ enum FaultProfile {
             .setting("consensus.retention_bytes", 48 * scale + "MiB")
             .mysqlOption("innodb_redo_log_capacity", 32 * scale + "M")
             .mysqlOption("innodb_buffer_pool_size", "128M");
-    if (this != NODES) {
+    if (hasExtendedChecks()) {
       builder.nodeJavaOptions(listJavaOptions().toArray(String[]::new));
     }
     return this == EVICTION ? builder.setting("read.cache_bytes", "16KiB") : builder;
