@@ -140,7 +140,8 @@ class SlowPrimarySimulationTest {
   @RepeatedTest(SEED_COUNT)
   void switchoverOutlastsStallsOfThePrimary(RepetitionInfo repetition) {
     startShard(repetition);
-    // The replicas' reports are older than 500 ms after each stall.
+    // No poll is in flight, so the replicas' reports are older than 500 ms after the stall.
+    simulation.scheduler.runFor(50_000);
     primary.machine.startStalling(
         510_000, 570_000, simulation.scheduler.getTimeUs() + 4 * SECOND_US);
     CompletableFuture<String> result = primary.roleMachine.requestSwitchover(null);
@@ -148,6 +149,32 @@ class SlowPrimarySimulationTest {
 
     assertThat(listPrimaries()).hasSize(1).doesNotContain(primary);
     assertThat(result).isCompletedWithValue(listPrimaries().get(0).machine.id);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void switchoverDoesNotCountStallsAsLagOfItsTarget(RepetitionInfo repetition) {
+    Workload workload = startShard(repetition);
+    workload.isWriting = false;
+    runForSeconds(1);
+    CompletableFuture<String> result = primary.roleMachine.requestSwitchover(null);
+    // The role thread runs every 1.2 s, each time just after a commit that no report has yet.
+    for (long id = 1_000_000; id < 1_000_003 && listPrimaries().contains(primary); id++) {
+      long transactionId = id;
+      primary.isRoleThreadBlocked = true;
+      simulation.scheduler.runFor(1_200_000);
+      long position = primary.consensus.getLog().getLastPosition();
+      requireNonNull(primary.database.server)
+          .beginCommit(gtid -> new Transaction(transactionId, gtid, List.of(1), false, false));
+      while (primary.consensus.getLog().getLastPosition() == position) {
+        simulation.scheduler.runFor(100);
+      }
+      primary.roleMachine.runStep();
+    }
+    assertThat(listPrimaries()).doesNotContain(primary);
+    primary.isRoleThreadBlocked = false;
+    runForSeconds(5);
+
+    assertThat(result).isCompleted();
   }
 
   private Workload startShard(RepetitionInfo repetition) {
