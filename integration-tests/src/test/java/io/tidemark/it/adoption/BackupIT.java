@@ -110,8 +110,9 @@ class BackupIT {
   void refusesALocalServerThatIsNotTheReportingNodes() throws Exception {
     source.start();
     // As on a replaced machine, the node's HTTP address and the local MySQL port have two owners.
-    int nodePort = source.getConfig().getNode("s0-b").ports().mysql();
-    int otherPort = source.getConfig().getNode("s0-c").ports().mysql();
+    // The command reaches MySQL on its administrative interface, which has the feed port's number.
+    int nodePort = source.getConfig().getNode("s0-b").ports().feed();
+    int otherPort = source.getConfig().getNode("s0-c").ports().feed();
     Path configFile = source.getLocalCluster().getDirectory().getConfigFile();
     Path swappedConfigFile =
         Files.writeString(
