@@ -34,7 +34,7 @@ class ParsingTest(unittest.TestCase):
     def test_config_accepts_byte_order_marks(self) -> None:
         for encoding in ("utf-8", "utf-8-sig", "utf-16"):
             self.config_file.write_text(json.dumps(CONFIG), encoding)
-            self.assertEqual(load_config(self.config_file).urls_by_shard, {0: [URL]})
+            self.assertEqual(load_config(self.config_file).nodes_by_shard[0][0].url, URL)
 
     def test_config_error_names_file_and_cause_without_secrets(self) -> None:
         for content, expected in [

@@ -16,8 +16,10 @@ from ._model import (
 )
 from ._stream import check_tables
 from ._subscription import MAX_BATCH_EVENTS, Subscription
-from ._transport import Router, create_node_client
+from ._topology import Topology
+from ._transport import Router
 
+CURSOR_PREFIX = "c1"
 START_TIMEOUT_S = 5.0
 
 
@@ -30,15 +32,10 @@ class Client:
     def __init__(self, config_file: str | os.PathLike[str], *, timeout_s: float = 30.0) -> None:
         if not timeout_s > 0:
             raise ValueError(f"timeout_s must be positive, but is {timeout_s}")
-        config = load_config(Path(config_file))
-        nodes_by_shard = {
-            shard: [create_node_client(config, url) for url in urls]
-            for shard, urls in config.urls_by_shard.items()
-        }
         self._timeout_s = timeout_s
-        self._nodes = [node for nodes in nodes_by_shard.values() for node in nodes]
-        self._routers = {shard: Router(nodes) for shard, nodes in nodes_by_shard.items()}
-        self._cluster_router = Router(self._nodes)
+        self._topology = Topology(load_config(Path(config_file)))
+        self._topology.start_polling()
+        self._routers = self._topology.routers
         self._consumers: WeakSet[Subscription | GroupConsumer] = WeakSet()
 
     def __enter__(self) -> "Client":
@@ -51,8 +48,7 @@ class Client:
         """Close the client's subscriptions, group consumers and connections."""
         for consumer in list(self._consumers):
             consumer.close()
-        for node in self._nodes:
-            node.close()
+        self._topology.close()
 
     def subscribe(
         self,
@@ -63,19 +59,30 @@ class Client:
         default_start: NamedStart | None = None,
         keys_only: bool = False,
     ) -> Subscription:
-        """Stream `tables` of `shards`. An empty sequence means all.
+        """Stream `tables` of `shards`. An empty sequence means all, also shards added later.
 
         A mapping as `start` gives each shard a token or a named start. It must have all selected
         shards, unless `default_start` applies to the others. With `keys_only`, row events have
         neither `before` nor `after`.
         """
         tables = _copy_tables(tables)
-        starts = _resolve_starts(start, shards or list(self._routers), default_start)
+        known_shards = self._topology.discover_shards(START_TIMEOUT_S)
+        if isinstance(start, Mapping):
+            # The consumer that stored these positions may not have known the later shards.
+            shard_count = max([self._topology.seed_shard_count, *(int(key) + 1 for key in start)])
+            known_shards = known_shards[:shard_count]
+        starts = _resolve_starts(start, shards or known_shards, default_start)
         routers = {shard: self._get_router(shard) for shard in starts}
         if tables and set(starts.values()) == {"snapshot"}:
             check_tables(routers[min(routers)], tables, list(starts))
         subscription = Subscription(routers, tables, starts, keys_only)
         self._consumers.add(subscription)
+        if not shards:
+            added_start = _select_added_start([*starts.values(), default_start])
+            self._topology.follow_shards(
+                len(starts),
+                lambda shard: subscription.add_shard(self._routers[shard], shard, added_start),
+            )
         subscription.wait_until_started(START_TIMEOUT_S)
         return subscription
 
@@ -93,7 +100,7 @@ class Client:
     ) -> GroupConsumer:
         """Return a member whose `run` passes batches of one shard's events to `handler`."""
         consumer = GroupConsumer(
-            self._cluster_router, self._routers, group, _copy_tables(tables), handler,
+            self._topology.cluster_router, self._routers, group, _copy_tables(tables), handler,
             start, parallelism, max_attempts, drain_timeout_s, keys_only,
         )
         self._consumers.add(consumer)
@@ -172,7 +179,7 @@ class Client:
         return self.read_related(first_event.shard, token, read).results[0]
 
     def _post_json(self, shard: int, path: str, body: JsonObject) -> JsonObject:
-        # Any node forwards the requests for a shard that client.json does not list yet.
+        # Any node forwards the requests for a shard that this client has not discovered yet.
         router = self._routers.get(shard, self._routers[0])
         return router.post_with_retries(path, body, self._timeout_s)
 
@@ -206,6 +213,12 @@ def _resolve_starts(
             f"start has no position for shards {missing_shards}; pass default_start or shards"
         )
     return starts
+
+
+def _select_added_start(starts: Sequence[str | None]) -> NamedStart:
+    """Return where a shard starts that is added after a subscription from `starts`."""
+    has_snapshot = any(str(start).startswith(("snapshot", CURSOR_PREFIX)) for start in starts)
+    return "snapshot" if has_snapshot else "earliest"
 
 
 def _copy_tables(tables: Sequence[str]) -> list[str]:

@@ -1,6 +1,7 @@
 """Parses client.json."""
 
 import json
+import os
 import ssl
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -10,10 +11,20 @@ T = TypeVar("T")
 
 
 @dataclass(frozen=True)
+class NodeAddress:
+    id: str
+    url: str
+    zone: str | None
+    generation: int
+
+
+@dataclass(frozen=True)
 class ClientConfig:
     api_key: str = field(repr=False)
     tls_context: ssl.SSLContext
-    urls_by_shard: dict[int, list[str]]
+    nodes_by_shard: dict[int, list[NodeAddress]]
+    zone: str | None
+    has_fixed_addresses: bool
 
 
 def load_config(path: Path) -> ClientConfig:
@@ -23,16 +34,11 @@ def load_config(path: Path) -> ClientConfig:
         api_key = _get_field(document, "api_key", str).strip()
         if not (api_key and api_key.isascii() and api_key.isprintable()):
             raise ValueError("field 'api_key' must be printable ASCII")
-        urls_by_shard = {
-            _get_field(shard, "shard", int): [
-                _get_url(node) for node in _get_field(shard, "nodes", list)
-            ]
-            for shard in _get_field(document, "shards", list)
-        }
-        if sorted(urls_by_shard) != list(range(len(document["shards"]))):
-            raise ValueError("field 'shards' must list each shard once, numbered from 0")
+        nodes_by_shard = parse_shards(_get_field(document, "shards", list))
         tls_context = ssl.create_default_context(cadata=document.get("ca_certificate"))
-        return ClientConfig(api_key, tls_context, urls_by_shard)
+        zone = os.environ.get("TIDEMARK_ZONE", "").strip() or _find_field(document, "zone", str)
+        has_fixed_addresses = bool(_find_field(document, "fixed_addresses", bool))
+        return ClientConfig(api_key, tls_context, nodes_by_shard, zone, has_fixed_addresses)
     except (ssl.SSLError, TypeError) as error:
         raise ValueError(f"{path}: field 'ca_certificate' is invalid: {error}") from None
     except ValueError as error:
@@ -40,11 +46,33 @@ def load_config(path: Path) -> ClientConfig:
         raise ValueError(f"{path}: {error}") from None
 
 
-def _get_url(node: Any) -> str:
+def parse_shards(shards: list[Any]) -> dict[int, list[NodeAddress]]:
+    """Parse the field `shards` of client.json or of the topology, or raise a ValueError."""
+    nodes_by_shard = {
+        _get_field(shard, "shard", int): [
+            _parse_node(node) for node in _get_field(shard, "nodes", list)
+        ]
+        for shard in shards
+    }
+    if sorted(nodes_by_shard) != list(range(len(shards))):
+        raise ValueError("field 'shards' must list each shard once, numbered from 0")
+    return dict(sorted(nodes_by_shard.items()))
+
+
+def _parse_node(node: Any) -> NodeAddress:
     url = _get_field(node, "http_url", str).strip()
     if not url.startswith(("http://", "https://")):
         raise ValueError(f"field 'http_url' must start with http:// or https://, but is {url!r}")
-    return url
+    return NodeAddress(
+        _find_field(node, "id", str) or url,
+        url,
+        _find_field(node, "zone", str),
+        _find_field(node, "generation", int) or 1,
+    )
+
+
+def _find_field(parent: dict[str, Any], name: str, expected_type: type[T]) -> T | None:
+    return None if parent.get(name) is None else _get_field(parent, name, expected_type)
 
 
 def _get_field(parent: Any, name: str, expected_type: type[T]) -> T:

@@ -63,7 +63,7 @@ class GroupConsumer:
                 while not self._stop_requested.is_set():
                     next_heartbeat_time = self._renew_session()
                     failures = self.get_shard_failures()
-                    if failures.keys() >= self._routers.keys():
+                    if failures.keys() >= set(self._routers):
                         raise failures[min(failures)]
                     self._stop_requested.wait(next_heartbeat_time - time.monotonic())
             finally:
@@ -132,7 +132,7 @@ class GroupConsumer:
                     self._workers[shard].request_release()
                 continue
             if is_assigned and shard not in self._workers and not self._stop_requested.is_set():
-                # Any node forwards the requests for a shard that client.json does not list yet.
+                # Any node forwards the requests for a shard that has not been discovered yet.
                 router = self._routers.get(shard, self._routers[0])
                 self._workers[shard] = ShardWorker(self._context, router, status)
                 self._workers[shard].start()

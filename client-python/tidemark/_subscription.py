@@ -54,18 +54,13 @@ class Subscription:
         self._keys_only = keys_only
         self._tables = list(tables)
         self._closed = threading.Event()
-        lock = threading.RLock()
-        self._readable = threading.Condition(lock)
-        self._writable = {shard: threading.Condition(lock) for shard in starts}
-        self._buffers = [_ShardBuffer(shard, start) for shard, start in starts.items()]
-        self._poll_order = deque(self._buffers)
-        for buffer in self._buffers:
-            threading.Thread(
-                target=self._run_receiver,
-                args=(routers[buffer.shard], buffer),
-                name=f"tidemark-stream-{buffer.shard}",
-                daemon=True,
-            ).start()
+        self._lock = threading.RLock()
+        self._readable = threading.Condition(self._lock)
+        self._writable: dict[int, threading.Condition] = {}
+        self._buffers: list[_ShardBuffer] = []
+        self._poll_order: deque[_ShardBuffer] = deque()
+        for shard, start in starts.items():
+            self.add_shard(routers[shard], shard, start)
 
     def __enter__(self) -> "Subscription":
         return self
@@ -96,6 +91,20 @@ class Subscription:
                     break
                 self._readable.wait(remaining_s)
         return []
+
+    def add_shard(self, router: Router, shard: int, start: str) -> bool:
+        """Also stream `shard`, and return True, unless the subscription is closed. Internal."""
+        with self._lock:
+            if self._closed.is_set():
+                return False
+            buffer = _ShardBuffer(shard, start)
+            self._writable[shard] = threading.Condition(self._lock)
+            self._buffers.append(buffer)
+            self._poll_order.append(buffer)
+        name = f"tidemark-stream-{shard}"
+        arguments = (router, buffer)
+        threading.Thread(target=self._run_receiver, args=arguments, name=name, daemon=True).start()
+        return True
 
     def get_resume_positions(self) -> dict[int, str]:
         """Return the `start` of a subscription that continues after the returned events."""

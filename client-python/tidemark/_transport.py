@@ -69,13 +69,26 @@ def parse_response(content: bytes | bytearray) -> JsonObject:
 class Router:
     """Sends requests to one of `nodes`, preferably a replica, until it fails. Thread-safe."""
 
-    def __init__(self, nodes: Sequence[httpx.Client]) -> None:
+    def __init__(
+        self, nodes: Sequence[httpx.Client], local_nodes: Sequence[httpx.Client] = ()
+    ) -> None:
+        """Try `local_nodes`, those of `nodes` in the client's zone, first."""
         self._lock = threading.Lock()
         self._nodes = random.sample(nodes, len(nodes))  # The most recently failed one is last.
+        self._nodes.sort(key=lambda node: node not in local_nodes)
         self._selected_node = self._nodes[0]
         self._failed_node: httpx.Client | None = None
         self._next_check_time = time.monotonic()
         self._first_rejection_time = self._last_rejection_time = -math.inf
+
+    def set_nodes(self, nodes: Sequence[httpx.Client]) -> None:
+        """Replace the nodes. The selected one stays selected if it remains."""
+        with self._lock:
+            remaining_nodes = [node for node in self._nodes if node in nodes]
+            added_nodes = [node for node in nodes if node not in self._nodes]
+            self._nodes = remaining_nodes + random.sample(added_nodes, len(added_nodes))
+            if self._selected_node not in nodes:
+                self._failed_node = self._selected_node
 
     def select_node(self) -> httpx.Client:
         with self._lock:
@@ -89,16 +102,14 @@ class Router:
 
     def report_failure(self, node: httpx.Client) -> None:
         with self._lock:
-            self._nodes.remove(node)
-            self._nodes.append(node)
+            self._nodes.sort(key=lambda other: other is node)
             if node is self._selected_node:
                 self._failed_node = node
 
     def rotate_node(self, node: httpx.Client) -> None:
         """Prefer the other healthy nodes to `node`, which remains a candidate."""
         with self._lock:
-            self._nodes.remove(node)
-            self._nodes.append(node)
+            self._nodes.sort(key=lambda other: other is node)
             self._selected_node = self._nodes[0]
             self._next_check_time = time.monotonic()
 
