@@ -1,6 +1,8 @@
 package io.tidemark.kafka;
 
 import io.tidemark.client.ClientConfigFile;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
@@ -210,14 +212,24 @@ final class TidemarkSourceConfig extends AbstractConfig {
           CLIENT_CONFIG,
           "Cannot load %s=%s: %s".formatted(CLIENT_CONFIG, getString(CLIENT_CONFIG), e));
     }
-    int shardCount = configFile.get().shards().size();
+    checkShardCount(configFile.get().shards().size());
+    return configFile;
+  }
+
+  /** Connects to the cluster of {@code tidemark.client.config}. */
+  TidemarkClient connectClient() {
+    return TidemarkClient.connect(
+        loadClientConfig(), ClientOptions.DEFAULTS.withClientName("kafka-connect"));
+  }
+
+  /** Throws if the settings do not suffice for a cluster of {@code shardCount} shards. */
+  void checkShardCount(int shardCount) {
     if (shardCount > 1 && getBoolean(KEY_INCLUDE_SHARD) == null) {
       throw new InvalidSettingException(
           KEY_INCLUDE_SHARD,
           "The cluster has %d shards, so set %s: true if two shards can hold the same primary key, otherwise false"
               .formatted(shardCount, KEY_INCLUDE_SHARD));
     }
-    return configFile;
   }
 
   boolean includesTruncates() {

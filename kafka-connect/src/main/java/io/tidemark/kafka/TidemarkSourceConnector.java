@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.client.TidemarkClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
+import org.jspecify.annotations.Nullable;
 
 /** Copies a cluster's events to Kafka in Debezium's record format. Not thread-safe. */
 public final class TidemarkSourceConnector extends SourceConnector {
@@ -22,7 +24,7 @@ public final class TidemarkSourceConnector extends SourceConnector {
           TidemarkSourceConnector.class.getPackage().getImplementationVersion(), "0");
 
   private Map<String, String> properties = Map.of();
-  private int shardCount;
+  private @Nullable ShardCountMonitor monitor;
 
   @Override
   public String version() {
@@ -58,11 +60,15 @@ public final class TidemarkSourceConnector extends SourceConnector {
   @Override
   public void start(Map<String, String> connectorProperties) {
     properties = connectorProperties;
-    shardCount = new TidemarkSourceConfig(properties).loadClientConfig().get().shards().size();
+    monitor =
+        new ShardCountMonitor(
+            new TidemarkSourceConfig(properties).connectClient(),
+            () -> context().requestTaskReconfiguration());
   }
 
   @Override
   public List<Map<String, String>> taskConfigs(int maxTasks) {
+    int shardCount = Objects.requireNonNull(monitor).getShardCount();
     int taskCount = Math.min(maxTasks, shardCount);
     List<Map<String, String>> configs = new ArrayList<>();
     for (int task = 0; task < taskCount; task++) {
@@ -86,7 +92,10 @@ public final class TidemarkSourceConnector extends SourceConnector {
   public boolean alterOffsets(
       Map<String, String> connectorProperties, Map<Map<String, ?>, Map<String, ?>> offsets) {
     var config = new TidemarkSourceConfig(connectorProperties);
-    int currentShardCount = config.loadClientConfig().get().shards().size();
+    int currentShardCount;
+    try (TidemarkClient client = config.connectClient()) {
+      currentShardCount = client.discoverShards().join();
+    }
     offsets.forEach(
         (partition, offset) -> {
           // Any partition can be deleted, also one of an earlier topic.prefix.
@@ -98,5 +107,9 @@ public final class TidemarkSourceConnector extends SourceConnector {
   }
 
   @Override
-  public void stop() {}
+  public void stop() {
+    if (monitor != null) {
+      monitor.close();
+    }
+  }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.kafka;
 
-import io.tidemark.client.ClientConfigFile;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
@@ -14,6 +12,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -38,6 +38,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class TidemarkSourceTask extends SourceTask {
   private static final Logger LOGGER = LoggerFactory.getLogger(TidemarkSourceTask.class);
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration DISCOVERY_RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration KEY_REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   private final DeliveryWatchdog watchdog = new DeliveryWatchdog(System::nanoTime);
@@ -57,18 +59,16 @@ public final class TidemarkSourceTask extends SourceTask {
   @Override
   public void start(Map<String, String> properties) {
     var config = new TidemarkSourceConfig(properties);
-    ClientConfigFile clientConfig = config.loadClientConfig();
     List<Integer> shards =
         Arrays.stream(
                 Objects.requireNonNull(properties.get(TidemarkSourceConfig.TASK_SHARDS))
                     .split(",", -1))
             .map(Integer::valueOf)
             .toList();
-    TidemarkClient connectedClient =
-        TidemarkClient.connect(
-            clientConfig, ClientOptions.DEFAULTS.withClientName("kafka-connect"));
+    TidemarkClient connectedClient = config.connectClient();
     client = connectedClient;
-    shardCount = clientConfig.get().shards().size();
+    shardCount = discoverShards(connectedClient, Collections.max(shards));
+    config.checkShardCount(shardCount);
     pollerFactory = tables -> createPoller(connectedClient, config, shards, tables);
     if (!config.getTables().isEmpty()) {
       if (config.getBoolean(TidemarkSourceConfig.REQUIRE_TABLES)) {
@@ -112,6 +112,22 @@ public final class TidemarkSourceTask extends SourceTask {
     if (client != null) {
       client.close();
     }
+  }
+
+  /**
+   * Returns the shard count. The file can lack {@code lastShard}, which the connector has found.
+   */
+  private static int discoverShards(TidemarkClient connectedClient, int lastShard) {
+    long deadlineNs = System.nanoTime() + DISCOVERY_TIMEOUT.toNanos();
+    while (connectedClient.discoverShards().join() <= lastShard) {
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new ConnectException(
+            "no node has reported shard %d within %d s"
+                .formatted(lastShard, DISCOVERY_TIMEOUT.toSeconds()));
+      }
+      LockSupport.parkNanos(DISCOVERY_RETRY_DELAY.toNanos());
+    }
+    return connectedClient.getShardCount();
   }
 
   private RecordPoller createPoller(
