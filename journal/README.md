@@ -78,6 +78,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [A slow primary hands over](decisions/slow-primary.md)
 - [Snapshots without locks](decisions/snapshots.md)
 - [State that row events do not carry](decisions/state-outside-row-events.md)
+- [The topology is stored in the cluster](decisions/topology.md)
 - [Rewriting row transactions for the applier](decisions/transaction-rewriter.md)
 - [Subscriptions that name an unknown table](decisions/unknown-tables.md)
 - [Shape of the binary protocol](decisions/wire-protocol.md)

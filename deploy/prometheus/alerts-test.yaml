@@ -6,6 +6,7 @@ tests:
     interval: 30s
     input_series:
       - {series: 'up{job="tidemark",shard="0",node="a"}', values: 1x40}
+      - {series: 'up{job="tidemark",shard="0",node="a",instance="replaced:7101"}', values: 0x40}
       - {series: 'tidemark_node_role{shard="0",node="a",role="primary"}', values: 1x40}
       - {series: 'tidemark_node_role{shard="0",node="a",role="recovering"}', values: 0x40}
       - {series: 'tidemark_watermark_position{shard="0",node="a",watermark="durable"}', values: 5+1000x40}
@@ -25,6 +26,13 @@ tests:
       - {series: 'tidemark_certificate_expiry_timestamp_seconds{node="a"}', values: 9000000x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: no discovered node raises an alert
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNoTargets"}', value: 1}
 
   - name: each failure raises its alert
     interval: 30s

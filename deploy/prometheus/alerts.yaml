@@ -11,6 +11,13 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} accepts no writes.
 
+      - alert: TidemarkNoTargets
+        expr: absent(up{job="tidemark"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Prometheus has discovered no node. Run 'tidemark prometheus-config' again if its seeds were replaced.
+
       - alert: TidemarkEventsUndecodable
         expr: increase(tidemark_stream_decode_fallbacks_total[1h]) > 0
         labels: {severity: critical}
@@ -38,7 +45,8 @@ groups:
           summary: Node {{ $labels.node }} has less than 10% free disk space.
 
       - alert: TidemarkNodeDown
-        expr: up{job="tidemark"} == 0
+        # Prometheus keeps the last list of a seed that is gone, with the addresses of replaced machines.
+        expr: max by (job, shard, node) (up{job="tidemark"}) == 0
         for: 2m
         labels: {severity: warning}
         annotations:

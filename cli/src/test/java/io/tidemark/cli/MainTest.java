@@ -3,8 +3,10 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
@@ -80,6 +82,10 @@ class MainTest {
       A,B,C/a.x,b.x,c.x | hosts: [A, B, C] looks like a header
       one two three/db1 db2 db3 | looks like a header
       Primary Replica1 Replica2/db1 db2 db3 | looks like a header
+      a@x b@y c@X      | hosts: nodes s0-a and s0-c are both in zone 'x'
+      a@x b@y c        | hosts: only one of the nodes s0-a and s0-c has a zone
+      a@x b@y c@       | hosts:1: expected HOST or HOST@ZONE, found 'c@'
+      a@x b@y c@z:1    | hosts:1: zone 'z:1' must be
       host/a/b/c       | expected three hosts per shard and no header, found 4
       """)
   void rejectsInvalidHostList(String lines, String expectedMessage) throws IOException {
@@ -97,6 +103,18 @@ class MainTest {
       })
   void acceptsHostsThatResembleColumnTitles(String hosts) throws IOException {
     assertThat(initializeCluster(hosts)).isZero();
+  }
+
+  @Test
+  void writesTheZonesOfTheHostList() throws IOException {
+    assertThat(initializeCluster("a.example@eu-1a b.example@eu-1b c.example@010")).isZero();
+
+    assertThat(ClusterConfig.load(directory.resolve("out/cluster.yaml")).getNodes())
+        .extracting(NodeSpec::zone)
+        .containsExactly("eu-1a", "eu-1b", "010");
+    assertThat(ClientConfig.load(directory.resolve("out/client.json")).getNodes(0))
+        .extracting(ClientConfig.Node::zone)
+        .containsExactly("eu-1a", "eu-1b", "010");
   }
 
   @Test

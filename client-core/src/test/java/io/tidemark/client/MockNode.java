@@ -54,6 +54,9 @@ final class MockNode implements AutoCloseable {
   volatile boolean mysqlPaused;
   volatile ErrorCode readError;
   volatile ErrorCode subscribeError;
+  volatile long expiredPosition;
+  volatile StartPosition lastStart;
+  volatile Message.TopologyResult topology = Message.TopologyResult.EMPTY;
   volatile int redeliveryCount;
   volatile int resultLag;
   volatile int maxBatchEventCount = 1;
@@ -112,6 +115,8 @@ final class MockNode implements AutoCloseable {
     private final ByteBuf output = Unpooled.buffer();
     private NodeRole reportedRole;
     private Message.Subscribe subscription;
+    private boolean hasClientAnnounced;
+    private Message.TopologyNotice lastNotice;
     private long sentPosition;
     private long creditBytes;
 
@@ -145,6 +150,7 @@ final class MockNode implements AutoCloseable {
         reportedRole = role;
         sendMessage(new Message.Pong(role));
       }
+      announceTopology();
       while (subscription != null && creditBytes > 0 && sentPosition < logPosition) {
         sendBatch(Math.min(maxBatchEventCount, logPosition - sentPosition));
       }
@@ -152,14 +158,29 @@ final class MockNode implements AutoCloseable {
       return true;
     }
 
+    private void announceTopology() {
+      if (hasClientAnnounced && !topology.notice().equals(lastNotice)) {
+        lastNotice = topology.notice();
+        sendMessage(lastNotice);
+      }
+    }
+
     private void handleMessage(Message message) {
       if (message instanceof Message.Hello hello && !hello.apiKey().equals(API_KEY)) {
         sendMessage(new Message.Failure(0, ErrorCode.UNAUTHENTICATED, "unknown API key"));
       } else if (message instanceof Message.Hello) {
         reportedRole = role;
-        sendMessage(new Message.Announce(new Capabilities(Set.of(Capability.LOAD_REPORTS.name()))));
+        sendMessage(
+            new Message.Announce(
+                new Capabilities(
+                    Set.of(Capability.LOAD_REPORTS.name(), Capability.TOPOLOGY.name()))));
         sendMessage(new Message.Welcome(Frames.PROTOCOL_VERSION, id, reportedRole));
         sendMessage(new Message.Schema(Orders.SCHEMA));
+      } else if (message instanceof Message.Announce) {
+        hasClientAnnounced = true;
+        announceTopology();
+      } else if (message instanceof Message.GetTopology) {
+        sendMessage(topology);
       } else if (message instanceof Message.Ping) {
         pingCount.incrementAndGet();
         sendMessage(new Message.Pong(reportedRole));
@@ -167,7 +188,9 @@ final class MockNode implements AutoCloseable {
         sendMessage(new Message.Failure(message.id(), subscribeError, "injected"));
       } else if (message instanceof Message.Subscribe subscribe) {
         Token token = subscribe.start().getLogToken();
-        long namedPosition = subscribe.start() == StartPosition.latest() ? logPosition : 0;
+        long namedPosition =
+            subscribe.start() == StartPosition.latest() ? logPosition : expiredPosition;
+        lastStart = subscribe.start();
         sentPosition = token == null ? namedPosition : token.position() - redeliveryCount;
         subscription = subscribe;
         subscriptionCount.incrementAndGet();

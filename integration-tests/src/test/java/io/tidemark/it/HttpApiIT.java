@@ -212,7 +212,7 @@ class HttpApiIT {
 
     assertError(sendGet(node, "/v1/events?shard=9"), 404, "UNKNOWN_SHARD");
     Token addedShardToken = Token.endOf(token.historyId(), 9, 0);
-    assertError(sendGet(node, "/v1/events?shard=9&from=" + addedShardToken), 404, "UNKNOWN_SHARD");
+    assertError(sendGet(node, "/v1/events?shard=9&from=" + addedShardToken), 503, "UNAVAILABLE");
     assertError(sendGet(node, "/v1/events?shard=x"), 400, "INVALID_REQUEST");
     assertError(sendGet(node, "/v1/events?tables=shop.orders"), 400, "INVALID_REQUEST");
     assertError(sendGet(node, "/v1/events?table=orders"), 400, "INVALID_REQUEST");

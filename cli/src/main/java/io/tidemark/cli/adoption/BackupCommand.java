@@ -10,6 +10,7 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.admin.TopologyClient;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.recovery.TermEpochs;
 import io.tidemark.server.limit.RateLimiter;
@@ -71,7 +72,8 @@ public final class BackupCommand extends BaseCommand {
   @Override
   protected void run() throws IOException, InterruptedException, SQLException {
     NodeConfig node = NodeConfig.load(configFile, nodeId);
-    AdminClient client = new AdminClient(node.cluster().createClientConfig());
+    AdminClient client =
+        new AdminClient(TopologyClient.discoverConfig(node.cluster().createClientConfig()));
     fetchServingStatus(client);
     boolean isCurrent =
         Polling.waitUntil(

@@ -9,6 +9,7 @@ import io.tidemark.mysql.control.AccountRole;
 import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.admin.TopologyClient;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.PrivateFiles;
@@ -69,7 +70,9 @@ public final class AccountsCommand {
       ClusterConfig config = loadConfig();
       Credentials credentials = Credentials.load(config.credentialsDirectory());
       var accounts =
-          new ClusterAccounts(new AdminClient(config.createClientConfig()), this::printProgress);
+          new ClusterAccounts(
+              new AdminClient(TopologyClient.discoverConfig(config.createClientConfig())),
+              this::printProgress);
       PrivateFiles.createDirectories(PrivateFiles.getDirectory(outputFile));
       Files.createFile(outputFile, PrivateFiles.OWNER_ONLY);
       try {

@@ -7,6 +7,7 @@ import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.PasswordClient;
+import io.tidemark.server.admin.TopologyClient;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.PrivateFiles;
@@ -36,10 +37,10 @@ final class ClusterPasswords {
   /** Exists while the shards may still accept the old passwords. */
   private final Path oldPasswordsMarker;
 
-  ClusterPasswords(ClusterConfig config) throws IOException {
+  ClusterPasswords(ClusterConfig config) throws IOException, InterruptedException {
     credentialsDirectory = config.credentialsDirectory();
     current = Credentials.load(credentialsDirectory);
-    client = new AdminClient(config.createClientConfig());
+    client = new AdminClient(TopologyClient.discoverConfig(config.createClientConfig()));
     passwordClient = new PasswordClient(client, current);
     pendingDirectory = credentialsDirectory.resolve("pending");
     oldPasswordsMarker = credentialsDirectory.resolve("old-passwords-are-valid");

@@ -3,13 +3,16 @@ package io.tidemark.cli.operator;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.server.admin.PrometheusTarget;
 import io.tidemark.server.config.ConfigValue;
+import io.tidemark.server.config.ShardSpec;
 import java.io.IOException;
 import java.net.URI;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,8 +21,10 @@ import picocli.CommandLine.Option;
 /** The {@code prometheus-config} command. Not thread-safe. */
 @Command(
     name = "prometheus-config",
-    description = "Print a Prometheus configuration that scrapes every node.")
+    description = "Print a Prometheus configuration that discovers and scrapes every node.")
 public final class PrometheusConfigCommand extends BaseCommand {
+  private static final int MAX_SEED_COUNT = 6;
+
   @Mixin private ClientConfigOption clientConfig;
 
   @Option(
@@ -43,25 +48,38 @@ public final class PrometheusConfigCommand extends BaseCommand {
     Map<String, Object> job = new LinkedHashMap<>();
     job.put("job_name", "tidemark");
     job.put("scrape_interval", "15s");
-    job.put("authorization", Map.of("credentials_file", keyFile));
-    List<Map<String, Object>> targets = new ArrayList<>();
-    for (ClientConfig.Shard shard : config.shards()) {
-      for (ClientConfig.Node node : shard.nodes()) {
-        targets.add(describeTarget(shard.shard(), node));
-        if (node.usesTls()) {
-          job.put("tls_config", Map.of("ca_file", authorityFile));
-        }
-      }
-    }
-    job.put("static_configs", targets);
+    List<ClientConfig.Node> seeds = selectSeeds(config);
+    addCredentials(job, seeds);
+    job.put("http_sd_configs", seeds.stream().map(this::describeDiscovery).toList());
     printResult(ConfigValue.formatYaml(Map.of("scrape_configs", List.of(job))).stripTrailing());
   }
 
-  private static Map<String, Object> describeTarget(int shard, ClientConfig.Node node) {
-    URI url = URI.create(node.httpUrl());
-    Map<String, String> labels =
-        Map.of("__scheme__", url.getScheme(), "shard", Integer.toString(shard), "node", node.id());
-    return new TreeMap<>(
-        Map.of("targets", List.of(url.getAuthority()), "labels", new TreeMap<>(labels)));
+  /** Returns nodes of as many shards and zones as possible. Prometheus merges their lists. */
+  private static List<ClientConfig.Node> selectSeeds(ClientConfig config) {
+    Set<ClientConfig.Node> seeds = new LinkedHashSet<>();
+    for (int round = 0; round < ShardSpec.NODES_PER_SHARD; round++) {
+      for (ClientConfig.Shard shard : config.shards()) {
+        seeds.add(shard.nodes().get((shard.shard() + round) % shard.nodes().size()));
+      }
+    }
+    return seeds.stream().limit(MAX_SEED_COUNT).toList();
+  }
+
+  private Map<String, Object> describeDiscovery(ClientConfig.Node seed) {
+    Map<String, Object> discovery = new LinkedHashMap<>();
+    discovery.put(
+        "url", URI.create(seed.httpUrl()).resolve(PrometheusTarget.DISCOVERY_PATH).toString());
+    discovery.put("refresh_interval", "15s");
+    addCredentials(discovery, List.of(seed));
+    return discovery;
+  }
+
+  private void addCredentials(Map<String, Object> section, List<ClientConfig.Node> nodes) {
+    // The service discovery of Prometheus 2.42 has no default type.
+    section.put(
+        "authorization", new TreeMap<>(Map.of("type", "Bearer", "credentials_file", keyFile)));
+    if (nodes.stream().anyMatch(ClientConfig.Node::usesTls)) {
+      section.put("tls_config", Map.of("ca_file", authorityFile));
+    }
   }
 }

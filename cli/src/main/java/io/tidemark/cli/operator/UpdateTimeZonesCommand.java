@@ -3,6 +3,7 @@ package io.tidemark.cli.operator;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.TimeZoneRoute;
+import io.tidemark.server.admin.TopologyClient;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.Credentials;
 import java.io.IOException;
@@ -17,7 +18,8 @@ public final class UpdateTimeZonesCommand extends DirectoryCommand {
   protected void run() throws IOException, InterruptedException {
     ClusterConfig config = loadConfig();
     Credentials credentials = Credentials.load(config.credentialsDirectory());
-    AdminClient client = new AdminClient(config.createClientConfig());
+    AdminClient client =
+        new AdminClient(TopologyClient.discoverConfig(config.createClientConfig()));
     AvailableShards shards = new AvailableShards(client, this::printProgress);
     shards.forEachPrimary(
         primary -> {

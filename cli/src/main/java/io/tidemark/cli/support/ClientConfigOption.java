@@ -2,7 +2,6 @@ package io.tidemark.cli.support;
 
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientConfigFile;
-import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.TopologyClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +23,7 @@ public final class ClientConfigOption {
 
   /** Returns the file's content with the shards and addresses of the cluster's topology. */
   public ClientConfig load() throws IOException, InterruptedException {
-    return new TopologyClient(new AdminClient(loadSeeds())).discoverConfig();
+    return TopologyClient.discoverConfig(loadSeeds());
   }
 
   /** Returns the file's content, for a client that follows the topology by itself. */

@@ -347,7 +347,7 @@ class AddedShardIT {
 
   @Test
   void nodeRefusesATokenOfAnUnknownHigherShardRetryably() throws Exception {
-    String path = "/v1/events?from=" + Token.endOf(2, 1, 0);
+    String path = "/v1/events?from=" + Token.endOf(1, 2, 0);
 
     var response = cluster.sendHttpRequest(cluster.newHttpRequest("s0-a", path));
 

@@ -1,5 +1,6 @@
 package io.tidemark.it.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import io.tidemark.it.support.BundleCluster;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.kafka.TidemarkSourceConnector;
 import io.tidemark.mysql.control.ChildProcesses;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.ChangeEvent;
@@ -28,6 +30,10 @@ import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.lang.reflect.Proxy;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -37,6 +43,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.apache.kafka.connect.source.SourceConnectorContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -48,10 +56,10 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * A cluster gains a shard and loses all of its first machines. No node gets a new file, and the
- * writer, the gateway and the consumers keep running with the first {@code client.json}. Each test
- * continues from the previous one.
+ * writer, the gateway, the consumers, HAProxy and Prometheus keep running with the first {@code
+ * client.json}. Each test continues from the previous one.
  */
-@Tag("procedures")
+@Tag("external-tools")
 @Timeout(900)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TopologyIT {
@@ -63,6 +71,7 @@ class TopologyIT {
   private static Process gateway;
   private static JdbcClient writer;
   private static TopologyConsumers consumers;
+  private static TopologyTools tools;
   private static Token firstShardToken;
 
   @BeforeAll
@@ -84,17 +93,18 @@ class TopologyIT {
     consumers = new TopologyConsumers(config, new ClientConfig.Gateway(address, false));
     cluster.waitUntil(
         "the member consumes", () -> consumers.getMember().getOwnedShards().size() == 1);
+    tools = new TopologyTools(cluster, firstClientFile);
+    tools.startTools();
     firstShardToken = insertOrder(0);
   }
 
   @AfterAll
   static void stopCluster() throws Exception {
-    try {
-      consumers.close();
-      writer.close();
+    try (var unusedCluster = cluster;
+        var unusedTools = tools;
+        var unusedWriter = writer;
+        var unusedConsumers = consumers) {
       gateway.destroyForcibly();
-    } finally {
-      cluster.close();
     }
   }
 
@@ -153,13 +163,27 @@ class TopologyIT {
           .isInstanceOf(RetryableException.class);
     }
 
-    cluster.startNodes("s1-a", "s1-b", "s1-c");
-    cluster.waitUntilHealthy();
-    twoShardClientFile = cluster.copyClientConfigFile();
-    createTable(1);
-    insertOrder(1);
+    var connector = new TidemarkSourceConnector();
+    Semaphore reconfigurations = startConnector(connector);
+    try (BufferedReader stream = openEventStream()) {
+      cluster.startNodes("s1-a", "s1-b", "s1-c");
+      cluster.waitUntilHealthy();
+      twoShardClientFile = cluster.copyClientConfigFile();
+      createTable(1);
+      insertOrder(1);
 
-    waitUntilConsumed();
+      waitUntilConsumed();
+      assertThat(stream.lines().filter(line -> line.contains("\"op\":\"c\"")).findFirst())
+          .hasValueSatisfying(line -> assertThat(line).contains("\"shard\":1"));
+      reconfigurations.acquire();
+      assertThat(connector.taskConfigs(4))
+          .extracting(task -> task.get("tidemark.task.shards"))
+          .containsExactly("0", "1");
+    } finally {
+      connector.stop();
+    }
+    cluster.waitUntil("HAProxy reaches shard 1", () -> tools.canWriteThroughProxy(1));
+    cluster.waitUntil("Prometheus scrapes shard 1", () -> tools.isScraped("s1-c", "127.0.0.6"));
     assertThat(fetchTopology().at("/shards/1/state").asText()).isEqualTo("active");
   }
 
@@ -194,6 +218,9 @@ class TopologyIT {
       moveNode(nodeId, "127.0.1." + (nodeId.charAt(3) - 'a' + 1));
       insertOrder(0);
       waitUntilConsumed();
+      cluster.waitUntil("HAProxy reaches " + nodeId, () -> tools.canWriteThroughProxy(0));
+      cluster.waitUntil(
+          "Prometheus scrapes a new machine", () -> tools.isScraped("s0-a", "127.0.1.1"));
     }
 
     // This writer uses no other shard, and none of its addresses of shard 0 is valid.
@@ -229,6 +256,7 @@ class TopologyIT {
       cluster.waitUntil(
           machine + " answers", () -> client.fetchStatus(nodeId).role() != NodeRole.DOWN);
       assertThat(client.fetchStatus(nodeId).role()).isEqualTo(NodeRole.RECOVERING);
+      assertThat(client.fetchStatus(nodeId).detail()).startsWith("replaced by generation 2");
       cluster.killMachine(machine);
     }
   }
@@ -243,6 +271,16 @@ class TopologyIT {
     moveNode("s1-b", "127.0.1.5");
     insertOrder(1);
     waitUntilConsumed();
+    // This machine's file lists the previous address of the primary.
+    Path machine = cluster.getMachine("s1-a");
+    Launcher.runCommand(
+            "backup",
+            "--config",
+            machine.resolve(ClusterConfig.FILE_NAME),
+            "--node-id=s1-a",
+            "--output-dir",
+            machine.resolve("backup"))
+        .assertSuccess();
 
     cluster.startNodes("s0-a", "s0-b", "s0-c");
     cluster.waitUntilHealthy();
@@ -296,6 +334,35 @@ class TopologyIT {
     return machine;
   }
 
+  /** Returns a semaphore that counts the connector's requests for new tasks. */
+  private static Semaphore startConnector(TidemarkSourceConnector connector) {
+    Semaphore reconfigurations = new Semaphore(0);
+    connector.initialize(
+        (SourceConnectorContext)
+            Proxy.newProxyInstance(
+                TopologyIT.class.getClassLoader(),
+                new Class<?>[] {SourceConnectorContext.class},
+                (proxy, method, arguments) -> {
+                  assertThat(method.getName()).isEqualTo("requestTaskReconfiguration");
+                  reconfigurations.release();
+                  return null;
+                }));
+    connector.start(
+        Map.of("tidemark.client.config", firstClientFile.toString(), "topic.prefix", "p"));
+    assertThat(connector.taskConfigs(4)).hasSize(1);
+    return reconfigurations;
+  }
+
+  private static BufferedReader openEventStream() throws Exception {
+    ClientConfig config = ClientConfig.load(firstClientFile);
+    var connection =
+        URI.create(config.getNodes(0).get(0).httpUrl() + "/v1/events?from=latest")
+            .toURL()
+            .openConnection();
+    connection.setRequestProperty("Authorization", "Bearer " + config.apiKey());
+    return new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8));
+  }
+
   private static CommandResult addShard(String first, String second, String third)
       throws Exception {
     return cluster.runCommand("cluster", "add-shard", first, second, third);
@@ -309,6 +376,8 @@ class TopologyIT {
     cluster.waitUntil(
         "all consumers have " + ORDER_IDS,
         () -> consumers.pollOrderIds().values().stream().allMatch(ORDER_IDS::equals));
+    cluster.waitUntil(
+        "Python has " + ORDER_IDS, () -> tools.readPythonOrderIds().equals(ORDER_IDS));
     assertThat(consumers.getMember().getShardFailures()).isEmpty();
   }
 

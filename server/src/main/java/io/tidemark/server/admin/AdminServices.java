@@ -16,6 +16,7 @@ import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.topology.TopologyAgent;
+import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -62,6 +63,14 @@ public final class AdminServices implements AutoCloseable {
     Map<String, ReplicatedState> states = new HashMap<>(topology.getReplicatedStates());
     states.put(ServiceKeyStore.STATE_NAME, keyStore);
     return states;
+  }
+
+  /** Returns the start of this node's status detail, which is empty unless it was replaced. */
+  public String describeReplacement() {
+    TopologyNode successor = topology.getView().successor();
+    return successor == null
+        ? ""
+        : "replaced by generation %d on %s; ".formatted(successor.generation(), successor.host());
   }
 
   /** Returns the topology for clients, as the same instance until it changes. */

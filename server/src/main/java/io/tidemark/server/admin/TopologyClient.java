@@ -44,10 +44,14 @@ public record TopologyClient(AdminClient client) {
     return topologies.stream().max(Comparator.comparingLong(Topology::version));
   }
 
-  /** Returns the client's configuration, with the shards of the topology if there is one. */
-  public ClientConfig discoverConfig() throws InterruptedException {
-    ClientConfig config = client.getConfig();
-    return fetchTopology()
+  /** Returns {@code seeds} with the shards of the topology, if a node has one. */
+  public static ClientConfig discoverConfig(ClientConfig seeds) throws InterruptedException {
+    return applyTopology(seeds, new TopologyClient(new AdminClient(seeds)).fetchTopology());
+  }
+
+  /** Returns {@code config} with the shards of a result of {@link #fetchTopology}. */
+  public static ClientConfig applyTopology(ClientConfig config, Optional<Topology> fetched) {
+    return fetched
         .filter(topology -> topology.version() > 0)
         .map(topology -> config.withDiscoveredShards(topology.listClientShards()))
         .orElse(config);

@@ -1,14 +1,18 @@
 package io.tidemark.server.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.http.ApiRequest;
 import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.http.HttpRouter.Access;
+import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.topology.GossipMessage;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyAgent;
@@ -29,6 +33,13 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
 
   void addTo(HttpRouter router) {
     router.addRoute(HttpMethod.GET, TOPOLOGY_PATH, Access.API_KEY, this::getTopology);
+    router.addRoute(
+        HttpMethod.GET,
+        PrometheusTarget.DISCOVERY_PATH,
+        Access.API_KEY,
+        request ->
+            ApiResponse.ofJson(PrometheusTarget.listTargets(cache.getTopology().listClientShards()))
+                .toFuture());
     router.addRoute(
         HttpMethod.POST,
         CHANGE_PATH,
@@ -53,8 +64,13 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
     Topology topology = cache.getTopology();
     // A MySQL option can name tables that the key may not read.
     boolean showsSettings = request.getPrincipal().canReadAllTables();
-    return ApiResponse.ofJson(showsSettings ? topology : topology.withSettings(Map.of(), Map.of()))
-        .toFuture();
+    var response =
+        ApiResponse.ofJson(showsSettings ? topology : topology.withSettings(Map.of(), Map.of()));
+    String entityTag = '"' + ApiKeys.hashKey(new String(response.body(), UTF_8)) + '"';
+    if (entityTag.equals(request.getHeader(HttpHeaderNames.IF_NONE_MATCH))) {
+      response = ApiResponse.of(response.contentType(), new byte[0]).withStatus(304);
+    }
+    return response.withHeader("etag", entityTag).toFuture();
   }
 
   /** Ignores unknown fields, which a later release can add. */

@@ -10,7 +10,6 @@ import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.protocol.wire.Message;
-import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.FileReloader;
 import io.tidemark.server.admin.ProcessMetrics;
 import io.tidemark.server.admin.ServiceKeyPoller;
@@ -163,7 +162,7 @@ public final class Gateway implements AutoCloseable {
   private static List<ClientConfig.Shard> fetchShards(ClientConfig seeds)
       throws InterruptedIOException {
     try {
-      return new TopologyClient(new AdminClient(seeds)).discoverConfig().shards();
+      return TopologyClient.discoverConfig(seeds).shards();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while fetching the topology");

@@ -49,8 +49,6 @@ record EventsQuery(
     for (String value : request.getParameters("keys_only")) {
       builder.keysOnly(parseBoolean("keys_only", value));
     }
-    // Before the tokens, so that a named shard that this node has yet to load is no INVALID_TOKEN.
-    builder.build().resolveStartPositions(shards.getShardCount());
     addStartPositions(request, builder, shards);
     var starts = builder.build().resolveStartPositions(shards.getShardCount());
     builder.bufferBytes(Math.max(MIN_SHARD_BUFFER_BYTES, FORWARDING_BUFFER_BYTES / starts.size()));

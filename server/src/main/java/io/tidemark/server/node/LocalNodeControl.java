@@ -2,7 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.admin.AdminServices;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.flow.FlowController;
@@ -16,12 +16,11 @@ import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers operator requests from the components of this node. Thread-safe. */
 record LocalNodeControl(
-    Supplier<NodeConfig> configs,
+    AdminServices admin,
     Consensus consensus,
     SupervisedMysql mysql,
     RoleThread roles,
@@ -32,7 +31,7 @@ record LocalNodeControl(
     implements NodeControl {
   @Override
   public NodeStatus getStatus() {
-    NodeSpec self = configs.get().self();
+    NodeSpec self = admin.getNodeConfig().self();
     // Read in this order, so that no watermark is reported above durable.
     long visiblePosition = watermarks.visible().get();
     long primaryVisiblePosition = watermarks.released().get();
@@ -53,7 +52,7 @@ record LocalNodeControl(
         primaryVisiblePosition,
         visiblePosition == Watermark.UNKNOWN ? null : visiblePosition,
         consensus.getState().term(),
-        roles.describe() + flow.describe() + quarantine.describe(),
+        admin.describeReplacement() + roles.describe() + flow.describe() + quarantine.describe(),
         quarantine.listTableNames(),
         quarantine.cloneReason() != null,
         watermarks.quarantine().getReleaseCount(),

@@ -164,7 +164,7 @@ public final class Node implements AutoCloseable {
     startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
     LocalNodeControl control =
         new LocalNodeControl(
-            admin::getNodeConfig, consensus, mysql, roles, repairs, flow, watermarks, servingState);
+            admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
     startListeners(consensus, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();

@@ -52,7 +52,8 @@ final class NodeMetrics {
                   ? 0
                   : status.handovers().stream()
                       .filter(
-                          handover -> handover.nodeId().equals(node.configs().get().self().id()))
+                          handover ->
+                              handover.nodeId().equals(node.admin().getNodeConfig().self().id()))
                       .count();
             })
         .description("How often this node lost the primary role for being slow in the last hour")

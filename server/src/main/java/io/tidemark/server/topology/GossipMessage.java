@@ -5,8 +5,8 @@ import io.tidemark.protocol.TopologyVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The request and the response of an exchange between two nodes. Its size does not depend on the
- * shard count unless it has a document. Immutable.
+ * The request and the response of an exchange between two nodes, which the admin key authenticates.
+ * Its size does not depend on the shard count unless it has a document. Immutable.
  *
  * @param version the sender's highest version
  * @param document that version's text, if the receiver is known to lack it
@@ -16,13 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record GossipMessage(
-    String clusterId,
     TopologyVersion version,
     @Nullable String document,
     Topology.@Nullable Shard voters,
     boolean isReport) {
   public GossipMessage {
-    Topology.checkPresent(clusterId, "cluster_id");
     Topology.checkPresent(version, "version");
   }
 }

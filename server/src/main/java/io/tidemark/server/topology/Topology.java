@@ -138,8 +138,8 @@ public record Topology(
   }
 
   /**
-   * Returns the id of the cluster that has {@code credentials}. It is derived instead of stored, so
-   * that a restore keeps it, and a data directory of another cluster cannot supply it.
+   * Returns the id that a cluster with {@code credentials} gets at its import. It is not random, so
+   * that a restore keeps it, and a node recognizes the data directory of another cluster.
    */
   public static String deriveClusterId(Credentials credentials) {
     String hash = ApiKeys.hashKey("cluster id " + credentials.adminKey());

@@ -194,7 +194,11 @@ public final class TopologyAgent {
     if (entry != null && !entry.version().equals(readLogVersion)) {
       readLogVersion = entry.version();
       if (entry.version().isAfter(cache.getVersion())) {
-        cache.offerDocument(TopologyDocument.parse(entry.json()));
+        TopologyDocument document = TopologyDocument.parse(entry.json());
+        // A data directory can be a copy of another cluster's.
+        if (document.topology().clusterId().equals(cache.getClusterId())) {
+          cache.offerDocument(document);
+        }
       }
     }
     for (NodeSpec node : cache.getFile().shards().get(cache.getShard()).nodes()) {

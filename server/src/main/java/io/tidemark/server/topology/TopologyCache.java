@@ -47,9 +47,14 @@ public final class TopologyCache {
       @Nullable TopologyDocument document,
       @Nullable TopologyNode successor) {}
 
-  record StoredState(String clusterId, @Nullable String document, List<TopologyNode> voters) {}
+  /** An operator can change the credentials or the marker directory, so either identifies it. */
+  record StoredState(
+      String derivedId,
+      String markerDirectory,
+      @Nullable String document,
+      List<TopologyNode> voters) {}
 
-  private final String clusterId;
+  private final String derivedId;
   private final String nodeId;
   private final int shard;
   private final Storage storage;
@@ -59,9 +64,13 @@ public final class TopologyCache {
   private boolean hasUnstoredChanges;
   private volatile View view;
 
-  /** Reads {@code storage}. An unreadable value is ignored, because the other nodes repeat it. */
-  public TopologyCache(String clusterId, String nodeId, ClusterConfig file, Storage storage) {
-    this.clusterId = clusterId;
+  /**
+   * Reads {@code storage}. An unreadable value is ignored, because the other nodes repeat it.
+   *
+   * @param derivedId the result of {@link Topology#deriveClusterId}
+   */
+  public TopologyCache(String derivedId, String nodeId, ClusterConfig file, Storage storage) {
+    this.derivedId = derivedId;
     this.nodeId = nodeId;
     this.shard = file.getNode(nodeId).shard();
     this.storage = storage;
@@ -70,12 +79,15 @@ public final class TopologyCache {
     try {
       byte[] value = storage.readValue();
       StoredState stored = value == null ? null : Json.fromBytes(value, StoredState.class);
-      if (stored != null && stored.clusterId().equals(clusterId)) {
+      boolean hasSameId = stored != null && derivedId.equals(stored.derivedId());
+      boolean hasSameMarkers =
+          stored != null && file.markerDirectory().toString().equals(stored.markerDirectory());
+      if (stored != null && (hasSameId || hasSameMarkers)) {
         stored.voters().forEach(this::offerVoter);
         if (stored.document() != null) {
           offerDocument(TopologyDocument.parse(stored.document()));
         }
-        hasUnstoredChanges = false;
+        hasUnstoredChanges = !(hasSameId && hasSameMarkers);
       }
     } catch (IOException | IllegalArgumentException e) {
       LOGGER.warn("Ignoring the stored topology: {}", e.toString());
@@ -94,7 +106,7 @@ public final class TopologyCache {
   public Topology getTopology() {
     View current = view;
     if (current.document() == null) {
-      return Topology.of(clusterId, current.cluster());
+      return Topology.of(derivedId, current.cluster());
     }
     Topology topology = current.document().topology();
     if (shard >= topology.shards().size()) {
@@ -107,7 +119,7 @@ public final class TopologyCache {
   }
 
   String getClusterId() {
-    return clusterId;
+    return document == null ? derivedId : document.topology().clusterId();
   }
 
   String getNodeId() {
@@ -139,10 +151,10 @@ public final class TopologyCache {
     updateView();
   }
 
-  /** Keeps {@code candidate} if it is of this cluster and supersedes the known topology. */
+  /** Keeps {@code candidate} if it supersedes the known topology. */
   void offerDocument(TopologyDocument candidate) {
     Topology topology = candidate.topology();
-    if (topology.clusterId().equals(clusterId) && candidate.version().isAfter(getVersion())) {
+    if (candidate.version().isAfter(getVersion())) {
       document = candidate;
       hasUnstoredChanges = true;
       if (shard < topology.shards().size()) {
@@ -175,7 +187,12 @@ public final class TopologyCache {
     if (hasUnstoredChanges) {
       String json = document == null ? null : document.json();
       storage.writeValue(
-          Json.toBytes(new StoredState(clusterId, json, List.copyOf(replacementsById.values()))));
+          Json.toBytes(
+              new StoredState(
+                  derivedId,
+                  file.markerDirectory().toString(),
+                  json,
+                  List.copyOf(replacementsById.values()))));
       hasUnstoredChanges = false;
     }
   }

@@ -88,11 +88,6 @@ public final class TopologyGossip {
 
   /** Applies {@code request}, and returns the response. */
   GossipMessage handleRequest(GossipMessage request) {
-    if (!request.clusterId().equals(cache.getClusterId())) {
-      throw new IllegalArgumentException(
-          "cluster_id is %s, but this cluster's is %s"
-              .formatted(request.clusterId(), cache.getClusterId()));
-    }
     applyMessage(request);
     boolean isFromPeer = request.voters() != null && request.voters().shard() == cache.getShard();
     return createMessage(request.version(), isFromPeer, false);
@@ -132,7 +127,6 @@ public final class TopologyGossip {
       TopologyVersion receiverVersion, boolean includesVoters, boolean isReport) {
     TopologyDocument document = cache.getView().document();
     return new GossipMessage(
-        cache.getClusterId(),
         cache.getVersion(),
         document != null && document.version().isAfter(receiverVersion) ? document.json() : null,
         includesVoters ? cache.getVoters() : null,
@@ -140,9 +134,6 @@ public final class TopologyGossip {
   }
 
   private void applyMessage(GossipMessage message) {
-    if (!message.clusterId().equals(cache.getClusterId())) {
-      return;
-    }
     if (message.document() != null && message.version().isAfter(cache.getVersion())) {
       cache.offerDocument(TopologyDocument.parse(message.document()));
     }

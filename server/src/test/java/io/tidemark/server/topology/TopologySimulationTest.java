@@ -36,12 +36,12 @@ class TopologySimulationTest {
     assertThat(largeTraffic[0]).isBetween(0.9, 1.1).isLessThan(1.05 * smallTraffic[0]);
     assertThat(largeTraffic[1]).isLessThan(1.1 * smallTraffic[1]);
 
-    // A zone is down, so the poll before the change waits for its timeout.
+    // A zone is down, so the poll before the first change of a term waits for its timeout.
     List<SimulatedMachine> running = new ArrayList<>(fleet.listMachines());
     String lostZone = getHomeLeader().spec.zone().equals("a") ? "b" : "a";
     running.stream().filter(m -> m.spec.zone().equals(lostZone)).forEach(SimulatedMachine::kill);
     running.removeIf(machine -> !machine.isResponsive());
-    assertThat(fleet.runUntil(() -> getHomeLeader() != null, TIMEOUT)).isTrue();
+    electHomeLeader();
     long version = getHomeLeader().getCache().getTopology().version();
     long startNs = fleet.getTimeNs();
     proposeShard(fleet.createShardSpec(200));
@@ -89,7 +89,9 @@ class TopologySimulationTest {
     witness.side = 1;
     fleet.listMachines().stream().filter(m -> !m.equals(witness)).forEach(SimulatedMachine::start);
     assertThat(fleet.runUntil(() -> getHomeLeader() != null, TIMEOUT)).isTrue();
-    restartHomeLeaderBeside(witness);
+    fleet.runFor(SPREAD_LIMIT);
+    electHomeLeader();
+    witness.side = 0;
 
     Topology proposed =
         imported.withShard(Topology.Shard.of(fleet.createShardSpec(20), ShardState.PENDING));
@@ -316,13 +318,10 @@ class TopologySimulationTest {
     };
   }
 
-  /** Gives the home shard a new term, and reconnects {@code witness} at that moment. */
-  private void restartHomeLeaderBeside(SimulatedMachine witness) {
-    fleet.runFor(SPREAD_LIMIT);
+  private void electHomeLeader() {
     SimulatedShard home = fleet.shards.get(0);
     home.truncateLog(home.commands.size());
     assertThat(fleet.runUntil(() -> getHomeLeader() != null, TIMEOUT)).isTrue();
-    witness.side = 0;
   }
 
   private void eraseMachine(SimulatedMachine machine) {
