@@ -33,7 +33,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class RoutedCluster implements AutoCloseable {
   static final String TABLE = "shop.orders";
-  private static final int WRITER_COUNT = 8;
+
+  /** Each writer commits this often, so that slow commits do not make the writers fall behind. */
+  private static final int WRITER_RATE = 20;
 
   /** A node or gateway, and the means to slow it down. */
   static final class SlowableServer {
@@ -108,7 +110,7 @@ final class RoutedCluster implements AutoCloseable {
   void startWriters(int transactionsPerSecond) {
     AtomicLong lastId = new AtomicLong();
     long startNs = System.nanoTime();
-    for (int index = 0; index < WRITER_COUNT; index++) {
+    for (int index = 0; index < transactionsPerSecond / WRITER_RATE + 1; index++) {
       writers.add(
           Tasks.startTask(
               "writer",

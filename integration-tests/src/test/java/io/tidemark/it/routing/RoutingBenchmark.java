@@ -20,6 +20,7 @@ public final class RoutingBenchmark {
 
   private static final int GATEWAY_COUNT = 3;
   private static final long WARM_UP_MS = 10_000;
+  private static final long MAX_WARM_MEDIAN_US = 30_000;
   private static final long CONTROL_MS = 3000;
   private static final long REACTION_MS = 5000;
 
@@ -42,7 +43,12 @@ public final class RoutingBenchmark {
       int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 3);
       for (int index = 4; index < arguments.length; index++) {
         try (var consumers = new ReadBackConsumers(config, options, consumerCount, threadCount)) {
-          Thread.sleep(index == 4 ? WARM_UP_MS : 2000);
+          Thread.sleep(index == 4 ? WARM_UP_MS : 1000);
+          cluster.cluster.waitUntil(
+              "the writers and consumers keep up",
+              () ->
+                  consumers.measurePeriod(1000).latenciesUs().getValueAtPercentile(50)
+                      < MAX_WARM_MEDIAN_US);
           System.out.println(
               mode + " " + measureCase(arguments[index], servers, consumers, durationMs));
           if (!consumers.violations.isEmpty()) {
