@@ -207,7 +207,7 @@ final class MockNode implements AutoCloseable {
       } else if (message instanceof Message.Probe probe) {
         sendMessage(
             new Message.ProbeResult(
-                probe.id(), logPosition, 0, new Message.Load(1, Integer.MAX_VALUE, 0, 0)));
+                probe.id(), logPosition, 0, new Message.Load(1, Integer.MAX_VALUE, 0, 0, 0)));
       } else if (message instanceof Message.Cancel) {
         subscription = null;
       } else if (message instanceof Message.WaitForToken wait) {

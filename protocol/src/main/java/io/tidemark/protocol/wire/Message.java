@@ -157,10 +157,12 @@ public sealed interface Message {
    *
    * @param clientCount the connections that have a subscription or have declared to be in use
    * @param clientLimit the count up to which it is not known to be slow; 2^31 - 1 for no limit
+   * @param slowPercent the share of its clients and standby connections that report it as slow
    * @param busyPercent the recent CPU utilization of the connection's I/O thread
    * @param medianDelayUs the lower median of the probe delays that those clients have reported
    */
-  record Load(int clientCount, int clientLimit, int busyPercent, int medianDelayUs) {}
+  record Load(
+      int clientCount, int clientLimit, int slowPercent, int busyPercent, int medianDelayUs) {}
 
   /** Requests the {@link KeyTables} of the connection's API key. */
   record DescribeKey(int id) implements Message {}

@@ -87,7 +87,11 @@ public final class MessageCodec {
               input.readLong(),
               input.readInt(),
               new Message.Load(
-                  input.readInt(), input.readInt(), input.readUnsignedByte(), input.readInt()));
+                  input.readInt(),
+                  input.readInt(),
+                  input.readUnsignedByte(),
+                  input.readUnsignedByte(),
+                  input.readInt()));
       case FrameType.WELCOME ->
           new Message.Welcome(
               input.readUnsignedShort(), readString(input), NodeRole.parse(readString(input)));
@@ -264,7 +268,10 @@ public final class MessageCodec {
       Message.Load load = result.load();
       output.writeLong(result.position()).writeInt(result.waitUs());
       output.writeInt(load.clientCount()).writeInt(load.clientLimit());
-      output.writeByte(load.busyPercent()).writeInt(load.medianDelayUs());
+      output
+          .writeByte(load.slowPercent())
+          .writeByte(load.busyPercent())
+          .writeInt(load.medianDelayUs());
       return FrameType.PROBE_RESULT;
     } else if (message instanceof Message.KeyTables result) {
       Fields.writeBytes(output, Json.toBytes(result.tables()));

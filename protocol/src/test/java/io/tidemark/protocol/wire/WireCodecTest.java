@@ -97,7 +97,8 @@ class WireCodecTest {
     values.add(new Message.Welcome(1, text, NodeRole.REPLICA));
     values.add(new Message.Ping());
     values.add(new Message.Probe(3, 47, 1L << 40, new Message.ClientReport(true, false, 1500)));
-    values.add(new Message.ProbeResult(3, 1L << 40, 250_000, new Message.Load(300, 50, 85, 900)));
+    values.add(
+        new Message.ProbeResult(3, 1L << 40, 250_000, new Message.Load(300, 50, 7, 85, 900)));
     values.add(new Message.Announce(new Capabilities(Set.of(text, "FUTURE_EXTENSION"))));
     values.add(new Message.Pong(NodeRole.PRIMARY));
     values.add(new Message.Subscribe(id, 3, StartPosition.after(cursor), List.of(TABLE), true, 5));

@@ -25,7 +25,8 @@ final class ServerLoad {
     Message.@Nullable ClientReport findRecentReport(long nowNs);
   }
 
-  private record Summary(long timeNs, int clientCount, int clientLimit, int medianDelayUs) {}
+  private record Summary(
+      long timeNs, int clientCount, int clientLimit, int slowPercent, int medianDelayUs) {}
 
   private record CpuSample(long timeNs, long cpuTimeNs, int busyPercent) {}
 
@@ -34,7 +35,8 @@ final class ServerLoad {
           () -> new CpuSample(System.nanoTime(), THREADS.getCurrentThreadCpuTime(), 0));
 
   private final Set<Client> clients = ConcurrentHashMap.newKeySet();
-  private volatile Summary summary = new Summary(System.nanoTime() - SUMMARY_LIFETIME_NS, 0, 0, 0);
+  private volatile Summary summary =
+      new Summary(System.nanoTime() - SUMMARY_LIFETIME_NS, 0, 0, 0, 0);
   private final LoadLimit limit = new LoadLimit(System.nanoTime());
 
   void addClient(Client client) {
@@ -55,6 +57,7 @@ final class ServerLoad {
     return new Message.Load(
         current.clientCount(),
         current.clientLimit(),
+        current.slowPercent(),
         measureBusyPercent(nowNs),
         current.medianDelayUs());
   }
@@ -83,6 +86,7 @@ final class ServerLoad {
             nowNs,
             clientCount,
             limit.updateLimit(clientCount, connectionCount, slowVerdictCount, nowNs),
+            100 * slowVerdictCount / Math.max(1, connectionCount),
             delaysUs.isEmpty() ? 0 : delaysUs.get((delaysUs.size() - 1) / 2));
     return summary;
   }

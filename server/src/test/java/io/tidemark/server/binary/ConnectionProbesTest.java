@@ -88,11 +88,9 @@ class ConnectionProbesTest implements EventSource {
       assertThat(sendProbe(client, Long.MAX_VALUE, STANDBY).load())
           .extracting("clientCount", "clientLimit", "medianDelayUs")
           .containsExactly(3, LoadLimit.UNLIMITED, 200);
-      assertThat(
-              sendProbe(client, Long.MAX_VALUE, new Message.ClientReport(false, true, 0))
-                  .load()
-                  .clientLimit())
-          .isOne();
+      assertThat(sendProbe(client, Long.MAX_VALUE, new Message.ClientReport(false, true, 0)).load())
+          .extracting("clientLimit", "slowPercent")
+          .containsExactly(1, 25);
     }
   }
 

@@ -101,6 +101,11 @@ final class DelayComparison {
     return activeStallEvidence >= DECISIVE_EVIDENCE;
   }
 
+  /** Returns whether the active node's recent delays are too short to hide a fault. */
+  boolean isActiveProvenFast() {
+    return activeAverageNs < DELAY_OFFSET_NS;
+  }
+
   boolean isStandbySlow() {
     return isStandbySlow;
   }

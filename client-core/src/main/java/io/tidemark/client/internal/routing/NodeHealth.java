@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The active node has not served what another node has. The client moves at once.
- *   <li>It is slower than a standby. The probability follows the gain and the standby's headroom.
+ *   <li>It is slower than a standby, for this client or for most others. The probability follows
+ *       the gain and the standby's headroom.
  *   <li>A standby is as fast, and has fewer clients or is a gateway of the client's zone.
  * </ul>
  *
@@ -43,6 +44,11 @@ final class NodeHealth implements ProbeRound.Listener {
 
   /** A standby with less headroom has a queue too, and gets clients only up to an equal share. */
   private static final double CONGESTED_HEADROOM = 0.25;
+
+  // The moves per second from a node that most clients avoid to one that hardly any do.
+  private static final double FOLLOW_RATE = 1;
+  private static final int MAJORITY_PERCENT = 50;
+  private static final int MINORITY_PERCENT = 5;
 
   /** The time constant with which a difference between client counts decays. */
   private static final double BALANCE_TIME_S = 8;
@@ -71,7 +77,8 @@ final class NodeHealth implements ProbeRound.Listener {
   private static final int NORMAL_SAMPLE_COUNT = 5;
 
   /** The load of a node that has reported none. */
-  private static final Message.Load UNKNOWN_LOAD = new Message.Load(0, LoadLimit.UNLIMITED, 0, 0);
+  private static final Message.Load UNKNOWN_LOAD =
+      new Message.Load(0, LoadLimit.UNLIMITED, 0, 0, 0);
 
   /** What the client knows of one connected node. */
   private static final class NodeRecord {
@@ -318,6 +325,10 @@ final class NodeHealth implements ProbeRound.Listener {
     int secondNode = selector.getSecondNode();
     for (int mask = getStandbyMask(); mask != 0; mask &= mask - 1) {
       int node = Integer.numberOfTrailingZeros(mask);
+      if (drawMove(computeFollowRate(records[node]))) {
+        leaveSlowNode(node, nowNs);
+        return;
+      }
       if (node == secondNode || !records[node].comparison.isStandbyGood()) {
         continue;
       }
@@ -390,6 +401,23 @@ final class NodeHealth implements ProbeRound.Listener {
       rate = Math.min(rate, Math.max(freeCount / FILL_TIME_S, minCount) / sourceCount);
     }
     return rate * comparison.computeGain();
+  }
+
+  /**
+   * A client whose own delays hide the difference between the nodes follows the other clients. One
+   * whose probes show the node to be fast, or slow, decides by those.
+   */
+  private double computeFollowRate(NodeRecord target) {
+    Message.Load load = records[activeNode].load;
+    boolean isBetter =
+        load.slowPercent() >= MAJORITY_PERCENT
+            && target.hasLoad
+            && target.load.slowPercent() < MINORITY_PERCENT
+            && target.load.clientCount() < target.load.clientLimit()
+            && !target.comparison.isStandbySlow()
+            && !target.comparison.isActiveProvenFast()
+            && !target.comparison.isActiveSuspect();
+    return isBetter ? FOLLOW_RATE * computeAdvertisedHeadroom(target) : 0;
   }
 
   private double computeBalanceRate(int sourceNode, int targetNode) {

@@ -90,6 +90,18 @@ class NodeHealthTest {
   }
 
   @Test
+  void starvedClientsFollowTheOthersAwayFromASlowServer() {
+    SimulatedFleet fleet = startFleet(2);
+    fleet
+        .clients
+        .subList(0, 60)
+        .forEach(client -> client.eventLoopDelayNs = MILLISECONDS.toNanos(200));
+    fleet.servers.get(0).setDutyCycle(60, 100);
+    fleet.run(10);
+    assertThat(fleet.countClients(0)).isLessThan(3);
+  }
+
+  @Test
   void onlyClientWithASlowLinkTriesTheOtherServerOnce() {
     var fleet = new SimulatedFleet(SEED, 2, 1);
     fleet.connectAll();

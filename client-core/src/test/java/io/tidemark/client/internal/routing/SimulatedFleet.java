@@ -47,7 +47,7 @@ final class SimulatedFleet {
     private double fairShare = 1;
 
     private int clientCount;
-    private Message.Load load = new Message.Load(0, LoadLimit.UNLIMITED, 0, 0);
+    private Message.Load load = new Message.Load(0, LoadLimit.UNLIMITED, 0, 0, 0);
     private final LoadLimit limit = new LoadLimit(0);
 
     void setDutyCycle(long stoppedMs, long periodMs) {
@@ -68,6 +68,9 @@ final class SimulatedFleet {
 
     /** The queue of the client's own link, on the connections that carry its events. */
     long ownQueueNs;
+
+    /** The delay that a busy event loop adds to every response. */
+    long eventLoopDelayNs;
 
     int moveCount;
     private double backlogNs;
@@ -91,6 +94,7 @@ final class SimulatedFleet {
               server.load);
       schedule(
           responseNs
+              + eventLoopDelayNs
               + drawOneWayDelay(server)
               + (target == node
                   ? computeQueueNs()
@@ -229,6 +233,7 @@ final class SimulatedFleet {
           new Message.Load(
               server.clientCount,
               server.limit.updateLimit(server.clientCount, clients.size(), slowCount, nowNs),
+              100 * slowCount / clients.size(),
               server.busyPercent,
               delaysUs.length == 0 ? 0 : delaysUs[(delaysUs.length - 1) / 2]);
     }
