@@ -139,8 +139,8 @@ This list is a frozen record of the brief and the manual at commit 80b3936. The 
 - **J5** `requireTables(true)` gives `UNKNOWN_TABLE` if every subscribed shard lacks a table for a second, and refuses nothing while a shard does not answer. (docs/consuming.md)
 - **J6** `readRow(event)` gives that change or a newer one, and null only for a deleted row; after DDL removed the table or key it gives the event's own row, or throws for a keys-only event. (client-core/src/main/java/io/tidemark/client/TidemarkClient.java)
 - **J7** Shards are served round-robin, so none waits for another's backlog, and a consumer that is far behind catches up in bounded memory. (docs/consuming.md)
-- **J8** The client leaves a closed replica at once, a silent one after 0.3 to 0.6 s and a lagging one after about 0.5 s, and returns within 30 s of its recovery. (docs/consuming.md)
-- **J9** The client hedges at most 5% of reads, uses the primary only while no replica can serve, and never retries `OVERLOADED` there. (docs/consuming.md)
+- **J8** The client leaves a closed replica at once, a silent one after 0.3 to 0.6 s and a lagging one after about 0.5 s, and one that is repeatedly slower than the other within seconds; clients return gradually after its recovery. (docs/consuming.md)
+- **J9** The client hedges at most 5% of reads, uses the primary only while no replica can serve, and never because a replica is slow, behind or `OVERLOADED`. (docs/consuming.md)
 - **J10** A read throws `RetryableException` after `requestTimeout`, in which a process pause counts as at most 0.5 s; requests beyond `maxPendingRequests` fail with `OVERLOADED`. (docs/consuming.md)
 - **J11** The client is thread-safe, a blocking read on its I/O thread throws, and `close` fails its open subscriptions and pending requests. (docs/consuming.md, client-core/src/main/java/io/tidemark/client/TidemarkClient.java)
 - **J12** The client runs on Java 17 with only the SLF4J API, beside any Netty or Jackson, and under Spring Boot 3 and 4. (docs/consuming.md, CHANGELOG.md)

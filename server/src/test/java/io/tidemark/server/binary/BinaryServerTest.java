@@ -367,7 +367,7 @@ class BinaryServerTest {
 
   @Test
   void queryThatNeverReturnsFailsRetryably() throws IOException {
-    assertReadFails(connectClient("key"), createToken(0), createKeys(1), ErrorCode.UNAVAILABLE);
+    assertReadFails(connectClient("key"), createToken(0), createKeys(1), ErrorCode.OVERLOADED);
   }
 
   @Test
