@@ -104,6 +104,18 @@ final class ClientScenarios {
         "partition-from-clients",
         (roles, gateway) -> roles.getNetwork().partitionNode(CLIENTS_ID, List.of(gateway.getId())));
     addForEachGateway("partition-from-shard", ClientScenarios::partitionFromShard);
+    scenarios.add(
+        new Scenario(
+            "gateway-slow",
+            AllowedDelay.NONE,
+            roles -> {
+              for (FaultGateway gateway : roles.gateways()) {
+                AutoCloseable stalls = gateway.startStalling(200, 400);
+                try (stalls) {
+                  Thread.sleep(OUTAGE_MS);
+                }
+              }
+            }));
   }
 
   private void addFaultsOfAllGateways() {

@@ -5,6 +5,7 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.injection.ProcessPauser;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.ChildProcesses;
@@ -42,6 +43,14 @@ final class FaultGateway implements AutoCloseable {
 
   void sendSignal(String signalName) throws IOException, InterruptedException {
     ProcessIdentity.sendSignal(ProcessIdentity.find(process.pid()).stream().toList(), signalName);
+  }
+
+  /** Stops the process for {@code stopMs} of every {@code periodMs}, until the result is closed. */
+  ProcessPauser startStalling(int stopMs, int periodMs) {
+    return new ProcessPauser(
+        ProcessIdentity.find(process.pid()).stream().toList(),
+        () -> stopMs,
+        () -> periodMs - stopMs);
   }
 
   /** Resumes or restarts the process if necessary, and waits until it serves every shard. */

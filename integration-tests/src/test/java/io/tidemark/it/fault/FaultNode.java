@@ -2,6 +2,7 @@ package io.tidemark.it.fault;
 
 import io.tidemark.cli.cluster.ProcessIdentity;
 import io.tidemark.it.injection.LoopDisk;
+import io.tidemark.it.injection.ProcessPauser;
 import io.tidemark.it.injection.ProxyNetwork;
 import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.Launcher;
@@ -13,7 +14,6 @@ import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
-import io.tidemark.testkit.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,8 +27,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -89,23 +87,7 @@ record FaultNode(TestCluster cluster, ProxyNetwork network, NodeConfig config, L
   AutoCloseable startStalling(SignalTarget signalTarget, int stopMs, int periodMs)
       throws Exception {
     List<ProcessIdentity> processes = sendSignal(signalTarget, "CONT");
-    var isClosed = new AtomicBoolean();
-    Future<Boolean> task =
-        Tasks.startTask(
-            "stalls",
-            () -> {
-              while (!isClosed.get()) {
-                ProcessIdentity.sendSignal(processes, "STOP");
-                Thread.sleep(stopMs);
-                ProcessIdentity.sendSignal(processes, "CONT");
-                Thread.sleep(periodMs - stopMs);
-              }
-              return true;
-            });
-    return () -> {
-      isClosed.set(true);
-      task.get();
-    };
+    return new ProcessPauser(processes, () -> stopMs, () -> periodMs - stopMs);
   }
 
   void killProcesses() throws Exception {

@@ -77,6 +77,13 @@ final class Scenarios {
       catalog.scenarios.add(
           createSlowPrimary("stalling-" + signalTarget + "-primary", signalTarget, 900, 1000));
     }
+    catalog.scenarios.add(
+        new Scenario(
+            "slow-replica",
+            Scenario.AllowedDelay.NONE,
+            roles ->
+                runWhileStalling(
+                    roles.replica(), SignalTarget.BOTH, 200, 400, () -> Thread.sleep(8000))));
     catalog.addScenario(
         "stalling-primary-in-switchover",
         roles ->

@@ -1,56 +1,47 @@
 package io.tidemark.it.injection;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
+import io.tidemark.cli.cluster.ProcessIdentity;
 import io.tidemark.testkit.load.Tasks;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InterruptedIOException;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
  * Stops and continues processes repeatedly, as a host that withholds CPU time does. Thread-safe.
  */
 public final class ProcessPauser implements AutoCloseable {
-  /** One shell sends all signals, because starting a process takes as long as a short pause. */
-  private static final String SCRIPT =
-      "trap 'kill -CONT \"$@\"' EXIT; while read -r signal; do kill \"-$signal\" \"$@\"; done";
-
-  private final Process shell;
+  private final CountDownLatch closed = new CountDownLatch(1);
   private final Future<?> loop;
 
   /** Alternates between stopping for {@code stoppedMs} and running for {@code runningMs}. */
-  public ProcessPauser(List<Long> processIds, LongSupplier stoppedMs, LongSupplier runningMs)
-      throws IOException {
-    ProcessBuilder builder = new ProcessBuilder("bash", "-c", SCRIPT, "pauser");
-    processIds.forEach(id -> builder.command().add(id.toString()));
-    shell = builder.start();
+  public ProcessPauser(
+      List<ProcessIdentity> processes, LongSupplier stoppedMs, LongSupplier runningMs) {
     loop =
         Tasks.startTask(
             "process-pauser",
             () -> {
-              try (OutputStream signals = shell.getOutputStream()) {
-                while (true) {
-                  sendSignal(signals, "STOP", stoppedMs.getAsLong());
-                  sendSignal(signals, "CONT", runningMs.getAsLong());
-                }
-              }
+              do {
+                ProcessIdentity.sendSignal(processes, "STOP");
+                Thread.sleep(stoppedMs.getAsLong());
+                ProcessIdentity.sendSignal(processes, "CONT");
+              } while (!closed.await(runningMs.getAsLong(), TimeUnit.MILLISECONDS));
+              return null;
             });
   }
 
   /** Leaves the processes running. */
   @Override
   public void close() throws IOException {
-    loop.cancel(true);
-    shell.getOutputStream().close();
-    shell.onExit().join();
-  }
-
-  private static void sendSignal(OutputStream signals, String name, long durationMs)
-      throws IOException, InterruptedException {
-    signals.write((name + "\n").getBytes(US_ASCII));
-    signals.flush();
-    Thread.sleep(durationMs);
+    closed.countDown();
+    try {
+      Tasks.awaitResult(loop);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while the processes may be stopped");
+    }
   }
 }

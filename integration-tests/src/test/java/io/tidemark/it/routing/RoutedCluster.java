@@ -1,5 +1,6 @@
 package io.tidemark.it.routing;
 
+import io.tidemark.cli.cluster.ProcessIdentity;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.it.injection.BandwidthLimit;
 import io.tidemark.it.injection.TcpProxy;
@@ -40,7 +41,7 @@ final class RoutedCluster implements AutoCloseable {
   /** A node or gateway, and the means to slow it down. */
   static final class SlowableServer {
     final String id;
-    final List<Long> processIds = new ArrayList<>();
+    final List<ProcessIdentity> processes = new ArrayList<>();
     final BandwidthLimit link = new BandwidthLimit(Long.MAX_VALUE);
     private final List<TcpProxy> outboundLogProxies = new ArrayList<>();
     private final List<TcpProxy> inboundLogProxies = new ArrayList<>();
@@ -55,6 +56,10 @@ final class RoutedCluster implements AutoCloseable {
     void setLag(Duration lag) {
       outboundLogProxies.forEach(proxy -> proxy.setDelays(Duration.ZERO, lag));
       inboundLogProxies.forEach(proxy -> proxy.setDelays(lag, Duration.ZERO));
+    }
+
+    private void addProcess(long processId) {
+      processes.add(ProcessIdentity.find(processId).orElseThrow());
     }
 
     long getSentBytes() {
@@ -79,8 +84,8 @@ final class RoutedCluster implements AutoCloseable {
         "CREATE TABLE " + TABLE + " (id BIGINT PRIMARY KEY, scheduled_ns BIGINT, note TEXT)");
     for (ClientConfig.Node node : cluster.getClientConfig().getNodes(0)) {
       SlowableServer server = getNode(node.id());
-      server.processIds.add(cluster.getStatus(node.id()).pid());
-      server.processIds.add(cluster.getStatus(node.id()).mysqlPid());
+      server.addProcess(cluster.getStatus(node.id()).pid());
+      server.addProcess(cluster.getStatus(node.id()).mysqlPid());
       addClientProxy(server, node.address());
     }
     while (gateways.size() < gatewayCount) {
@@ -170,7 +175,7 @@ final class RoutedCluster implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(Path.of(configFile + ".log").toFile()));
     gatewayProcesses.add(process);
-    gateway.processIds.add(process.pid());
+    gateway.addProcess(process.pid());
     addClientProxy(gateway, address);
     gateways.add(gateway);
   }

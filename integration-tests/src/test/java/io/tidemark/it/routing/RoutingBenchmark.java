@@ -105,7 +105,7 @@ public final class RoutingBenchmark {
       Random random = new Random();
       pausers.add(
           new ProcessPauser(
-              server.processIds,
+              server.processes,
               () -> random.nextLong(20, 100),
               () -> (long) (1140 * random.nextExponential())));
     }
@@ -118,7 +118,7 @@ public final class RoutingBenchmark {
 
   private static long sumCpuNs(List<SlowableServer> servers) {
     return servers.stream()
-        .map(server -> ProcessHandle.of(server.processIds.get(0)).orElseThrow())
+        .map(server -> ProcessHandle.of(server.processes.get(0).pid()).orElseThrow())
         .mapToLong(process -> process.info().totalCpuDuration().orElseThrow().toNanos())
         .sum();
   }
