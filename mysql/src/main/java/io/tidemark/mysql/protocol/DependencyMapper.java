@@ -16,6 +16,13 @@ final class DependencyMapper {
   /** The position before the current run of consecutively numbered transactions. */
   private long barrierPosition;
 
+  private boolean isSerial;
+
+  /** Sets whether each transaction depends on the one before it. */
+  void setSerial(boolean isSerial) {
+    this.isSerial = isSerial;
+  }
+
   /** Makes every later transaction depend on the one at {@code position}. */
   void setBarrier(long position) {
     barrierPosition = position;
@@ -33,7 +40,7 @@ final class DependencyMapper {
     previousUuid = event.gtid().uuid();
     previousSequenceNumber = event.sequenceNumber();
     previousPosition = position;
-    long distance = Math.max(1, event.sequenceNumber() - event.lastCommitted());
+    long distance = isSerial ? 1 : Math.max(1, event.sequenceNumber() - event.lastCommitted());
     return Math.max(barrierPosition, position - distance);
   }
 }

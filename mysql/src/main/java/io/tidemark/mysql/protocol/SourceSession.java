@@ -84,6 +84,15 @@ public final class SourceSession implements AutoCloseable {
     return writer;
   }
 
+  /**
+   * Sets whether the following transactions must be applied one at a time. The applier's
+   * coordinator then sleeps until its worker is free, where it would otherwise spin. That takes
+   * less CPU, but lowers the applier's highest rate to a third.
+   */
+  public void setSerial(boolean isSerial) {
+    dependencies.setSerial(isSerial);
+  }
+
   /** Sends a transaction without changes. */
   public void sendEmptyTransaction(long position, BinlogEvent gtidEvent) throws IOException {
     beginTransaction(position, gtidEvent, SERVER_ID, /* isBarrier= */ false);

@@ -33,6 +33,16 @@ class DependencyMapperTest {
     assertThat(mapDependency(102, 2, 0)).isEqualTo(101);
   }
 
+  @Test
+  void dependsOnThePreviousTransactionOnlyWhileSerial() {
+    mapDependency(101, 1, 0);
+    mapper.setSerial(true);
+    assertThat(mapDependency(102, 2, 0)).isEqualTo(101);
+    mapper.setSerial(false);
+    assertThat(mapDependency(103, 3, 1)).isEqualTo(101);
+    assertThat(mapDependency(104, 4, 0)).isEqualTo(100);
+  }
+
   private long mapDependency(long position, long sequenceNumber, long lastCommitted) {
     Gtid gtid = new Gtid(new UUID(1, 1), position);
     return mapper.mapLastCommitted(new GtidEvent(gtid, lastCommitted, sequenceNumber, 0), position);

@@ -28,6 +28,12 @@ public final class ReplicaFeed extends ReplicationTask {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CORRECTION_POLL_INTERVAL = Duration.ofMillis(5);
 
+  /**
+   * The unapplied transactions beyond which speed matters more than CPU; about two batches at 2,500
+   * a second. See journal/decisions/commit-path.md.
+   */
+  private static final int MAX_SERIAL_BACKLOG = 128;
+
   private final MysqlEndpoint endpoint;
   private final CommittedLog log;
   private final Watermarks watermarks;
@@ -181,9 +187,15 @@ public final class ReplicaFeed extends ReplicationTask {
         parkThread(HEARTBEAT_INTERVAL);
       }
       if (plan != null) {
+        session.setSerial(hasSpareApplyTime());
         sender.sendTransaction(plan);
       }
     }
+  }
+
+  private boolean hasSpareApplyTime() {
+    return !watermarks.isApplyRequested()
+        && watermarks.durable().get() - watermarks.visible().get() <= MAX_SERIAL_BACKLOG;
   }
 
   private void checkSourceVersion(SourceSession session, LoggedTransaction transaction)
