@@ -27,7 +27,7 @@ compiler. No method of ours has more than a few percent. Nearly all of it is wak
 ## Variants
 
 `experiments/link-pacing/run_shard.py` with `commit-path-variants.patch` at `5e19a4cf`, on 32 quiet virtual cores. One shard in network namespaces, TLS, `single-row` at 1,458 tx/s, 6 consumers.
-Three runs, in each of which every variant ran for 5 s. The figures are the median run's, and latencies are the median second's p50 / p99 in ms. Each row is one change by itself.
+Three runs, in each of which every variant ran for 5 s. Each figure is the median of the three, and latencies are the median second's p50 / p99 in ms. Each row is one change by itself.
 
 With a round trip of 3 ms, including exponential jitter of 0.6 ms:
 

@@ -1,5 +1,7 @@
 # Flush pacing
 
+The [controller that follows the link](link-pacing.md) has replaced these classes. Its CPU limit and slices come from here.
+
 Each delivery to a consumer costs the replica two socket writes (events, then results) and one read,
 however many events it carries. Unpaced, 300 consumers at 1,458 tx/s would need 875,000 writes a second.
 
