@@ -106,7 +106,7 @@ record FillResult(CacheFill fill, @Nullable Key whereValues, RowSet rows, long l
       if (!changedKeys.contains(key)
           && table.schema.matchesPrimaryKey(key.getColumnNames())
           && key.equals(row == null ? table.schema.normalizeKey(key) : row.getKey())) {
-        store.putRow(table, key, row, Sequence.endOf(lowerBound));
+        store.putLoadedRow(table, key, row, Sequence.endOf(lowerBound));
       }
     }
   }

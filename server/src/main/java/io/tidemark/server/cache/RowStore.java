@@ -126,6 +126,22 @@ final class RowStore {
     putRecord(table.id, key, row, sequence, versions.listSlots(table, key, row));
   }
 
+  /**
+   * Like {@link #putRow}, for a query's result. An equal, valid record keeps its sequence, so that
+   * a related read that misses another row does not end the "unchanged" results of this one.
+   */
+  void putLoadedRow(CachedTable table, Key key, @Nullable Row row, long sequence) {
+    Probe cached = row == null ? null : findRecord(table.id, key);
+    byte[] segment = cached == null ? null : cached.segment;
+    if (cached != null
+        && segment != null
+        && Row.wrap(table.schema, segment, cached.rowOffset, cached.rowLength).equals(row)) {
+      putRow(table, key, row, cached.sequence);
+    } else {
+      putRow(table, key, row, sequence);
+    }
+  }
+
   /** Replaces the record of {@code key}, or removes it if the new one is too large. */
   void putRecord(
       long id, Key key, @Nullable EncodedValues value, long sequence, int[] dependencies) {

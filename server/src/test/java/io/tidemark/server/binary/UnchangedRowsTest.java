@@ -134,6 +134,17 @@ class UnchangedRowsTest {
   }
 
   @Test
+  void loadingAnEqualRowKeepsItsEvent() throws Exception {
+    long position = shard.commitChange("first", 1);
+    List<Key> keys = List.of(holdRow(1, position, 0), Key.of(2));
+    var result = client.readAsync(createToken(position), TABLE, keys);
+    shard.completeLoad(shard.loads.take(), position);
+    assertThat(listValues(result.get())).containsExactly("first", null);
+
+    assertValues(position, keys.toArray(Key[]::new), HELD, null);
+  }
+
+  @Test
   void readThatWaitsForItsPositionIsUnchanged() throws Exception {
     shard.commitChange("first", 1);
     long position = shard.feedChange("second", 1);
