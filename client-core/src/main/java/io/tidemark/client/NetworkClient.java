@@ -191,7 +191,7 @@ final class NetworkClient extends TidemarkClient {
   @Override
   public CompletableFuture<VisiblePosition> waitForGtidAsync(
       int shard, String gtid, Duration timeout) {
-    Request.Wait wait = (id, timeoutMs) -> new Message.WaitForGtid(id, shard, gtid, timeoutMs);
+    Request.Wait wait = new Request.GtidWait(shard, gtid);
     try {
       checkTextLength("gtid", gtid.length());
       return submitWait(shard, wait, timeout);

@@ -208,6 +208,8 @@ final class MockNode implements AutoCloseable {
         sendMessage(
             new Message.ProbeResult(
                 probe.id(), logPosition, 0, new Message.Load(1, Integer.MAX_VALUE, 0, 0, 0)));
+      } else if (message instanceof Message.WaitForGtid wait) {
+        handleMessage(new Message.WaitForToken(wait.id(), Token.endOf(1, wait.shard(), 1), 0));
       } else if (message instanceof Message.Cancel) {
         subscription = null;
       } else if (message instanceof Message.WaitForToken wait) {

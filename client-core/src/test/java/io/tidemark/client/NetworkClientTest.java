@@ -183,6 +183,12 @@ class NetworkClientTest {
   }
 
   @Test
+  void writerGetsItsCommitTokenWhileTheReplicasAreBehind() throws Exception {
+    primary.logPosition = 7;
+    assertThat(client.waitForGtid(0, "any").token().position()).isEqualTo(7);
+  }
+
+  @Test
   void overloadedReplicasGetFewRetries() throws Exception {
     replicas.forEach(node -> node.readError = ErrorCode.OVERLOADED);
     int readCount = 5000;

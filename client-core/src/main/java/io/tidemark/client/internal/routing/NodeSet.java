@@ -51,6 +51,8 @@ final class NodeSet {
 
   private long firstConnectWaitStartNs;
   private long nextReplacementNs;
+  private long lastRotationNs;
+  private long searchIntervalNs = REPLACEMENT_INTERVAL_NS;
   private long nextRotationNs = drawRotationInterval();
 
   NodeSet(Connector connector, TickClock clock, Runnable onStateChange) {
@@ -236,7 +238,6 @@ final class NodeSet {
     long nowNs = clock.getTimeNs();
     int idleMask = linkMask & ~activeMask & ~selector.getNodesInUseMask();
     int standbyMask = idleMask & selector.getUsableMask();
-    int goodMask = selector.getHealthyMask() & ~selector.getSlowMask();
     if (selector.pollExhaustion() && standbyMask != 0) {
       closeRandomLink(standbyMask, "no connected gateway serves a shard");
       return;
@@ -248,16 +249,28 @@ final class NodeSet {
     }
     if (silentMask != 0) {
       closeRandomLink(silentMask, "no response");
-    } else if (hasTraffic
-        && standbyMask != 0
-        && (nowNs >= nextRotationNs || Integer.bitCount(goodMask) < 2)) {
-      int badMask = standbyMask & ~goodMask;
-      int node = drawNode(badMask == 0 ? standbyMask : badMask);
-      nextRotationNs = nowNs + drawRotationInterval();
-      nextReplacementNs = nowNs + REPLACEMENT_INTERVAL_NS;
-      if (pool.hasEqualSpare(node, nowNs) || Integer.bitCount(goodMask) < 2) {
-        getLink(node).replaceConnection();
-      }
+    } else if (hasTraffic && standbyMask != 0) {
+      rotateStandby(standbyMask, nowNs);
+    }
+  }
+
+  /** Without a good standby the client tries spares sooner, at an interval that doubles. */
+  private void rotateStandby(int standbyMask, long nowNs) {
+    int goodMask = selector.getHealthyMask() & ~selector.getSlowMask();
+    boolean isSearching = Integer.bitCount(goodMask) < 2;
+    if (nowNs < nextRotationNs && !(isSearching && nowNs - lastRotationNs >= searchIntervalNs)) {
+      return;
+    }
+    lastRotationNs = nowNs;
+    nextRotationNs = nowNs + drawRotationInterval();
+    searchIntervalNs =
+        isSearching
+            ? Math.min(ROTATION_INTERVAL_NS, 2 * searchIntervalNs)
+            : REPLACEMENT_INTERVAL_NS;
+    int badMask = standbyMask & ~goodMask;
+    int node = drawNode(badMask == 0 ? standbyMask : badMask);
+    if (isSearching || pool.hasEqualSpare(node, nowNs)) {
+      getLink(node).replaceConnection();
     }
   }
 

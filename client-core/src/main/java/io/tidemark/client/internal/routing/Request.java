@@ -26,6 +26,11 @@ public interface Request<T> {
   /** Returns the position that the answering node has shown to be visible, if any. */
   @Nullable Token getToken(T result);
 
+  /** Returns whether the primary may answer while every replica is behind. */
+  default boolean mayBypassLag() {
+    return false;
+  }
+
   default boolean requiresPrimary() {
     return false;
   }
@@ -164,6 +169,21 @@ public interface Request<T> {
     @Override
     default Token getToken(Message.WaitResult result) {
       return result.token();
+    }
+  }
+
+  /**
+   * Finds the token of a commit. Writers need it whatever the replicas' lag, and it runs no query.
+   */
+  record GtidWait(int shard, String gtid) implements Wait {
+    @Override
+    public Message createMessage(int id, int timeoutMs) {
+      return new Message.WaitForGtid(id, shard, gtid, timeoutMs);
+    }
+
+    @Override
+    public boolean mayBypassLag() {
+      return true;
     }
   }
 }

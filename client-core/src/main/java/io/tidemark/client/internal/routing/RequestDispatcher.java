@@ -238,7 +238,9 @@ final class RequestDispatcher {
       } else if (pendingFuture != null) {
         retryState = lastError == null ? new RetryState() : retryState;
         lastError = error;
-        retryState.recordFailure(connection.getNode(), error.getCode());
+        boolean isBypassed = request.mayBypassLag() && error.getCode() == ErrorCode.NOT_VISIBLE_YET;
+        retryState.recordFailure(
+            connection.getNode(), isBypassed ? ErrorCode.UNAVAILABLE : error.getCode());
         nextActionNs = System.nanoTime();
         checkTimeouts(nextActionNs);
       }

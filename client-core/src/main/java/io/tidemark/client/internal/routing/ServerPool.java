@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ final class ServerPool {
 
   /** A server of the pool. */
   static final class Member {
-    final Server server;
+    Server server;
     private long avoidanceEndNs;
 
     private Member(Server server) {
@@ -46,17 +46,18 @@ final class ServerPool {
   /** Returns the mask of the indexes whose server is not in {@code servers}, and frees them. */
   int setServers(List<Server> servers, @Nullable String newClientZone) {
     clientZone = newClientZone;
-    Set<Server> addedServers = new HashSet<>(servers);
+    Map<List<Object>, Server> addedServers = new LinkedHashMap<>();
+    servers.forEach(server -> addedServers.put(server.getIdentity(), server));
     int removedMask = 0;
     for (int node = 0; node < assigned.length; node++) {
       Member member = assigned[node];
-      if (member != null && !addedServers.remove(member.server)) {
+      if (member != null && !updateMember(member, addedServers)) {
         assigned[node] = null;
         removedMask |= 1 << node;
       }
     }
-    spares.removeIf(member -> !addedServers.remove(member.server));
-    servers.stream().filter(addedServers::remove).map(Member::new).forEach(spares::add);
+    spares.removeIf(member -> !updateMember(member, addedServers));
+    addedServers.values().stream().map(Member::new).forEach(spares::add);
     Collections.shuffle(spares, random);
     return removedMask;
   }
@@ -100,6 +101,15 @@ final class ServerPool {
     previous.avoidanceEndNs = nowNs + AVOIDANCE_NS;
     spares.add(previous);
     assigned[node] = removeBestSpare(node, nowNs);
+  }
+
+  /** Takes the member's new description out of {@code servers}; returns false if there is none. */
+  private static boolean updateMember(Member member, Map<List<Object>, Server> servers) {
+    Server server = servers.remove(member.server.getIdentity());
+    if (server != null) {
+      member.server = server;
+    }
+    return server != null;
   }
 
   private int countConnections() {

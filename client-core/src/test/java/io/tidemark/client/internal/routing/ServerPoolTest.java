@@ -41,7 +41,8 @@ class ServerPoolTest {
   void keepsTheIndexesOfUnchangedNodes() {
     pool.setServers(List.of(createNode("x", 1), createNode("y", 2), createNode("z", 3)), null);
     pool.assignSpares(0);
-    Server keptNode = pool.getMember(1).server;
+    Server oldNode = pool.getMember(1).server;
+    var keptNode = new Server(oldNode.id(), oldNode.address(), false, "new-zone", oldNode.kind());
     Server movedNode = createNode(pool.getMember(0).server.id(), 4);
 
     assertThat(pool.setServers(List.of(keptNode, movedNode), null)).isEqualTo(0b101);
