@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client of two gateways, with one replica behind them. */
 @Timeout(60)
@@ -90,18 +92,25 @@ class GatewayRoutingTest {
     assertConsecutivePositions(5);
   }
 
-  @Test
-  void usesTheReplicasOnlyWhileNoGatewayServes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesTheReplicasOnlyWhileNoGatewayServes(boolean gatewaysRespond) throws Exception {
     gateways.forEach(gateway -> gateway.logPosition = 5);
     awaitPosition(5);
     assertThat(replica.subscriptionCount).hasValue(0);
 
-    gateways.forEach(gateway -> gateway.role = NodeRole.RECOVERING);
+    for (MockNode gateway : gateways) {
+      gateway.role = gatewaysRespond ? NodeRole.REPLICA : NodeRole.RECOVERING;
+      gateway.subscribeError = ErrorCode.UNAVAILABLE;
+      gateway.endsSubscriptions = true;
+    }
     replica.logPosition = 10;
     awaitPosition(10);
     assertThat(client.readAsync(events.get(9)).get().nodeId()).isEqualTo(replica.id);
 
     gateways.get(0).logPosition = 15;
+    gateways.get(0).endsSubscriptions = false;
+    gateways.get(0).subscribeError = null;
     gateways.get(0).role = NodeRole.REPLICA;
     awaitPosition(15);
     assertThat(client.readAsync(events.get(14)).get().nodeId()).isEqualTo("g1");

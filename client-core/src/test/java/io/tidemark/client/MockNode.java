@@ -51,6 +51,7 @@ final class MockNode implements AutoCloseable {
   volatile long historyId = 1;
   volatile long logPosition;
   volatile boolean frozen;
+  volatile boolean endsSubscriptions;
   volatile boolean mysqlPaused;
   volatile ErrorCode readError;
   volatile ErrorCode subscribeError;
@@ -151,6 +152,10 @@ final class MockNode implements AutoCloseable {
         sendMessage(new Message.Pong(role));
       }
       announceTopology();
+      if (subscription != null && endsSubscriptions) {
+        sendMessage(new Message.Failure(subscription.id(), ErrorCode.UNAVAILABLE, "injected"));
+        subscription = null;
+      }
       while (subscription != null && creditBytes > 0 && sentPosition < logPosition) {
         sendBatch(Math.min(maxBatchEventCount, logPosition - sentPosition));
       }

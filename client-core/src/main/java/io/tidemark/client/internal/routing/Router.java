@@ -7,12 +7,9 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,19 +26,13 @@ public final class Router {
     void onPrimary(@Nullable Server primary, @Nullable TidemarkException rejection);
   }
 
-  /** How long no gateway must be usable, while links try the spares, before the nodes serve. */
-  private static final long FALLBACK_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
-
-  /** Clients return at random times, so that the first gateway does not get all of them at once. */
-  private static final long MAX_RETURN_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
-
   private final EventLoop eventLoop;
   private final TickClock clock;
-  private final NodeSet nodes;
-  private final RequestDispatcher dispatcher;
-  private final List<ShardStream> streams = new ArrayList<>();
+  final NodeSet nodes;
+  final RequestDispatcher dispatcher;
+  final List<ShardStream> streams = new ArrayList<>();
   private @Nullable PrimaryListener primaryListener;
-  private @Nullable Fallback fallback;
+  private @Nullable ReplicaFallback fallback;
   private boolean started;
   private boolean closed;
 
@@ -77,7 +68,7 @@ public final class Router {
 
   /** Sets each shard's router of nodes, which serves while none of this router's gateways does. */
   public void setFallback(IntFunction<Router> shardRouters) {
-    runOnEventLoop(() -> fallback = new Fallback(shardRouters));
+    runOnEventLoop(() -> fallback = new ReplicaFallback(this, shardRouters, clock));
   }
 
   public static TidemarkException createClosedError() {
@@ -213,7 +204,7 @@ public final class Router {
     stream.cancelSubscriptions();
   }
 
-  private void connectOnce() {
+  void connectOnce() {
     if (!started) {
       started = true;
       nodes.onTick(0, false, 0);
@@ -240,78 +231,6 @@ public final class Router {
       return true;
     } catch (RejectedExecutionException e) {
       return false;
-    }
-  }
-
-  /** Lends the gateways' streams and requests to the shards' routers during an outage. */
-  private final class Fallback {
-    private final IntFunction<Router> shardRouters;
-    private final Map<ShardStream, Router> routersByStream = new HashMap<>();
-    private boolean isActive;
-    private long lastAvailableNs = clock.getTimeNs();
-    private long returnNs;
-
-    Fallback(IntFunction<Router> shardRouters) {
-      this.shardRouters = shardRouters;
-    }
-
-    /** Returns the router that should serve {@code shard} instead of the gateways, or null. */
-    @Nullable Router findRouter(int shard) {
-      if (!isActive) {
-        return null;
-      }
-      // The nodes may be unreachable from this client, or may not accept it.
-      Router router = shardRouters.apply(shard);
-      router.connectOnce();
-      return router.nodes.getSelector().getActiveNode() == NodeSelector.NO_NODE ? null : router;
-    }
-
-    void onTick() {
-      long nowNs = clock.getTimeNs();
-      boolean isAvailable = nodes.getSelector().hasReplica(0);
-      if (isAvailable) {
-        lastAvailableNs = nowNs;
-        isActive &= nowNs < returnNs;
-      } else {
-        isActive |= nowNs - lastAvailableNs >= FALLBACK_DELAY_NS;
-        returnNs = nowNs + ThreadLocalRandom.current().nextLong(MAX_RETURN_DELAY_NS);
-      }
-      if (isActive || !routersByStream.isEmpty()) {
-        moveStreams();
-      }
-      if (isActive && !isAvailable) {
-        dispatcher.transferCalls(
-            shard -> {
-              Router router = findRouter(shard);
-              return router == null ? null : router.dispatcher;
-            });
-      }
-    }
-
-    void removeStream(ShardStream stream) {
-      Router router = routersByStream.remove(stream);
-      if (router != null) {
-        router.streams.remove(stream);
-      }
-    }
-
-    private void moveStreams() {
-      for (ShardStream stream : List.copyOf(routersByStream.keySet())) {
-        if (findRouter(stream.getShard()) == null && nodes.getSelector().getUsableMask() != 0) {
-          removeStream(stream);
-          stream.moveTo(nodes);
-          streams.add(stream);
-        }
-      }
-      for (ShardStream stream : List.copyOf(streams)) {
-        Router router = findRouter(stream.getShard());
-        if (router != null) {
-          streams.remove(stream);
-          stream.moveTo(router.nodes);
-          router.streams.add(stream);
-          routersByStream.put(stream, router);
-        }
-      }
     }
   }
 }

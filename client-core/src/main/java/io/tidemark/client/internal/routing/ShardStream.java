@@ -52,6 +52,7 @@ final class ShardStream {
   private @Nullable StreamSource leadingSource;
 
   private boolean isConfirmed;
+  private boolean isRefused;
   private boolean hasFailed;
   private boolean isInSnapshot;
   private int expiredMask;
@@ -93,6 +94,16 @@ final class ShardStream {
     return toMask(firstSource) | toMask(secondSource);
   }
 
+  /** Returns whether every usable node has refused the stream since it last received a batch. */
+  boolean isRefused() {
+    return isRefused;
+  }
+
+  /** Returns whether the current node has accepted the stream. */
+  boolean isServed() {
+    return firstSource != null && isConfirmed;
+  }
+
   void onTick() {
     window.decaySize(System.nanoTime());
     updateFirstSource();
@@ -104,6 +115,7 @@ final class ShardStream {
   void moveTo(NodeSet newNodes) {
     cancelSubscriptions();
     nodes = newNodes;
+    isRefused = false;
     retryState = new RetryState();
     expiredMask = 0;
     nextActionNs = 0;
@@ -197,6 +209,7 @@ final class ShardStream {
 
   private void confirmSource(StreamSource source, EventBatch batch) {
     isConfirmed = true;
+    isRefused = false;
     nextActionNs = clock.getTimeNs() + FAILURE_RETENTION_NS;
     nextSecondSourceNs = Math.max(nextSecondSourceNs, clock.getTimeNs() + BACKLOG_RETENTION_NS);
     // A replica that refuses a quarantined table's snapshot still serves all else.
@@ -235,6 +248,7 @@ final class ShardStream {
     if (node == NodeSelector.NO_NODE) {
       if (retryState.hasFailures()
           && (toMask(firstSource) & nodes.getSelector().getUsableMask()) == 0) {
+        isRefused |= (nodes.getSelector().getUsableMask() & ~retryState.getRefusedMask()) == 0;
         nextActionNs = nowNs + retryState.endRound();
       }
     } else if (toMask(secondSource) == 1 << node) {
