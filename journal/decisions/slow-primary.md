@@ -63,6 +63,10 @@ One shard on 4 cores of a machine with a load average of 30 to 55, 500 tx/s, 4 c
 | 256 writers wait for the locks of a few rows, 30 s | 0.81; 0.80 |
 | All three nodes are stopped for 70 of 100 ms, 25 s | 0.39; 0.40 |
 
+The probe's thread takes 0.01 cores.
+
+The fault profile `slow` has no complete run. With the extended load on 4 cores, its observers never caught up, so it got the load of `nodes`. At a load average above 200 on 32 cores, a MySQL that was stopped for 70 of every 100 ms then kept its role for the whole 2 minutes. The cause was not isolated. The run-queue time that is subtracted can hide such stalls, and the injector starts a process for each signal, which distorts its periods at that load.
+
 ## The expected failover time
 
 `failover_expected_seconds` showed 1.3 while a follower's log was 25,000 entries behind, and while both replicas had quarantined tables. After a failover, the two followers are the only quorum, so the estimate now adds the slower one's log lag, counts only successors without marks, and is infinite while a peer is missing. Bounding the lag instead would let one slow link limit all commits, although the other follower forms the quorum.
