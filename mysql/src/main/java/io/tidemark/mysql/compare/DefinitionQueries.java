@@ -3,6 +3,10 @@ package io.tidemark.mysql.compare;
 import io.tidemark.mysql.catalog.SystemDatabases;
 import io.tidemark.protocol.row.TableName;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -171,6 +175,14 @@ public final class DefinitionQueries {
                   + " ON_COMPLETION TIME_ZONE SQL_MODE"));
 
   private DefinitionQueries() {}
+
+  /** Returns the checksum by which the time zone tables are compared, or 0 if they are empty. */
+  public static long readTimeZoneChecksum(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(TIME_ZONES.formatQuery(null))) {
+      return result.next() ? result.getLong(4) : 0;
+    }
+  }
 
   /** Selects database and name of {@code scope} if it is a table, or of each user table. */
   public static String formatTableQuery(@Nullable TableName scope) {

@@ -11,6 +11,7 @@ public final class LocalMemberState {
   private boolean canRecoverLocally;
   private boolean hasUsableData;
   private @Nullable MysqlVersion mysqlVersion;
+  private long timeZoneChecksum;
   private long historyId;
   private long acceptedLossPosition;
   private int quarantineRank;
@@ -30,6 +31,7 @@ public final class LocalMemberState {
         canRecoverLocally,
         hasUsableData,
         mysqlVersion,
+        timeZoneChecksum,
         historyId,
         acceptedLossPosition,
         quarantineRank,
@@ -55,6 +57,10 @@ public final class LocalMemberState {
 
   public synchronized void setMysqlVersion(MysqlVersion mysqlVersion) {
     this.mysqlVersion = mysqlVersion;
+  }
+
+  public synchronized void setTimeZoneChecksum(long timeZoneChecksum) {
+    this.timeZoneChecksum = timeZoneChecksum;
   }
 
   public synchronized void setHistoryId(long historyId) {

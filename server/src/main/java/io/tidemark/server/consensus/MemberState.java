@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param canRecoverLocally false if it cannot become a replica without a peer's data
  * @param hasUsableData whether it has verified data that its log continues
  * @param mysqlVersion the version that runs its data; known at least while it serves
+ * @param timeZoneChecksum of its time zone tables when its data was verified; 0 if they are empty,
+ *     and in commit e2265c8d
  * @param historyId the history that its data follows, or 0 until that is verified
  * @param acceptedLossPosition the position of the last accepted loss that its data has reached
  * @param quarantineRank how much of its copy is quarantined; lower is better, and 0 means nothing
@@ -29,6 +31,7 @@ public record MemberState(
     boolean canRecoverLocally,
     boolean hasUsableData,
     @Nullable MysqlVersion mysqlVersion,
+    long timeZoneChecksum,
     long historyId,
     long acceptedLossPosition,
     int quarantineRank,

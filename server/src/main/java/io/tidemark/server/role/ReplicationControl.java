@@ -20,6 +20,9 @@ public interface ReplicationControl {
 
   Catalog readCatalog() throws DatabaseException;
 
+  /** Returns a checksum of the time zone tables, or 0 if they are empty. */
+  long readTimeZoneChecksum() throws DatabaseException;
+
   /** Publishes {@code visible} from now until the server stops. */
   void startTracking() throws DatabaseException;
 

@@ -3,6 +3,7 @@ package io.tidemark.server.role;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.Genesis;
 import java.time.Duration;
@@ -58,7 +59,7 @@ final class Verifying implements RoleState {
           context, "the log has transactions of MySQL " + newerVersion);
     }
     if (state.origin() == DatabaseState.Origin.EMPTY
-        && (genesis.hasBaseData() || isCloneFasterThanReplay())) {
+        && (genesis.hasBaseData() || isCloneFasterThanReplay() || hasOtherTimeZonesThanDonor())) {
       return Cloning.start(context, "MySQL has no data");
     }
     return verifyGtids();
@@ -67,6 +68,13 @@ final class Verifying implements RoleState {
   private boolean isCloneFasterThanReplay() {
     return context.getLog().getLastPosition() > MAX_FULL_REPLAY_COUNT
         && Cloning.findDonor(context).isPresent();
+  }
+
+  /** The log lacks the initial time zones, which depend on the seed's release and JDK. */
+  private boolean hasOtherTimeZonesThanDonor() throws DatabaseException {
+    PeerStatus donor = Cloning.findDonor(context).orElse(null);
+    return donor != null
+        && donor.state().timeZoneChecksum() != context.replication().readTimeZoneChecksum();
   }
 
   private RoleState verifyGtids() throws DatabaseException {
@@ -87,6 +95,7 @@ final class Verifying implements RoleState {
           ? Cloning.start(context, "MySQL has transactions outside the log: " + errant)
           : this;
     }
+    context.getLocalState().setTimeZoneChecksum(context.replication().readTimeZoneChecksum());
     context.mysql().writeState(DatabaseState.createJoined(context.getHistoryId(), 0));
     context.getSeriesPolicy().publishVersion();
     context.replication().startTracking();

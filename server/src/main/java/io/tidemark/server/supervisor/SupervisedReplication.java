@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.CatalogReader;
+import io.tidemark.mysql.compare.DefinitionQueries;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
 import io.tidemark.mysql.control.MysqlAdmin;
@@ -127,6 +128,15 @@ final class SupervisedReplication implements ReplicationControl {
       return CatalogReader.read(connection);
     } catch (SQLException e) {
       throw DatabaseFailures.translate("reading the catalog", e);
+    }
+  }
+
+  @Override
+  public long readTimeZoneChecksum() throws DatabaseException {
+    try (Connection connection = endpoint.openConnection()) {
+      return DefinitionQueries.readTimeZoneChecksum(connection);
+    } catch (SQLException e) {
+      throw DatabaseFailures.translate("reading the time zone tables", e);
     }
   }
 

@@ -187,6 +187,11 @@ final class SimulatedDatabase implements MysqlLifecycle, ReplicationControl, Wri
   }
 
   @Override
+  public long readTimeZoneChecksum() {
+    return 0;
+  }
+
+  @Override
   public void startTracking() throws DatabaseException {
     MysqlModel mysql = runStatement();
     node.watermarks.submitted().advance(node.consensus.getLog().getLastPosition());

@@ -45,6 +45,7 @@ record StatusResponse(
   private static final String STARTING = "starting";
   private static final String USABLE_DATA = "usable_data";
   private static final String MYSQL_VERSION = "mysql_version";
+  private static final String TIME_ZONE_CHECKSUM = "time_zone_checksum";
   private static final String HISTORY = "history";
   private static final String ACCEPTED_LOSS_POSITION = "accepted_loss_position";
   private static final String QUARANTINE_RANK = "quarantine_rank";
@@ -122,6 +123,8 @@ record StatusResponse(
     writer.accept(STARTING, state.isStarting() ? "true" : null);
     writer.accept(USABLE_DATA, state.hasUsableData());
     writer.accept(MYSQL_VERSION, state.mysqlVersion());
+    writer.accept(
+        TIME_ZONE_CHECKSUM, state.timeZoneChecksum() == 0 ? null : state.timeZoneChecksum());
     writer.accept(HISTORY, state.historyId() == 0 ? null : state.historyId());
     writer.accept(ACCEPTED_LOSS_POSITION, state.acceptedLossPosition());
     writer.accept(QUARANTINE_RANK, state.quarantineRank());
@@ -156,6 +159,7 @@ record StatusResponse(
         canRecoverLocally,
         getBoolean(attributes, USABLE_DATA),
         version == null ? null : MysqlVersion.parse(version),
+        getLong(attributes, TIME_ZONE_CHECKSUM),
         getLong(attributes, HISTORY),
         getLong(attributes, ACCEPTED_LOSS_POSITION),
         Math.toIntExact(getLong(attributes, QUARANTINE_RANK)),
