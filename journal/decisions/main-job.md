@@ -42,3 +42,23 @@ The model never moves a consumer or a primary, so the product can beat it.
 
 **Question.** One machine has no link whose round trip grows with its packets, and no slow hosts. Do compact frames, pacing by delay and routing by delay
 bring the replicas' round trip and the read-back toward the model on separate machines, and does any of them oscillate there?
+
+4 shards, 300 consumers on 25 machines of 3 cores, nodes of 6 and 9 gateways of 4; full rows, TLS, key skew 0.6, 25 s after a warm-up of 40 s. Each row is one run, in this order, in one cluster.
+7315f589 has compact frames without compression, and the first versions of pacing and routing. Their separate gains are in their own entries.
+
+| Run | Commit | Read-back | The median consumer machine's p99 | Median replica: MB/s out, packets/s, round trip | MB/s into a consumer machine |
+| --- | --- | --- | --- | --- | --- |
+| The floor | 4.8 / 16 | 8 / 30 | | | |
+| The model, direct | 4.5 / 14 | 22 / 49 | | | |
+| The model, gateways | 6.5 / 30 | 15 / 41 | | | |
+| 7315f589, direct | 8.5 / 50 | 24 / 92 | 68 | 85, 58,000, 3.0 / 14 | 25 |
+| 7315f589, gateways | 6.0 / 25 | 18 / 6,029 | 91 | 3, 8,000, 1.6 / 9 | 25 |
+| 7315f589, direct, one replica stopped 60 of each 100 ms | 8.4 / 30 | 23 / 473 | 48 | 76, 61,000, 2.7 / 11 | 25 |
+| e2265c8d, direct | 12 / 61 | 30 / 7,078 | 91 | 206, 78,000, 5.7 / 28 | 66 |
+| e2265c8d, gateways | 5.2 / 13 | 14 / 762 | 70 | 5, 8,000, 1.4 / 5 | 65 |
+
+- **The bytes and the replicas' round trip fell;** the p99 column compares hosts more than builds. In every run with a p99 above 400 ms, the host withheld 1.1 to 1.5 of 3 cores from some consumer machines.
+  One such machine has 4% of the samples here, against 0.3% at full size. Its consumers fall seconds behind in both builds, so a consumer's CPU and packets per read-back decide this tail.
+- **Routing worked.** 120 of 159 subscribers left the stopped replica within 4 s and none returned. About 30 stayed, probably those of the starved machines.
+- **Pacing oscillated** between 5 and 18 ms, and replicas stayed at twice the 30,000 packets/s that the model needs.
+- **Gateways gained nothing, and may have lost:** 0.96 against 0.67 cores each, and a p50 of 18 against 14 ms. The hosts were quieter in the old build's run.
