@@ -64,7 +64,7 @@ public final class TcpProxy implements AutoCloseable {
     responseDelay = responses;
   }
 
-  synchronized void setBlocked(boolean blocksRequests, boolean blocksResponses) {
+  public synchronized void setBlocked(boolean blocksRequests, boolean blocksResponses) {
     isRequestBlocked = blocksRequests;
     isResponseBlocked = blocksResponses;
     notifyAll();

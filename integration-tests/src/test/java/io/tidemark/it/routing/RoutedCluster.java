@@ -45,6 +45,7 @@ final class RoutedCluster implements AutoCloseable {
     final BandwidthLimit link = new BandwidthLimit(Long.MAX_VALUE);
     private final List<TcpProxy> outboundLogProxies = new ArrayList<>();
     private final List<TcpProxy> inboundLogProxies = new ArrayList<>();
+    private final List<TcpProxy> peerProxies = new ArrayList<>();
     private TcpProxy clientProxy;
     private String clientAddress;
 
@@ -60,6 +61,14 @@ final class RoutedCluster implements AutoCloseable {
 
     private void addProcess(long processId) {
       processes.add(ProcessIdentity.find(processId).orElseThrow());
+    }
+
+    void setCutOffFromPeers(boolean isCutOff) {
+      peerProxies.forEach(proxy -> proxy.setBlocked(isCutOff, isCutOff));
+    }
+
+    void setCutOffFromClients(boolean isCutOff) {
+      clientProxy.setBlocked(isCutOff, isCutOff);
     }
 
     long getSentBytes() {
@@ -211,6 +220,8 @@ final class RoutedCluster implements AutoCloseable {
             startProxy(
                 port, node.getRaftAddressOf(peer).toString(), new BandwidthLimit(Long.MAX_VALUE));
         getNode(peer.id()).inboundLogProxies.add(proxy);
+        getNode(peer.id()).peerProxies.add(proxy);
+        getNode(node.id()).peerProxies.add(proxy);
         addresses.put(peer.id(), HostPort.parse("127.0.0.1:" + port));
       }
     }

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +71,25 @@ class SlowServerIT {
 
       assertThat(consumers.violations).isEmpty();
       assertThat(consumers.answeringServers).doesNotContain(primaryId);
+    }
+  }
+
+  @Test
+  void primaryAnswersWhileTheOnlyReachableReplicaHasNoLeader() throws Exception {
+    List<SlowableServer> replicas = cluster.listReplicas();
+    String primaryId = cluster.cluster.waitForPrimary(0).id();
+    try (var consumers =
+        new ReadBackConsumers(cluster.createConfig(List.of()), ClientOptions.DEFAULTS, 1, 1)) {
+      replicas.get(0).setCutOffFromClients(true);
+      replicas.get(1).setCutOffFromPeers(true);
+      cluster.cluster.waitUntil(
+          "the primary answers or a read fails",
+          () -> consumers.answeringServers.contains(primaryId) || !consumers.violations.isEmpty());
+      assertThat(consumers.violations).isEmpty();
+    } finally {
+      replicas.get(0).setCutOffFromClients(false);
+      replicas.get(1).setCutOffFromPeers(false);
+      cluster.cluster.waitUntilHealthy();
     }
   }
 }

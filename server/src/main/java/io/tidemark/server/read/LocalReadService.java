@@ -46,6 +46,11 @@ public final class LocalReadService implements ReadService, AutoCloseable {
     }
 
     @Override
+    public boolean hasLeader() {
+      return servingState.hasLeader();
+    }
+
+    @Override
     public long getHistoryId() {
       return log.getLineage().getCurrentId();
     }

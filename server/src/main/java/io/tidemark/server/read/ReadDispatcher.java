@@ -181,6 +181,16 @@ public final class ReadDispatcher implements AutoCloseable {
   }
 
   private void addWaiter(ReadGate<GatedRequest> gate, GatedRequest request) {
+    if (!reader.canReach(request.getPosition())) {
+      // NOT_VISIBLE_YET would keep the client from trying the primary.
+      failRequest(
+          request,
+          TidemarkException.of(
+              ErrorCode.UNAVAILABLE,
+              "this node has lost its shard's leader, and lacks position "
+                  + request.getPosition()));
+      return;
+    }
     if (request.timeoutMs <= 0) {
       failRequest(request, createNotVisibleError(request));
       return;

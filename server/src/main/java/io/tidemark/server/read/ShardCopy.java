@@ -11,6 +11,11 @@ public interface ShardCopy {
 
   NodeRole getRole();
 
+  /** Returns false while the copy's log cannot grow, because it has lost its leader. */
+  default boolean hasLeader() {
+    return true;
+  }
+
   /** Returns the shard's current history id. It is known whenever the role is a serving one. */
   long getHistoryId();
 

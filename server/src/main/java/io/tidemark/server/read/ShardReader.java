@@ -95,6 +95,11 @@ public final class ShardReader {
     }
   }
 
+  /** Returns whether {@code position} is in the copy's log or can still arrive there. */
+  boolean canReach(long position) {
+    return copy.hasLeader() || position <= watermarks.durable().get();
+  }
+
   /** Throws unless the copy serves reads of {@code shard}; returns its current history id. */
   public long checkShard(int shard) {
     checkServing();
