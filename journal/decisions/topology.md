@@ -40,6 +40,11 @@ Small clusters send more bytes because more of their exchanges are between peers
 - The cluster id was first a hash of the admin key, checked in every exchange. That key can be changed by editing a file, which would have discarded each node's stored replacements, beside an outdated `cluster.yaml`.
   The id is now fixed at the import, exchanges rely on the admin key alone, and a node trusts its stored file if either the credentials or the marker directory is unchanged.
 - A version alone does not tell a client of a replacement while the home shard is down, and a later failover to that machine would have stalled its writers. The notice therefore carries the sum of the shard's generations.
+- Reports of equal generations were accepted from any leader. An independent test restored a shard onto other machines and let the old ones return: the topology alternated each second, and one writer got commits on both quorums.
+  A shard's entry now has the id of its log, and another log moves an address only with a higher generation. Preferring the later log was rejected, because a restore drill has a later one too.
+- A node spread every generation of its file. One mistaken entry in a follower's file, for 4 s, evicted the primary for good. Only a machine with that generation's certificate, or `replace-node`, now starts the spreading.
+- The client trusted whoever answered at a node's address. After another shard's node had taken over a host, a writer of shard 0 committed on shard 1. It now compares the id in `WELCOME`.
+- `backup` used the addresses of its machine's file, which nothing updates any more.
 - Prometheus 2.42 answered its own service discovery with 401: unlike a scrape, it has no default authorization type. It also keeps the last list of a seed that is gone, so the alert for a down node takes the maximum over a node's addresses.
 
 ## Not done

@@ -182,7 +182,7 @@ final class NetworkClient extends TidemarkClient {
   public CompletableFuture<VisiblePosition> waitForTokenAsync(Token token, Duration timeout) {
     Request.Wait wait = (id, timeoutMs) -> new Message.WaitForToken(id, token, timeoutMs);
     try {
-      return submitWait(token.shard(), wait, timeout);
+      return mapWaitResult(submitRequest(token.shard(), wait, timeout));
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -194,7 +194,7 @@ final class NetworkClient extends TidemarkClient {
     Request.Wait wait = new Request.GtidWait(shard, gtid);
     try {
       checkTextLength("gtid", gtid.length());
-      return submitWait(shard, wait, timeout);
+      return mapWaitResult(submitRequest(shard, wait, timeout, /* hasToken= */ false));
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -214,7 +214,8 @@ final class NetworkClient extends TidemarkClient {
       GroupRequest request, Duration timeout) {
     try {
       checkTextLength("the group request", request.toString().length());
-      return submitRequest(request.shard(), new Request.Group(request), timeout);
+      return submitRequest(
+          request.shard(), new Request.Group(request), timeout, /* hasToken= */ false);
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -298,17 +299,22 @@ final class NetworkClient extends TidemarkClient {
   }
 
   private <T> CompletableFuture<T> submitRequest(int shard, Request<T> request, Duration timeout) {
+    return submitRequest(shard, request, timeout, /* hasToken= */ true);
+  }
+
+  private <T> CompletableFuture<T> submitRequest(
+      int shard, Request<T> request, Duration timeout, boolean hasToken) {
     if (shard >= getShardCount()) {
-      return submitAfterDiscovery(shard, request, timeout);
+      return submitAfterDiscovery(shard, request, timeout, hasToken);
     }
     ShardRoutes.Route route = routes.getRoute(shard);
     Router router = request instanceof Request.Group ? route.nodeRouter() : route.router();
     return router.submitRequest(shard, request, timeout, route.pendingRequests());
   }
 
-  /** The server may not know an added shard yet, so only a group request fails permanently. */
+  /** A token shows that its shard exists, even if the server does not know it yet. */
   private <T> CompletableFuture<T> submitAfterDiscovery(
-      int shard, Request<T> request, Duration timeout) {
+      int shard, Request<T> request, Duration timeout, boolean hasToken) {
     long startNs = System.nanoTime();
     CompletableFuture<T> response = new CompletableFuture<>();
     routes
@@ -316,7 +322,7 @@ final class NetworkClient extends TidemarkClient {
         .completeOnTimeout(null, NANOSECONDS.convert(timeout), NANOSECONDS)
         .thenCompose(
             unused -> {
-              if (shard >= getShardCount() && !(request instanceof Request.Group)) {
+              if (shard >= getShardCount() && hasToken) {
                 throw TidemarkException.ofUndiscoveredShard(shard, getShardCount());
               }
               ClientConfig.checkShard(shard, getShardCount());
@@ -333,9 +339,8 @@ final class NetworkClient extends TidemarkClient {
     return response;
   }
 
-  private CompletableFuture<VisiblePosition> submitWait(
-      int shard, Request.Wait wait, Duration timeout) {
-    CompletableFuture<Message.WaitResult> response = submitRequest(shard, wait, timeout);
+  private static CompletableFuture<VisiblePosition> mapWaitResult(
+      CompletableFuture<Message.WaitResult> response) {
     // Unlike with thenApply, a failure stays unwrapped and a cancellation ends the request.
     CompletableFuture<VisiblePosition> position = new CompletableFuture<>();
     response.whenComplete(

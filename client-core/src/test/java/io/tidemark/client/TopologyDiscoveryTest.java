@@ -116,6 +116,24 @@ class TopologyDiscoveryTest {
   }
 
   @Test
+  void doesNotUseAnotherNodeAtTheAddressOfASeed() throws Exception {
+    ClientConfig.Node reused = second.getConfig();
+    var seed =
+        new ClientConfig.Node("s0-a", reused.address(), reused.httpUrl(), reused.mysqlAddress());
+    TidemarkClient client = TidemarkClient.connect(createConfig(List.of(seed)));
+    clients.add(client);
+    Token token = Token.endOf(1, 0, 0);
+    client.discoverShards().get();
+
+    assertThatThrownBy(() -> client.waitForTokenAsync(token, Duration.ofSeconds(1)).get())
+        .hasCauseInstanceOf(RetryableException.class);
+
+    publishTopology(2, first.getConfig(), reused);
+    assertThat(client.waitForToken(token).mysqlAddress())
+        .isEqualTo(first.getConfig().mysqlAddress());
+  }
+
+  @Test
   void followsAReplacementThatTheVersionDoesNotShowYet() throws Exception {
     publishTopology(2, first.getConfig());
     Subscription subscription = subscribe(connect(first), StartPosition.earliest());

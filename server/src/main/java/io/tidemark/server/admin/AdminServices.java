@@ -41,7 +41,7 @@ public final class AdminServices implements AutoCloseable {
   private volatile @Nullable OldPasswordCopier oldPasswordCopier;
 
   /** Creates the parts that the consensus layer needs. Starts no thread. */
-  public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) {
+  public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
     this.apiKeys = new ApiKeys(config.credentials());
     this.keyStore = new ServiceKeyStore(apiKeys);
     this.passwordRoutes = new PasswordRoutes(config.credentials());

@@ -10,10 +10,12 @@ import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.http.HttpRouter;
+import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.log.store.LogFiles;
+import io.tidemark.server.security.CertificateFiles;
+import io.tidemark.server.topology.CommandLog;
 import io.tidemark.server.topology.GossipMessage;
-import io.tidemark.server.topology.ShardLog;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyAgent;
 import io.tidemark.server.topology.TopologyCache;
@@ -44,12 +46,13 @@ final class TopologyService implements AutoCloseable {
   private volatile Message.TopologyResult clientTopology = Message.TopologyResult.EMPTY;
 
   /** Reads the stored topology. Starts no thread. */
-  TopologyService(NodeConfig config, MeterRegistry registry) {
+  TopologyService(NodeConfig config, MeterRegistry registry) throws IOException {
     shard = config.self().shard();
     cache =
         new TopologyCache(
             Topology.deriveClusterId(config.credentials()),
             config.self().id(),
+            CertificateFiles.of(config).readGeneration(),
             config.cluster(),
             new FileStorage(config.self().dataDirectory().resolve(FILE_NAME)));
     updateClientTopology(cache.getView());
@@ -122,12 +125,18 @@ final class TopologyService implements AutoCloseable {
     }
   }
 
-  private record ConsensusLog(Consensus consensus) implements ShardLog {
+  private record ConsensusLog(Consensus consensus) implements CommandLog {
     @Override
     public boolean acceptsCommands() {
       return consensus.isEnabled(NodeCapability.LOG_FORMAT_3)
           && consensus.getState().leaderId() != null
           && consensus.getLog().getGenesis() != null;
+    }
+
+    @Override
+    public @Nullable String getGenesisId() {
+      CommittedLog log = consensus.getLog();
+      return log.getGenesis() == null ? null : Long.toString(log.getLineage().genesisId());
     }
 
     @Override

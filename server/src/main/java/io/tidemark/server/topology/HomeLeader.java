@@ -29,17 +29,17 @@ final class HomeLeader {
   private record Change(Topology proposed, CompletableFuture<Topology> result) {}
 
   private final TopologyCache cache;
-  private final ShardLog log;
+  private final CommandLog log;
   private final TopologyGossip gossip;
   private final Executor executor;
   private final Queue<Change> changes = new ArrayDeque<>();
   private final Map<Integer, Shard> reportsByShard = new TreeMap<>();
   private TopologyCache.@Nullable View copiedView;
-  private long polledTerm = ShardLog.NO_TERM;
+  private long polledTerm = CommandLog.NO_TERM;
   private TopologyVersion logVersion = TopologyVersion.NONE;
   private boolean isBusy;
 
-  HomeLeader(TopologyCache cache, ShardLog log, TopologyGossip gossip, Executor executor) {
+  HomeLeader(TopologyCache cache, CommandLog log, TopologyGossip gossip, Executor executor) {
     this.cache = cache;
     this.log = log;
     this.gossip = gossip;
@@ -69,8 +69,8 @@ final class HomeLeader {
    */
   void runStep(TopologyVersion readVersion) {
     logVersion = readVersion;
-    long term = cache.getShard() == Topology.HOME_SHARD ? log.getLeaderTerm() : ShardLog.NO_TERM;
-    if (term == ShardLog.NO_TERM) {
+    long term = cache.getShard() == Topology.HOME_SHARD ? log.getLeaderTerm() : CommandLog.NO_TERM;
+    if (term == CommandLog.NO_TERM) {
       refuseChanges();
       return;
     }
@@ -89,7 +89,7 @@ final class HomeLeader {
       awaitStep(gossip.pollAllNodes().thenRun(() -> polledTerm = term));
     } else if (current == null) {
       LOGGER.info("Importing the topology from cluster.yaml");
-      commitSuccessor(cache.getTopology());
+      commitSuccessor(copyState(cache.getTopology()));
     } else if (!isCommitted) {
       LOGGER.info("Adopting topology version {}, which the log lacks", current.version().number());
       commitDocument(current);
@@ -117,7 +117,7 @@ final class HomeLeader {
   /** Returns {@code current} with the reported voters, and this node's own voters and settings. */
   private Topology copyState(Topology current) {
     Topology result =
-        TopologyRules.copyVoters(current, cache.getVoters())
+        TopologyRules.copyVoters(current, cache.getVoters().withGenesisId(log.getGenesisId()))
             .withSettings(
                 cache.getFile().settings().toPlainMap(),
                 cache.getFile().mysqlOptions().toPlainMap());

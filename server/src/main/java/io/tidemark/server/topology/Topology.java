@@ -51,6 +51,8 @@ public record Topology(
    * One shard. Immutable.
    *
    * @param keyRange reserved for splitting shards; null while the application assigns the keys
+   * @param genesisId identifies the log that these voters hold; a restore begins another. Null
+   *     until the shard has reported it
    * @param nodes the voters, copied from the shard
    * @param observers the copies that do not vote
    */
@@ -59,6 +61,7 @@ public record Topology(
       ShardState state,
       @Nullable String keyRange,
       String seed,
+      @Nullable String genesisId,
       List<TopologyNode> nodes,
       List<TopologyNode> observers) {
     public Shard {
@@ -71,7 +74,7 @@ public record Topology(
     /** Returns {@code spec} as a shard without observers. */
     public static Shard of(ShardSpec spec, ShardState state) {
       List<TopologyNode> nodes = spec.nodes().stream().map(TopologyNode::of).toList();
-      return new Shard(spec.shard(), state, null, spec.seedNodeId(), nodes, List.of());
+      return new Shard(spec.shard(), state, null, spec.seedNodeId(), null, nodes, List.of());
     }
 
     /** Returns the voter {@code nodeId}, or null. */
@@ -80,7 +83,11 @@ public record Topology(
     }
 
     public Shard withNodes(List<TopologyNode> newNodes) {
-      return new Shard(shard, state, keyRange, seed, newNodes, observers);
+      return new Shard(shard, state, keyRange, seed, genesisId, newNodes, observers);
+    }
+
+    Shard withGenesisId(@Nullable String newGenesisId) {
+      return new Shard(shard, state, keyRange, seed, newGenesisId, nodes, observers);
     }
 
     public ShardSpec toShardSpec() {

@@ -40,7 +40,7 @@ public final class TopologyAgent {
    * @param listener receives each new view, on {@code executor}
    */
   public record Context(
-      ShardLog log,
+      CommandLog log,
       TopologyStore topologyStore,
       VoterStore voterStore,
       TopologyGossip.Network network,
@@ -57,6 +57,7 @@ public final class TopologyAgent {
   private TopologyVersion readLogVersion = TopologyVersion.NONE;
   private long nextReportTimeNs;
   private boolean isStorageFailing;
+  private boolean isSecondCopy;
 
   public TopologyAgent(TopologyCache cache, Context context) {
     this.cache = cache;
@@ -73,7 +74,7 @@ public final class TopologyAgent {
     readLog();
     publishView();
     gossip.sendDueMessages(nowNs);
-    if (context.log().getLeaderTerm() != ShardLog.NO_TERM && nowNs - nextReportTimeNs >= 0) {
+    if (context.log().getLeaderTerm() != CommandLog.NO_TERM && nowNs - nextReportTimeNs >= 0) {
       nextReportTimeNs = nowNs + REPORT_INTERVAL.toNanos();
       reportVoters();
     }
@@ -171,7 +172,7 @@ public final class TopologyAgent {
 
   /** Commits the replacements that the shard's log lacks, and then has the topology copy them. */
   private void reportVoters() {
-    Shard voters = cache.getVoters();
+    Shard voters = cache.getVoters().withGenesisId(context.log().getGenesisId());
     for (TopologyNode voter : voters.nodes()) {
       TopologyNode committed = context.voterStore().findVoter(cache.getClusterId(), voter.id());
       if (voter.generation()
@@ -182,10 +183,20 @@ public final class TopologyAgent {
     }
     TopologyDocument document = cache.getView().document();
     // Without a document, the home shard is not upgraded or this node has yet to hear from it.
+    if (document == null) {
+      return;
+    }
+    boolean wasSecondCopy = isSecondCopy;
+    isSecondCopy = TopologyRules.isSecondCopy(document.topology(), voters);
+    if (isSecondCopy && !wasSecondCopy) {
+      LOGGER.error(
+          "The topology has another log of shard {} on other machines, so clients do not use this one. If it is to replace that log, raise the generation of each moved node in cluster.yaml, renew the certificates and restart these nodes",
+          cache.getShard());
+    }
     if (cache.getShard() != Topology.HOME_SHARD
-        && document != null
+        && !isSecondCopy
         && TopologyRules.lacksVoters(document.topology(), voters)) {
-      gossip.reportVoters();
+      gossip.reportVoters(voters);
     }
   }
 

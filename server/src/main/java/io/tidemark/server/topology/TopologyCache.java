@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,11 +39,13 @@ public final class TopologyCache {
    *
    * @param cluster the file, with the nodes and shards that have superseded its own
    * @param document the highest topology, or null before the first
+   * @param voters the result of {@link #getVoters}
    * @param successor the machine that has replaced this one, or null
    */
   public record View(
       ClusterConfig cluster,
       @Nullable TopologyDocument document,
+      List<TopologyNode> voters,
       @Nullable TopologyNode successor) {}
 
   /** An operator can change the credentials or the marker directory, so either identifies it. */
@@ -56,6 +57,7 @@ public final class TopologyCache {
 
   private final String derivedId;
   private final String nodeId;
+  private final int ownGeneration;
   private final int shard;
   private final Storage storage;
   private final Map<String, TopologyNode> replacementsById = new TreeMap<>();
@@ -68,14 +70,22 @@ public final class TopologyCache {
    * Reads {@code storage}. An unreadable value is ignored, because the other nodes repeat it.
    *
    * @param derivedId the result of {@link Topology#deriveClusterId}
+   * @param certifiedGeneration the generation in this machine's certificate
    */
-  public TopologyCache(String derivedId, String nodeId, ClusterConfig file, Storage storage) {
+  public TopologyCache(
+      String derivedId,
+      String nodeId,
+      int certifiedGeneration,
+      ClusterConfig file,
+      Storage storage) {
     this.derivedId = derivedId;
     this.nodeId = nodeId;
     this.shard = file.getNode(nodeId).shard();
     this.storage = storage;
     this.file = file;
-    view = new View(file, null, null);
+    NodeSpec self = file.getNode(nodeId);
+    ownGeneration = Math.min(self.generation(), certifiedGeneration);
+    view = new View(file, null, List.of(), null);
     try {
       byte[] value = storage.readValue();
       StoredState stored = value == null ? null : Json.fromBytes(value, StoredState.class);
@@ -91,6 +101,9 @@ public final class TopologyCache {
       }
     } catch (IOException | IllegalArgumentException e) {
       LOGGER.warn("Ignoring the stored topology: {}", e.toString());
+    }
+    if (self.generation() == certifiedGeneration) {
+      offerVoter(TopologyNode.of(self));
     }
   }
 
@@ -113,7 +126,11 @@ public final class TopologyCache {
       return topology;
     }
     Shard known = topology.shards().get(shard);
-    ShardSpec voters = known.toShardSpec().mergeGenerations(current.cluster().shards().get(shard));
+    ShardSpec confirmed =
+        Shard.of(current.cluster().shards().get(shard), known.state())
+            .withNodes(current.voters())
+            .toShardSpec();
+    ShardSpec voters = known.toShardSpec().mergeGenerations(confirmed);
     return topology.withShard(
         known.withNodes(voters.nodes().stream().map(TopologyNode::of).toList()));
   }
@@ -138,11 +155,14 @@ public final class TopologyCache {
     return document == null ? TopologyVersion.NONE : document.version();
   }
 
-  /** Returns this node's shard with the highest known generation of each voter. */
+  /**
+   * Returns this node's shard as it tells others of it: with the highest confirmed generation of
+   * each voter. One that only the file has is not spread, because that could not be undone.
+   */
   Shard getVoters() {
     ShardSpec spec = file.shards().get(shard);
-    List<TopologyNode> voters = spec.nodes().stream().map(this::selectVoter).toList();
-    return new Shard(shard, ShardState.ACTIVE, null, spec.seedNodeId(), voters, List.of());
+    List<TopologyNode> voters = spec.nodes().stream().map(this::selectConfirmedVoter).toList();
+    return new Shard(shard, ShardState.ACTIVE, null, spec.seedNodeId(), null, voters, List.of());
   }
 
   /** Applies a changed {@code cluster.yaml}, which has the same node ids in this shard. */
@@ -166,8 +186,10 @@ public final class TopologyCache {
 
   /** Keeps {@code candidate} if it is a voter of this shard with a higher generation. */
   void offerVoter(TopologyNode candidate) {
-    TopologyNode known = getVoters().findVoter(candidate.id());
-    if (known != null && candidate.generation() > known.generation()) {
+    boolean isVoter =
+        file.shards().get(shard).nodes().stream()
+            .anyMatch(node -> node.id().equals(candidate.id()));
+    if (isVoter && candidate.generation() > getConfirmedGeneration(candidate.id())) {
       setReplacement(candidate);
     }
   }
@@ -203,6 +225,22 @@ public final class TopologyCache {
     updateView();
   }
 
+  private int getConfirmedGeneration(String voterId) {
+    TopologyNode replacement = replacementsById.get(voterId);
+    return replacement == null ? NodeSpec.FIRST_GENERATION : replacement.generation();
+  }
+
+  private TopologyNode selectConfirmedVoter(NodeSpec fileNode) {
+    if (fileNode.generation() <= getConfirmedGeneration(fileNode.id())) {
+      return selectVoter(fileNode);
+    }
+    TopologyNode confirmed = replacementsById.get(fileNode.id());
+    if (confirmed == null && document != null && shard < document.topology().shards().size()) {
+      confirmed = document.topology().shards().get(shard).findVoter(fileNode.id());
+    }
+    return confirmed != null ? confirmed : TopologyNode.of(fileNode).withFirstGeneration();
+  }
+
   /** Within one generation the file decides, so that an operator can edit an address or zone. */
   private TopologyNode selectVoter(NodeSpec fileNode) {
     TopologyNode replacement = replacementsById.get(fileNode.id());
@@ -224,9 +262,9 @@ public final class TopologyCache {
       }
     }
     shards.set(shard, createOwnShard());
-    TopologyNode voter = Objects.requireNonNull(getVoters().findVoter(nodeId));
-    boolean isReplaced = voter.generation() > file.getNode(nodeId).generation();
-    view = new View(file.withShards(shards), document, isReplaced ? voter : null);
+    TopologyNode successor =
+        getConfirmedGeneration(nodeId) > ownGeneration ? replacementsById.get(nodeId) : null;
+    view = new View(file.withShards(shards), document, getVoters().nodes(), successor);
   }
 
   /** This node keeps its own entry, without the {@code raft_addresses} of peers that have moved. */

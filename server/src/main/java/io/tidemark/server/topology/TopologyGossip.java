@@ -64,18 +64,18 @@ public final class TopologyGossip {
       for (int count = 0; count < RANDOM_FANOUT && !targets.isEmpty(); count++) {
         candidates.add(selectTarget(targets));
       }
-      candidates.stream().filter(receivers::add).forEach(target -> exchangeWith(target, false));
+      candidates.stream().filter(receivers::add).forEach(this::exchangeWith);
       nextIdleTimeNs = nowNs + IDLE_INTERVAL.toNanos();
     } else if (nowNs - nextIdleTimeNs >= 0) {
       nextIdleTimeNs = nowNs + IDLE_INTERVAL.toNanos();
       boolean isPeerDue = ++idleExchangeCount % PEER_EXCHANGE_PERIOD == 0;
-      exchangeWith(selectTarget(isPeerDue ? listTargetsOf(cache.getShard()) : targets), false);
+      exchangeWith(selectTarget(isPeerDue ? listTargetsOf(cache.getShard()) : targets));
     }
   }
 
   /** Asks the home shard's nodes to copy this shard's voters. Only their leader does. */
-  void reportVoters() {
-    listTargetsOf(Topology.HOME_SHARD).forEach(target -> exchangeWith(target, true));
+  void reportVoters(Shard voters) {
+    listTargetsOf(Topology.HOME_SHARD).forEach(target -> exchangeWith(target, voters, true));
   }
 
   /**
@@ -90,14 +90,14 @@ public final class TopologyGossip {
   GossipMessage handleRequest(GossipMessage request) {
     applyMessage(request);
     boolean isFromPeer = request.voters() != null && request.voters().shard() == cache.getShard();
-    return createMessage(request.version(), isFromPeer, false);
+    return createMessage(request.version(), isFromPeer ? cache.getVoters() : null, false);
   }
 
   private CompletableFuture<Void> pollNodesExcept(Set<Target> polledTargets) {
     CompletableFuture<?>[] polls =
         listTargets().stream()
             .filter(polledTargets::add)
-            .map(target -> exchangeWith(target, false))
+            .map(this::exchangeWith)
             .toArray(CompletableFuture[]::new);
     return polls.length == 0
         ? CompletableFuture.completedFuture(null)
@@ -105,17 +105,22 @@ public final class TopologyGossip {
             .thenComposeAsync(unused -> pollNodesExcept(polledTargets), executor);
   }
 
+  private CompletableFuture<?> exchangeWith(Target target) {
+    return exchangeWith(
+        target, target.shard() == cache.getShard() ? cache.getVoters() : null, false);
+  }
+
   /** Compares the versions first, so that the document travels only to a node that lacks it. */
-  private CompletableFuture<?> exchangeWith(Target target, boolean isReport) {
-    boolean includesVoters = isReport || target.shard() == cache.getShard();
+  private CompletableFuture<?> exchangeWith(
+      Target target, @Nullable Shard voters, boolean isReport) {
     return network
-        .sendMessage(target.httpUrl(), createMessage(cache.getVersion(), includesVoters, isReport))
+        .sendMessage(target.httpUrl(), createMessage(cache.getVersion(), voters, isReport))
         .thenAcceptAsync(
             response -> {
               applyMessage(response);
               if (cache.getVersion().isAfter(response.version())) {
                 network.sendMessage(
-                    target.httpUrl(), createMessage(response.version(), false, false));
+                    target.httpUrl(), createMessage(response.version(), null, false));
               }
             },
             executor)
@@ -124,12 +129,12 @@ public final class TopologyGossip {
   }
 
   private GossipMessage createMessage(
-      TopologyVersion receiverVersion, boolean includesVoters, boolean isReport) {
+      TopologyVersion receiverVersion, @Nullable Shard voters, boolean isReport) {
     TopologyDocument document = cache.getView().document();
     return new GossipMessage(
         cache.getVersion(),
         document != null && document.version().isAfter(receiverVersion) ? document.json() : null,
-        includesVoters ? cache.getVoters() : null,
+        voters,
         isReport);
   }
 

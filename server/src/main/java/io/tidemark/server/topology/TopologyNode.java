@@ -45,6 +45,11 @@ public record TopologyNode(
         node.dataDirectory().toString());
   }
 
+  TopologyNode withFirstGeneration() {
+    return new TopologyNode(
+        id, NodeSpec.FIRST_GENERATION, zone, host, bindHost, ports, dataDirectory);
+  }
+
   public NodeSpec toNodeSpec(int shard) {
     return new NodeSpec(
         id, shard, host, bindHost, ports, Path.of(dataDirectory), Map.of(), generation, zone);

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -49,7 +50,8 @@ public final class TopologyRules {
 
   /**
    * Returns {@code current} with the voters that a shard's leader has reported. The report of a
-   * replaced generation, or of a shard whose predecessor is unknown, changes nothing.
+   * replaced generation, of a second copy of the shard, or of a shard whose predecessor is unknown,
+   * changes nothing.
    */
   static Topology copyVoters(Topology current, Shard report) {
     if (report.shard() < 0 || report.shard() > current.shards().size()) {
@@ -57,6 +59,9 @@ public final class TopologyRules {
     }
     Shard known =
         report.shard() < current.shards().size() ? current.shards().get(report.shard()) : report;
+    if (isSecondCopy(current, report)) {
+      return current;
+    }
     for (TopologyNode voter : report.nodes()) {
       TopologyNode knownVoter = known.findVoter(voter.id());
       if (knownVoter != null && knownVoter.generation() > voter.generation()) {
@@ -69,8 +74,31 @@ public final class TopologyRules {
             ShardState.ACTIVE,
             known.keyRange(),
             report.seed(),
+            report.genesisId(),
             report.nodes(),
             known.observers()));
+  }
+
+  /**
+   * Returns whether {@code voters} hold another log than the topology's, on a machine that has not
+   * replaced the topology's. Both can have a quorum, so clients must not alternate between them.
+   */
+  static boolean isSecondCopy(Topology current, Shard voters) {
+    if (voters.shard() >= current.shards().size()) {
+      return false;
+    }
+    Shard known = current.shards().get(voters.shard());
+    if (known.genesisId() == null || known.genesisId().equals(voters.genesisId())) {
+      return false;
+    }
+    return voters.nodes().stream()
+        .anyMatch(
+            voter -> {
+              TopologyNode knownVoter = known.findVoter(voter.id());
+              return knownVoter == null
+                  || (voter.generation() <= knownVoter.generation()
+                      && !voter.getAddress().equals(knownVoter.getAddress()));
+            });
   }
 
   /** Returns whether {@code current} differs from the voters that a shard's leader knows. */
@@ -81,6 +109,7 @@ public final class TopologyRules {
     Shard known = current.shards().get(voters.shard());
     return known.state() == ShardState.PENDING
         || !known.seed().equals(voters.seed())
+        || !Objects.equals(known.genesisId(), voters.genesisId())
         || !known.nodes().equals(voters.nodes());
   }
 
@@ -113,9 +142,10 @@ public final class TopologyRules {
   private static void checkVotersUnchanged(Shard current, Shard proposed) {
     if (!proposed.nodes().equals(current.nodes())
         || !proposed.seed().equals(current.seed())
+        || !Objects.equals(proposed.genesisId(), current.genesisId())
         || proposed.state() != current.state()) {
       throw new IllegalArgumentException(
-          "the nodes, seed and state of shard %d are copied from that shard; use replace-node"
+          "the nodes, seed, genesis_id and state of shard %d are copied from that shard; use replace-node"
               .formatted(current.shard()));
     }
   }

@@ -13,8 +13,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One machine of a {@link SimulatedFleet}, with its disk and its process. */
-final class SimulatedMachine implements ShardLog, TopologyCache.Storage {
+/** One machine of a {@link SimulatedTopologyFleet}, with its disk and its process. */
+final class SimulatedMachine implements CommandLog, TopologyCache.Storage {
   final NodeSpec spec;
   byte @Nullable [] disk;
   boolean isDiskFull;
@@ -22,7 +22,7 @@ final class SimulatedMachine implements ShardLog, TopologyCache.Storage {
   /** Machines reach each other only on the same side of a partition. */
   int side;
 
-  private final SimulatedFleet fleet;
+  private final SimulatedTopologyFleet fleet;
   private final SimulatedShard shard;
   private final ClusterConfig file;
   private final List<Runnable> pausedTasks = new ArrayList<>();
@@ -36,7 +36,8 @@ final class SimulatedMachine implements ShardLog, TopologyCache.Storage {
   private boolean isRunning;
   private boolean isPaused;
 
-  SimulatedMachine(SimulatedFleet fleet, SimulatedShard shard, NodeSpec spec, ClusterConfig file) {
+  SimulatedMachine(
+      SimulatedTopologyFleet fleet, SimulatedShard shard, NodeSpec spec, ClusterConfig file) {
     this.fleet = fleet;
     this.shard = shard;
     this.spec = spec;
@@ -52,7 +53,9 @@ final class SimulatedMachine implements ShardLog, TopologyCache.Storage {
     appliedCount = 0;
     topologyStore = new TopologyStore();
     voterStore = new VoterStore();
-    cache = new TopologyCache(SimulatedFleet.CLUSTER_ID, spec.id(), file, this);
+    cache =
+        new TopologyCache(
+            SimulatedTopologyFleet.CLUSTER_ID, spec.id(), spec.generation(), file, this);
     lastVersion = cache.getVersion();
     agent =
         new TopologyAgent(
@@ -134,6 +137,11 @@ final class SimulatedMachine implements ShardLog, TopologyCache.Storage {
   @Override
   public boolean acceptsCommands() {
     return shard.isFollowing(this);
+  }
+
+  @Override
+  public @Nullable String getGenesisId() {
+    return shard.genesisId;
   }
 
   @Override

@@ -16,11 +16,12 @@ final class SimulatedShard {
 
   final List<SimulatedMachine> machines = new ArrayList<>();
   final List<Command> commands = new ArrayList<>();
-  private final SimulatedFleet fleet;
+  @Nullable String genesisId;
+  private final SimulatedTopologyFleet fleet;
   private @Nullable SimulatedMachine leader;
   private long term;
 
-  SimulatedShard(SimulatedFleet fleet) {
+  SimulatedShard(SimulatedTopologyFleet fleet) {
     this.fleet = fleet;
     fleet.schedule(fleet.drawLatencyNs(), this::checkLeader);
   }

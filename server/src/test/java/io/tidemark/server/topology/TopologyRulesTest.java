@@ -16,9 +16,9 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class TopologyRulesTest {
-  private final SimulatedFleet fleet = new SimulatedFleet(2, 1);
+  private final SimulatedTopologyFleet fleet = new SimulatedTopologyFleet(2, 1);
   private final Topology topology =
-      Topology.of(SimulatedFleet.CLUSTER_ID, fleet.directory).withVersion(3);
+      Topology.of(SimulatedTopologyFleet.CLUSTER_ID, fleet.directory).withVersion(3);
   private final Shard added = Shard.of(fleet.createShardSpec(2), ShardState.PENDING);
 
   @Test
@@ -81,17 +81,19 @@ class TopologyRulesTest {
             file.mysqlOptions(),
             file.settings(),
             file.shards());
-    var cache = new TopologyCache(topology.clusterId(), "s0-a", file, storage);
+    var cache = new TopologyCache(topology.clusterId(), "s0-a", 1, file, storage);
     cache.offerDocument(TopologyDocument.of(topology));
     cache.storeChanges();
 
-    assertThat(new TopologyCache("other", "s0-a", file, storage).getTopology()).isEqualTo(topology);
-    assertThat(new TopologyCache(topology.clusterId(), "s0-a", otherFile, storage).getTopology())
+    assertThat(new TopologyCache("other", "s0-a", 1, file, storage).getTopology())
         .isEqualTo(topology);
-    assertThat(new TopologyCache("other", "s0-a", otherFile, storage).getTopology().version())
+    assertThat(new TopologyCache(topology.clusterId(), "s0-a", 1, otherFile, storage).getTopology())
+        .isEqualTo(topology);
+    assertThat(new TopologyCache("other", "s0-a", 1, otherFile, storage).getTopology().version())
         .isZero();
     storage.disk = new byte[] {'{'};
-    assertThat(new TopologyCache("other", "s0-a", file, storage).getTopology().version()).isZero();
+    assertThat(new TopologyCache("other", "s0-a", 1, file, storage).getTopology().version())
+        .isZero();
   }
 
   private void assertRefused(Topology proposed, String expectedMessage) {

@@ -18,14 +18,16 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The property {@code topology.seedCount} sets the number of random fault schedules. */
 class TopologySimulationTest {
   private static final Duration SPREAD_LIMIT = Duration.ofSeconds(5);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private SimulatedFleet fleet;
+  private SimulatedTopologyFleet fleet;
 
   @Test
   void changeReachesEveryNodeOf200ShardsWithin5SecondsAtConstantIdleTraffic() {
@@ -167,6 +169,48 @@ class TopologySimulationTest {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void shardRestoredOnOtherMachinesTakesOverOnlyWithHigherGenerations(
+      int shard, boolean raisesGenerations) {
+    startFleet(3, 8);
+    SimulatedShard original = fleet.shards.get(shard);
+    original.genesisId = "original";
+    original.machines.forEach(SimulatedMachine::start);
+    fleet.runFor(SPREAD_LIMIT);
+    List<NodeSpec> originalNodes = fleet.directory.shards().get(shard).nodes();
+    original.machines.forEach(machine -> machine.side = 1);
+    fleet.restoreShard(shard, raisesGenerations);
+    fleet.runFor(TIMEOUT);
+
+    original.machines.forEach(SimulatedMachine::recover);
+    fleet.runFor(SPREAD_LIMIT);
+
+    TopologyCache cache = fleet.getMachine("s2-a").getCache();
+    TopologyVersion version = cache.getVersion();
+    fleet.runFor(TIMEOUT);
+    assertThat(cache.getVersion()).isEqualTo(version);
+    assertThat(cache.getTopology().shards().get(shard).toShardSpec().nodes())
+        .isEqualTo(raisesGenerations ? fleet.directory.shards().get(shard).nodes() : originalNodes);
+    assertThat(original.getLeader() == null).isEqualTo(raisesGenerations);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s1-a", "s1-b", "s1-c"})
+  void generationThatOnlyAFileHasCanBeUndone(String editedNodeId) {
+    startFleet(2, 9);
+    NodeSpec mistaken = fleet.createReplacement("s1-a");
+    SimulatedMachine machine = fleet.getMachine(editedNodeId);
+    Topology expected = machine.getCache().getTopology();
+
+    machine.getAgent().setFile(fleet.directory.mapNodes(n -> n.id().equals("s1-a") ? mistaken : n));
+    fleet.runFor(TIMEOUT);
+    assertThat(machine.getCache().getTopology()).isEqualTo(expected);
+    machine.getAgent().setFile(fleet.directory);
+
+    assertRecovery();
+  }
+
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("topology.seedCount", 40));
   }
@@ -270,7 +314,7 @@ class TopologySimulationTest {
 
   private @Nullable String findDivergence() {
     List<SimulatedMachine> current = fleet.listCurrentMachines();
-    var expectedShards = Topology.of(SimulatedFleet.CLUSTER_ID, fleet.directory).shards();
+    var expectedShards = Topology.of(SimulatedTopologyFleet.CLUSTER_ID, fleet.directory).shards();
     for (SimulatedMachine machine : fleet.listMachines()) {
       TopologyCache.View view = machine.getCache().getView();
       if (!current.contains(machine)) {
@@ -295,7 +339,7 @@ class TopologySimulationTest {
   }
 
   private void startFleet(int shardCount, long seed) {
-    fleet = new SimulatedFleet(shardCount, seed);
+    fleet = new SimulatedTopologyFleet(shardCount, seed);
     List<SimulatedMachine> machines = fleet.listMachines();
     assertThat(
             fleet.runUntil(

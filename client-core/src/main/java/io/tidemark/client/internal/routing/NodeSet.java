@@ -212,7 +212,11 @@ final class NodeSet {
     health.resetNode(node);
     applyZone(node);
     var endpoint = new Connector.Endpoint(member.server.address(), member.server.usesTls());
-    return connector.openConnection(endpoint, node, listener);
+    Connection connection = connector.openConnection(endpoint, node, listener);
+    if (member.server.kind() == Server.Kind.NODE) {
+      connection.setExpectedNodeId(member.server.id());
+    }
+    return connection;
   }
 
   private void applyZone(int node) {

@@ -90,6 +90,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf output;
   private @Nullable Observer observer;
+  private @Nullable String expectedNodeId;
   private String nodeId;
   private Capabilities serverCapabilities = Capabilities.NONE;
   private boolean hasCompactEvents;
@@ -113,6 +114,11 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   /** Returns the node's index in its {@link NodeSelector}. */
   public int getNode() {
     return node;
+  }
+
+  /** Makes any server with another id count as not serving. Call it before the handshake. */
+  public void setExpectedNodeId(String id) {
+    expectedNodeId = id;
   }
 
   void setObserver(Observer newObserver) {
@@ -328,20 +334,26 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
     }
   }
 
+  /** Another node can have taken over the address. It still tells the client the topology. */
+  private void reportRole(NodeRole role) {
+    boolean isExpectedNode = expectedNodeId == null || expectedNodeId.equals(nodeId);
+    listener.onRole(isExpectedNode ? role : NodeRole.RECOVERING);
+  }
+
   private void handleMessage(Message message) {
     if (observer != null && observer.handleMessage(this, message)) {
       return;
     }
     if (message instanceof Message.Welcome welcome) {
       nodeId = welcome.nodeId();
-      listener.onRole(welcome.role());
+      reportRole(welcome.role());
     } else if (message instanceof Message.Announce announce) {
       serverCapabilities = announce.capabilities();
       hasCompactEvents = serverCapabilities.hasCapability(Capability.COMPACT_EVENTS);
       hasCompactReads = serverCapabilities.hasCapability(Capability.COMPACT_READS);
       sendMessage(new Message.Announce(selectCapabilities()));
     } else if (message instanceof Message.Pong pong) {
-      listener.onRole(pong.role());
+      reportRole(pong.role());
     } else if (message instanceof Message.Schema definition) {
       schemas.put(definition.schema().getFingerprint(), definition.schema());
     } else if (message instanceof Message.Effects effects) {

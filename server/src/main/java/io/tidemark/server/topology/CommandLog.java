@@ -1,9 +1,10 @@
 package io.tidemark.server.topology;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What the topology needs of the local shard's consensus. Thread-safe and non-blocking. */
-public interface ShardLog {
+public interface CommandLog {
   /** The result of {@link #getLeaderTerm} on a node that cannot propose commands itself. */
   long NO_TERM = -1;
 
@@ -12,6 +13,9 @@ public interface ShardLog {
 
   /** Returns the term that this node leads while {@link #acceptsCommands}, or {@link #NO_TERM}. */
   long getLeaderTerm();
+
+  /** Returns the id of the log's first entry, or null while it has none. */
+  @Nullable String getGenesisId();
 
   /** Commits a command and yields its result. A failed future means an unknown outcome. */
   CompletableFuture<byte[]> submitCommand(String stateName, byte[] command);

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs the production {@link TopologyAgent} of many machines in virtual time, on one thread. */
-final class SimulatedFleet {
+final class SimulatedTopologyFleet {
   static final String CLUSTER_ID = "cluster";
 
   private static final long TIMEOUT_NS = MILLISECONDS.toNanos(1000);
@@ -52,7 +52,7 @@ final class SimulatedFleet {
   private long eventCount;
   private int hostCount;
 
-  SimulatedFleet(int shardCount, long seed) {
+  SimulatedTopologyFleet(int shardCount, long seed) {
     random = new Random(seed);
     directory =
         new ClusterConfig(
@@ -93,6 +93,21 @@ final class SimulatedFleet {
     }
     shards.add(new SimulatedShard(this));
     spec.nodes().forEach(this::installMachine);
+  }
+
+  /** Starts another log of a shard on new machines, with or without the next generations. */
+  SimulatedShard restoreShard(int shard, boolean raisesGenerations) {
+    directory =
+        directory.mapNodes(
+            node ->
+                node.shard() != shard
+                    ? node
+                    : (raisesGenerations ? node.withNextGeneration() : node)
+                        .withHosts(createHostName(), "0.0.0.0"));
+    shards.set(shard, new SimulatedShard(this));
+    shards.get(shard).genesisId = "restored-" + hostCount;
+    directory.shards().get(shard).nodes().forEach(this::installMachine);
+    return shards.get(shard);
   }
 
   /** Starts a machine with an empty disk and the operator's current file. */
