@@ -53,6 +53,12 @@ therefore reads only tables that can have expressions.
 A second set of statements found that MySQL escapes backslashes in the `CREATE TABLE` that it generates for `CREATE TABLE ... SELECT`, but logs
 the session's `NO_BACKSLASH_ESCAPES`. Replicas got other `ENUM` labels and defaults. The feed clears that mode for generated statements.
 
+Under that mode the writer also misreads the new table's expressions, so the logged text escapes their literals twice (8.4.2 and 9.3.0).
+The correction usually hid this, but `SHOW CREATE TABLE` prints the same text when it gets the writer's open table from MySQL's table cache (1 of 16 connections).
+The first sign was one failure on 8.4.2, which looked like a difference between versions. `FLUSH TABLES` or `HANDLER ... OPEN` before the read
+would let later DDL precede it (not built). `ExpressionLiterals` instead removes one level of escapes if the literals equal the logged ones,
+which also covers a lost correction.
+
 ## The writer's `sql_mode`
 
 Two of those 16 differences came from a `sql_mode` change inside the transaction, of which the binlog has no trace. A trigger's stored mode is enough.

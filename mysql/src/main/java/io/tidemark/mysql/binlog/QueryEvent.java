@@ -22,6 +22,7 @@ public final class QueryEvent {
   private final String database;
   private final int errorCode;
   private final long sqlMode;
+  private final boolean writerUsesBackslashEscapes;
   private final StatusVariables variables;
   private final int clientCollationId;
   private final @Nullable String timeZone;
@@ -49,6 +50,7 @@ public final class QueryEvent {
     localeId = offset == 0 ? 0 : body.getShort(offset);
     offset = variables.getOffset(StatusVariables.SQL_MODE);
     long mode = offset == 0 ? 0 : body.getLong(offset);
+    writerUsesBackslashEscapes = mode == enableBackslashEscapes(mode);
     offset = variables.getOffset(StatusVariables.CHARSET);
     int collationId = offset == 0 ? 0 : Short.toUnsignedInt(body.getShort(offset));
 
@@ -121,9 +123,13 @@ public final class QueryEvent {
   /** Returns the body of {@code event} with {@code statement}, a result of SHOW CREATE TABLE. */
   static byte[] correctBody(BinlogEvent event, byte[] statement) {
     QueryEvent query = parse(event);
+    byte[] corrected =
+        query.writerUsesBackslashEscapes
+            ? statement
+            : ExpressionLiterals.removeDoubleEscapes(statement, query.getStatementBytes());
     byte[] body =
         query.encodeBody(
-            event, new byte[0], statement, true, enableBackslashEscapes(query.sqlMode));
+            event, new byte[0], corrected, true, enableBackslashEscapes(query.sqlMode));
     int offset = query.variables.getOffset(StatusVariables.EXPLICIT_TIMESTAMP_DEFAULTS);
     if (offset != 0) {
       body[offset] = 1;

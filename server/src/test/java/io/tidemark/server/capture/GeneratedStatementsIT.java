@@ -74,6 +74,35 @@ class GeneratedStatementsIT extends ReplicationFixture {
     correctsAGeneratedCreateTable("SET sql_mode = ANSI;" + script);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', false", "'', true", "ANSI, false", "ANSI, true"})
+  void keepsTheBackslashesOfExpressions(String otherModes, boolean losesCorrections)
+      throws Exception {
+    log.losesCorrections = losesCorrections;
+    String elements =
+        """
+        (id INT PRIMARY KEY, name VARCHAR(9) DEFAULT 'a\\\\b' COMMENT '(\\\\', label ENUM('a\\\\b', ')'),
+        path VARCHAR(40) AS (CONCAT('C:\\', name, '\\\\', '\n')) STORED,
+        share VARCHAR(40) DEFAULT (CONCAT('\\\\', name)),
+        KEY ((LENGTH(REPLACE(name, '\\', '')))), CHECK (name <> '\\\\'))
+        """;
+
+    write(
+        "SET sql_mode = 'NO_BACKSLASH_ESCAPES," + otherModes + "'",
+        "CREATE TABLE shop.selected " + elements + " SELECT 1 AS id",
+        "SET sql_generate_invisible_primary_key = 1",
+        "CREATE TABLE shop.generated_key " + elements.replace("PRIMARY KEY", ""));
+
+    assertDefinitionsEqual();
+    for (String sql :
+        List.of(
+            "SELECT EXPRESSION FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = 'shop' ORDER BY 1",
+            "SELECT CHECK_CLAUSE FROM information_schema.CHECK_CONSTRAINTS WHERE CONSTRAINT_SCHEMA = 'shop'",
+            "TABLE shop.selected")) {
+      assertThat(replica.query(sql)).isNotEmpty().isEqualTo(primary.query(sql));
+    }
+  }
+
   /** In the named zone, 01:30 UTC is the second 02:30 of 2030-10-27. */
   @ParameterizedTest
   @ValueSource(strings = {"+00:00", "+08:00", "Test/Daylight"})
