@@ -6,6 +6,7 @@ payload of the consumers' sockets, and the times are those of the I/O threads on
 """
 
 import argparse
+import copy
 import json
 import os
 import re
@@ -14,6 +15,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 DISABLED_BY_VARIANT = {
@@ -26,7 +28,7 @@ DISABLED_BY_VARIANT = {
     "all": "",
 }
 MIXED_TRAFFIC = "cascades,text-keys,virtual-column,json,old-reads,related-reads,table-consumers"
-SAMPLE_S = 5
+SAMPLE_S = 10
 
 
 def run_tidemark(*arguments: object) -> None:
@@ -74,7 +76,7 @@ class Cluster:
         self.gateway: subprocess.Popen[bytes] | None = None
 
     def start_gateway(self, port: int) -> None:
-        certificates = self.directory / "gateway"
+        certificates = self.directory / f"gateway-{port}"
         options = [f"--client-config={self.client_file}"]
         run_tidemark(
             "certificates", "issue-gateway", *options, "--host=127.0.0.1", "--output", certificates
@@ -86,7 +88,7 @@ class Cluster:
         )
         self.process_ids, self.binary_ports = [self.gateway.pid], [port]
         self.http_ports = [port + 1]
-        self.client_file = self.directory / "gateway-client.json"
+        self.client_file = self.directory / f"client-{port}.json"
         gateways = [{"address": f"127.0.0.1:{port}", "tls": True}]
         self.client_file.write_text(json.dumps({**self.config, "gateways": gateways}))
         time.sleep(6)
@@ -123,28 +125,27 @@ class Cluster:
         run_tidemark("cluster", "stop", "--data-dir", self.directory)
 
 
-def create_load_command(cluster: Cluster, options: argparse.Namespace) -> list[str]:
-    duration_s = SAMPLE_S + 2
+def create_load_command(cluster: Cluster, options: argparse.Namespace, total_s: int) -> list[str]:
     if options.workload in ("single-row", "mixed"):
         return [
             "bin/tidemark", "bench", f"--client-config={cluster.client_file}", "--seed=7",
             f"--workload={options.workload}", f"--consumers={options.consumers}", "--orders=10000",
             f"--rate={options.rate}", "--key-skew=0.6", f"--warmup={options.warmup_s}s",
-            f"--duration={duration_s}s",
+            f"--duration={total_s - options.warmup_s}s",
             *([f"--traffic={MIXED_TRAFFIC}"] if options.workload == "mixed" else []),
         ]
     class_path = "cli/target/tidemark-cli.jar:" + Path("cli/target/classpath.txt").read_text()
     return [
         "java", "-cp", class_path.strip(), str(Path(__file__).with_name("UpdateLoad.java")),
         str(cluster.client_file), str(options.consumers), str(options.rate),
-        str(options.warmup_s + duration_s), cluster.find_primary_address(),
+        str(total_s), cluster.find_primary_address(),
         "0" if options.workload == "wide" else options.workload,
     ]
 
 
 def measure_variant(cluster: Cluster, options: argparse.Namespace, variant: str) -> str:
     with subprocess.Popen(
-        create_load_command(cluster, options),
+        create_load_command(cluster, options, options.warmup_s + SAMPLE_S + 6),
         env={**os.environ, "JAVA_TOOL_OPTIONS": "-Ddisabled=" + DISABLED_BY_VARIANT[variant]},
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
@@ -164,11 +165,36 @@ def measure_variant(cluster: Cluster, options: argparse.Namespace, variant: str)
     )
 
 
+def measure_concurrently(cluster: Cluster, options: argparse.Namespace) -> list[str]:
+    """Give each variant a gateway and consumers, so that a busy machine slows all of them alike."""
+    views = [copy.copy(cluster) for _ in options.variants]
+    try:
+        for index, view in enumerate(views):
+            view.start_gateway(options.base_port + 20 + 2 * index)
+        # Creates the tables.
+        subprocess.run(create_load_command(cluster, options, 0), check=True, capture_output=True)
+        with ThreadPoolExecutor(len(views)) as pool:
+            results = pool.map(measure_variant, views, [options] * len(views), options.variants)
+            return list(results)
+    finally:
+        for view in views:
+            if view.gateway is not None:
+                view.gateway.terminate()
+
+
+def measure_sequentially(cluster: Cluster, options: argparse.Namespace) -> list[str]:
+    if options.gateway:
+        cluster.start_gateway(options.base_port + 20)
+    measure_variant(cluster, options, "all")  # Warms the servers up.
+    return [measure_variant(cluster, options, name) for name in options.variants]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", help="single-row, mixed, wide, or the rows per transaction")
     parser.add_argument("variants", nargs="+", choices=DISABLED_BY_VARIANT)
     parser.add_argument("--gateway", action="store_true")
+    parser.add_argument("--concurrent", action="store_true", help="not for single-row and mixed")
     parser.add_argument("--consumers", type=int, default=30)
     parser.add_argument("--rate", type=int, default=100)
     parser.add_argument("--warmup-s", type=int, default=10)
@@ -178,13 +204,11 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(Path(directory) / "cluster", options.base_port)
         try:
-            if options.gateway:
-                cluster.start_gateway(options.base_port + 20)
-            measure_variant(cluster, options, "all")  # Warms the servers up.
-            results = [measure_variant(cluster, options, name) for name in options.variants]
+            measure = measure_concurrently if options.concurrent else measure_sequentially
+            results = measure(cluster, options)
         finally:
             cluster.stop()
-    print(options.workload, "gateway:" if options.gateway else "direct:", "; ".join(results))
+    print(f"{options.workload}:", "; ".join(results))
 
 
 if __name__ == "__main__":
