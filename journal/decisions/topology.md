@@ -29,7 +29,7 @@ One document is a compare-and-set register in shard 0's log. Nodes store the hig
 | | 2 shards | 200 shards |
 | --- | --- | --- |
 | Idle requests per node and second | 1.00 | 1.00 |
-| Idle bytes of JSON per node and second | 1,427 | 867 |
+| Idle bytes of JSON per node and second | 1,447 | 879 |
 | A change reaches every node, with one zone down and a leader that has polled in its term | | 0.50 s |
 | The same as the first change of a term, whose poll waits 1 s for the lost zone | | 1.65 s |
 
@@ -44,6 +44,7 @@ Small clusters send more bytes because more of their exchanges are between peers
   A shard's entry now has the id of its log, and another log moves an address only with a higher generation. Preferring the later log was rejected, because a restore drill has a later one too.
 - A node spread every generation of its file. One mistaken entry in a follower's file, for 4 s, evicted the primary for good. Only a machine with that generation's certificate, or `replace-node`, now starts the spreading.
 - The client trusted whoever answered at a node's address. After another shard's node had taken over a host, a writer of shard 0 committed on shard 1. It now compares the id in `WELCOME`.
+- Forty fault schedules passed, but 5 of 1,500 did not: replaced machines that knew only each other kept a quorum, because nobody contacted them. A node now also exchanges with the replaced peers of its own file. The first 500 schedules then passed; the other 1,000 were not repeated.
 - `backup` used the addresses of its machine's file, which nothing updates any more.
 - Prometheus 2.42 answered its own service discovery with 401: unlike a scrape, it has no default authorization type. It also keeps the last list of a seed that is gone, so the alert for a down node takes the maximum over a node's addresses.
 

@@ -149,8 +149,9 @@ public final class TopologyGossip {
   }
 
   /**
-   * Returns the other nodes. The file's addresses count too, unless their machines were replaced,
-   * because an operator may have edited all of them.
+   * Returns the other nodes. The file's addresses count too, because an operator may have edited
+   * all of them. So do its replaced peers, which could otherwise return as a quorum and never learn
+   * of their successors.
    */
   private List<Target> listTargets() {
     ClusterConfig cluster = cache.getView().cluster();
@@ -159,7 +160,9 @@ public final class TopologyGossip {
     for (ClusterConfig source : List.of(cluster, cache.getFile())) {
       for (var node : source.getNodes()) {
         int generation = generationsById.merge(node.id(), node.generation(), Math::max);
-        if (node.generation() == generation && !node.id().equals(cache.getNodeId())) {
+        boolean isCurrentOrPeer =
+            node.generation() == generation || node.shard() == cache.getShard();
+        if (isCurrentOrPeer && !node.id().equals(cache.getNodeId())) {
           targetsByUrl.putIfAbsent(node.getHttpUrl(), new Target(node.getHttpUrl(), node.shard()));
         }
       }

@@ -211,6 +211,27 @@ class TopologySimulationTest {
     assertRecovery();
   }
 
+  @Test
+  void replacedMachinesThatKnowOnlyEachOtherAreToldOfTheirSuccessors() {
+    startFleet(1, 10);
+    List<SimulatedMachine> firstMachines = fleet.listMachines();
+    for (SimulatedMachine machine : firstMachines) {
+      machine.kill();
+      fleet.runFor(SPREAD_LIMIT);
+      NodeSpec replacement = fleet.createReplacement(machine.spec.id());
+      String peerId = machine.spec.id().equals("s0-a") ? "s0-b" : "s0-a";
+      assertThat(awaitErrorCode(replaceVoter(peerId, replacement))).isNull();
+      fleet.installMachine(replacement);
+      fleet.runFor(SPREAD_LIMIT);
+    }
+
+    firstMachines.forEach(this::eraseMachine);
+    firstMachines.forEach(SimulatedMachine::start);
+    fleet.runFor(TIMEOUT);
+
+    assertThat(firstMachines).allMatch(machine -> machine.getCache().getView().successor() != null);
+  }
+
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("topology.seedCount", 40));
   }
