@@ -33,6 +33,8 @@ The primary responds with an ordinary switchover, which keeps every guard of tha
 
 A cause of a quarantine can still be in flight. The recovery point covers the known causes, and the deposed primary now flushes InnoDB before its MySQL is killed, which covers transactions on which the appliers fail. Its successor then waits for it, as after any crash.
 
+A switchover that had waited for such an XA transaction transferred as soon as it was committed, on a report from before the commit. The target then got its marks and handed back, which left the shard without a primary for 5 s. The switchover now waits until the target reports that commit.
+
 Each node copies its peers' records of handovers. A record is keyed by its term and never updated: copying ages back and forth would renew it by each report's delay, for ever. The first design excluded a node that had been left for 15 minutes. After two handovers, a third slow primary would then have had no successor, so such a node now only asks 2 s later, and the doubling backoff prevents oscillation: at most seven moves in the first hour. `HandoverStatus.wasSlowPrimary` is for whatever balances primaries.
 
 ## Why `switchover` failed

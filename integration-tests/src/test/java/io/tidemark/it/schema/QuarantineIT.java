@@ -20,6 +20,9 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -28,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -162,7 +166,17 @@ class QuarantineIT {
 
     String error = copies.runCommand("switchover", "--shard=0").stderr();
 
-    cluster.executeSql(0, "XA COMMIT 'x'");
+    NodeStatus primary = cluster.waitForPrimary(0);
+    String targetId = cluster.getReplicas(0).get(0).id();
+    CompletableFuture<String> switchover = startSwitchover(primary.id(), targetId);
+    try (Connection connection = cluster.openPrimaryConnection(0)) {
+      // The target's last report then lacks the marks that the commit causes.
+      cluster.signalNode(targetId, "STOP");
+      connection.createStatement().execute("XA COMMIT 'x'");
+      assertThat(switchover.get()).contains(targetId + " is not a reachable replica");
+    } finally {
+      cluster.signalNode(targetId, "CONT");
+    }
     waitUntilRepaired();
     cluster.assertAllCopiesReturn("SELECT * FROM shop.entries", "1");
     assertThat(error).contains("commit or roll back");
@@ -174,6 +188,22 @@ class QuarantineIT {
     cluster.executeSql(0, "XA ROLLBACK 'x'");
     cluster.start();
     cluster.assertAllCopiesReturn("SELECT * FROM shop.entries", "1", "2");
+  }
+
+  /** Returns the response body of a switchover, once the primary has accepted its request. */
+  private static CompletableFuture<String> startSwitchover(String primaryId, String targetId)
+      throws Exception {
+    HttpRequest request =
+        cluster
+            .newHttpRequest(primaryId, "/v1/admin/switchover")
+            .setHeader("Authorization", "Bearer " + cluster.getClientConfig().adminKey())
+            .POST(HttpRequest.BodyPublishers.ofString("{\"target\": \"" + targetId + "\"}"))
+            .build();
+    var first = cluster.getHttpClient().sendAsync(request, BodyHandlers.ofString());
+    var second = cluster.getHttpClient().sendAsync(request, BodyHandlers.ofString());
+    assertThat(first.applyToEither(second, HttpResponse::body).get())
+        .contains("another switchover is in progress");
+    return (first.isDone() ? second : first).thenApply(HttpResponse::body);
   }
 
   private static void prepareCascade(int id) throws Exception {

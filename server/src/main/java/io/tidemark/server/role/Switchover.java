@@ -167,8 +167,14 @@ final class Switchover {
               ? "a new primary may not reproduce a prepared XA transaction; commit or roll back those that XA RECOVER lists"
               : "replica " + target.get().nodeId() + " is too far behind");
     } else if (isCurrent(target.get())) {
+      boolean hasAwaitedXaTransaction = awaitsXaTransaction;
       awaitsXaTransaction = hasInexactXaTransaction(context.getLog());
       if (awaitsXaTransaction) {
+        return state;
+      }
+      if (hasAwaitedXaTransaction) {
+        // Its commit quarantines tables on the target, so awaitedPosition must include the commit.
+        lagDeadline = context.startDeadline(Duration.ZERO);
         return state;
       }
       hasTransferred = true;
