@@ -23,6 +23,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Catching up from far behind](decisions/client-backpressure.md)
 - [The client's Netty and Jackson](decisions/client-dependencies.md)
 - [Choosing a replica, and hedged reads](decisions/client-routing.md)
+- [Routing by measured delay](decisions/routing-by-delay.md)
 - [Commit stalls](decisions/commit-stalls.md)
 - [Comparing and repairing copies](decisions/compare-and-repair.md)
 - [Consumer groups without a coordinator](decisions/consumer-groups.md)
