@@ -22,6 +22,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Reads that overlay the log on MySQL](decisions/change-overlay.md)
 - [Catching up from far behind](decisions/client-backpressure.md)
 - [The client's Netty and Jackson](decisions/client-dependencies.md)
+- [Compact frames](decisions/compact-frames.md)
 - [Choosing a replica, and hedged reads](decisions/client-routing.md)
 - [Routing by measured delay](decisions/routing-by-delay.md)
 - [Commit stalls](decisions/commit-stalls.md)
