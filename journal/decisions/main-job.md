@@ -62,3 +62,22 @@ bring the replicas' round trip and the read-back toward the model on separate ma
 - **Routing worked.** 120 of 159 subscribers left the stopped replica within 4 s and none returned. About 30 stayed, probably those of the starved machines.
 - **Pacing oscillated** between 5 and 18 ms, and replicas stayed at twice the 30,000 packets/s that the model needs.
 - **Gateways gained nothing, and may have lost:** 0.96 against 0.67 cores each, and a p50 of 18 against 14 ms. The hosts were quieter in the old build's run.
+
+### With compression, zones, two gateways per consumer and the handover
+
+The same layout and load in a second cluster, whose hosts were much noisier. One run each, in this order.
+
+| Run | Commit | Read-back | The median consumer machine's p99 | Median replica: MB/s out, packets/s, cores withheld | MB/s into a consumer machine | Consumers' cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| The floor | 4.0 / 36 | 10 / 52 | | | | |
+| 07170b09, direct | 27 / 2,851 | 71 / 2,884 | 2,884 | 46, 20,000, 1.9 | 15 | 14.0 |
+| 07170b09, gateways | 6.7 / 124 | 24 / 255 | 153 | 3, 8,000, 1.4 | 29 | 16.1 |
+| e2265c8d, direct | 20 / 125 | 49 / 217 | 200 | 215, 59,000, 0.8 | 66 | 14.4 |
+| e2265c8d, gateways | 7.4 / 27 | 29 / 1,319 | 477 | 4, 5,000, 1.0 | 65 | 12.9 |
+
+- **Directly, the new build was worse, and the cause is not isolated.** Shard 0 committed about 190 transactions a second too few, so its backlog grew to 3 s. The host withheld 1.9 and 3.1 of its replicas' 6 cores,
+  against 0.8 and 1.2 in the old build's run, and its primary was mostly idle. Candidates are that steal alone, flow control behind starved appliers, the CPU of compression, and the wakeups of spread rounds.
+  The other shards had a p99 of at most 279 ms. Alternating runs with the flow controller's metrics must decide this before a full-size run.
+- **Through gateways the p99 was five times the floor's,** and a fifth of the old build's. Following two gateways took a quarter more of the consumers' CPU, and gateways had 1.1 against 0.8 cores.
+- A read-back took 228 bytes directly and 392 through two gateways, with headers. A primary answered none in the new build, and 60,000 in the old one's direct run.
+- Replicas asked four times for the primary role, from machines that ran 20 to 52% of the time. One request came while the machines were starting. Such a machine then serves consumers as a replica.
