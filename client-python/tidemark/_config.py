@@ -50,7 +50,8 @@ def parse_shards(shards: list[Any]) -> dict[int, list[NodeAddress]]:
     """Parse the field `shards` of client.json or of the topology, or raise a ValueError."""
     nodes_by_shard = {
         _get_field(shard, "shard", int): [
-            _parse_node(node) for node in _get_field(shard, "nodes", list)
+            _parse_node(node)
+            for node in _get_field(shard, "nodes", list) + (shard.get("observers") or [])
         ]
         for shard in shards
     }

@@ -171,6 +171,7 @@ public record ClientConfig(
    * @param mysqlAddress {@code host:port} of the node's MySQL server
    * @param zone the node's zone, or null
    * @param generation counts the machines that have had this id
+   * @param isObserver whether it is a copy that does not vote, and never becomes the primary
    */
   public record Node(
       String id,
@@ -178,8 +179,21 @@ public record ClientConfig(
       String httpUrl,
       String mysqlAddress,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
-      int generation) {
-    /** Creates a node that has no zone and has never been replaced. */
+      int generation,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isObserver) {
+
+    /** Creates a voter. */
+    public Node(
+        String id,
+        String address,
+        String httpUrl,
+        String mysqlAddress,
+        @Nullable String zone,
+        int generation) {
+      this(id, address, httpUrl, mysqlAddress, zone, generation, false);
+    }
+
+    /** Creates a voter that has no zone and has never been replaced. */
     public Node(String id, String address, String httpUrl, String mysqlAddress) {
       this(id, address, httpUrl, mysqlAddress, null, 1);
     }

@@ -140,6 +140,7 @@ final class ClientConfigParser {
     String httpUrl = null;
     String mysqlAddress = null;
     int generation = 1;
+    boolean isObserver = false;
     String zone = null;
     while (moveToNextField()) {
       switch (parser.currentName()) {
@@ -149,11 +150,13 @@ final class ClientConfigParser {
         case "mysql_address" -> mysqlAddress = readText();
         case "zone" -> zone = readText();
         case "generation" -> generation = readInt();
+        case "is_observer" -> isObserver = readBoolean();
         default ->
-            skipUnknownField("id", "address", "http_url", "mysql_address", "zone", "generation");
+            skipUnknownField(
+                "id", "address", "http_url", "mysql_address", "zone", "generation", "is_observer");
       }
     }
-    return new ClientConfig.Node(id, address, httpUrl, mysqlAddress, zone, generation);
+    return new ClientConfig.Node(id, address, httpUrl, mysqlAddress, zone, generation, isObserver);
   }
 
   private ClientConfig.Gateway readGateway() throws IOException {

@@ -75,6 +75,9 @@ public record ClientTopology(TopologyVersion version, List<ClientConfig.Shard> s
   private int sumGenerations(int shard) {
     return shard < 0 || shard >= shards.size()
         ? 0
-        : shards.get(shard).nodes().stream().mapToInt(ClientConfig.Node::generation).sum();
+        : shards.get(shard).nodes().stream()
+            .filter(node -> !node.isObserver())
+            .mapToInt(ClientConfig.Node::generation)
+            .sum();
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param quarantineReleaseCount changes whenever rows of this copy leave quarantine
  * @param comparison the state of the shard's comparisons, on its primary only
  * @param zone the zone of its machine, if the cluster has zones
+ * @param isVoter false for an observer
  */
 public record NodeStatus(
     String id,
@@ -36,10 +37,12 @@ public record NodeStatus(
     boolean needsClone,
     @Nullable Long quarantineReleaseCount,
     @Nullable ComparisonStatus comparison,
-    @Nullable String zone) {
-  /** Copies the list, which a node of an earlier release omits. */
+    @Nullable String zone,
+    Boolean isVoter) {
+  /** Fills in the fields that a node of an earlier release omits. */
   public NodeStatus {
     quarantinedTables = quarantinedTables == null ? List.of() : List.copyOf(quarantinedTables);
+    isVoter = isVoter == null || isVoter;
   }
 
   /**
@@ -70,6 +73,7 @@ public record NodeStatus(
             : new ComparisonStatus(
                 comparison.comparedAt(),
                 comparison.undecidedTables().stream().filter(isAllowed).toList()),
-        zone);
+        zone,
+        isVoter);
   }
 }

@@ -82,14 +82,14 @@ final class AddShardCommand extends BaseCommand {
           "this cluster has zones, so write each host as HOST@ZONE; found " + machines);
     }
     return new NodeLayout(first.ports(), PrivateFiles.getDirectory(first.dataDirectory()))
-        .createNodes(config.getNodes(), machines);
+        .createNodes(config.getNodes(), config.getVoters().size(), machines);
   }
 
   private static List<NodeSpec> createLocalNodes(ClusterConfig config) {
     int shard = config.shards().size();
     List<NodeSpec> nodes = new ArrayList<>();
     for (NodeSpec previous : config.shards().get(shard - 1).nodes()) {
-      String id = ClusterDirectory.getNodeId(config.getNodes().size() + nodes.size());
+      String id = ClusterDirectory.getNodeId(config.getVoters().size() + nodes.size());
       nodes.add(
           new NodeSpec(
                   id,

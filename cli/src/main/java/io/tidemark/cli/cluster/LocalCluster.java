@@ -293,7 +293,8 @@ public final class LocalCluster implements AutoCloseable {
         /* needsClone= */ false,
         null,
         null,
-        status.zone());
+        status.zone(),
+        status.isVoter());
   }
 
   /** Returns the process of the node's MySQL server. A primary also has watchdog processes. */

@@ -26,8 +26,15 @@ record NodeLayout(Ports firstPorts, Path parentDirectory) {
   /** Added to all ports of each further node on the same host. */
   private static final int PORT_STEP = 10;
 
-  /** Returns one node per element of {@code machines}, to follow {@code existingNodes}. */
+  /**
+   * Returns one voter per element of {@code machines}, to follow the voters {@code existingNodes}.
+   */
   List<NodeSpec> createNodes(List<NodeSpec> existingNodes, List<Machine> machines) {
+    return createNodes(existingNodes, existingNodes.size(), machines);
+  }
+
+  /** Like {@link #createNodes(List, List)}, where only {@code voterCount} existing nodes vote. */
+  List<NodeSpec> createNodes(List<NodeSpec> existingNodes, int voterCount, List<Machine> machines) {
     Map<String, Set<Integer>> portsByMachine = new HashMap<>();
     Function<String, Set<Integer>> getUsedPorts =
         host -> portsByMachine.computeIfAbsent(getMachineName(host), unused -> new HashSet<>());
@@ -35,7 +42,7 @@ record NodeLayout(Ports firstPorts, Path parentDirectory) {
     List<NodeSpec> nodes = new ArrayList<>();
     for (Machine machine : machines) {
       String host = machine.host();
-      int index = existingNodes.size() + nodes.size();
+      int index = voterCount + nodes.size();
       String id = ClusterDirectory.getNodeId(index);
       nodes.add(
           new NodeSpec(

@@ -159,7 +159,7 @@ public final class HaproxyConfigCommand extends BaseCommand {
     boolean hasHostNames =
         config.shards().stream()
             .flatMap(shard -> shard.nodes().stream())
-            .anyMatch(HaproxyConfigCommand::hasHostName);
+            .anyMatch(node -> !node.isObserver() && hasHostName(node));
     return parseArgument(
         () ->
             DEFAULTS_SECTION
@@ -172,6 +172,9 @@ public final class HaproxyConfigCommand extends BaseCommand {
     StringBuilder section =
         new StringBuilder("\n\nlisten shard-" + shard.shard() + "\n  bind " + bindAddress);
     for (ClientConfig.Node node : shard.nodes()) {
+      if (node.isObserver()) {
+        continue;
+      }
       String prefix = "\n  server " + NodeSpec.checkId(node.id());
       section.append(prefix).append(formatServer(node));
       if (hasHostName(node)) {

@@ -31,7 +31,7 @@ public final class StatusCommand extends BaseCommand {
   protected void run() throws IOException, InterruptedException {
     AdminClient client = new AdminClient(clientConfig.load());
     List<NodeStatus> statuses =
-        shard == null ? client.fetchStatuses() : client.fetchStatuses(shard);
+        shard == null ? client.fetchStatuses() : client.fetchStatusesWithObservers(shard);
     printResult(isJson ? StatusReport.formatJson(statuses) : StatusReport.formatTable(statuses));
     Set<Integer> shardsWithoutPrimary = StatusReport.findShardsWithoutPrimary(statuses);
     if (!shardsWithoutPrimary.isEmpty()) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.json.Json;
-import io.tidemark.server.config.ShardSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +36,13 @@ public final class StatusReport {
     return shards;
   }
 
-  /** Returns whether each shard in {@code statuses} has one primary and two replicas. */
+  /** Returns whether each shard in {@code statuses} has one primary, and otherwise replicas. */
   public static boolean isHealthy(List<NodeStatus> statuses) {
     long replicaCount =
         statuses.stream().filter(status -> status.role() == NodeRole.REPLICA).count();
     return findShardsWithoutPrimary(statuses).isEmpty()
-        && replicaCount == statuses.size() - statuses.size() / ShardSpec.NODES_PER_SHARD;
+        && replicaCount
+            == statuses.size() - statuses.stream().map(NodeStatus::shard).distinct().count();
   }
 
   public static String formatTable(List<NodeStatus> statuses) {
@@ -61,7 +61,7 @@ public final class StatusReport {
       table.addRow(
           status.shard(),
           status.id(),
-          status.role(),
+          status.role() + (status.isVoter() ? "" : " (observer)"),
           status.durablePosition(),
           status.primaryVisiblePosition(),
           status.visiblePosition(),

@@ -80,7 +80,8 @@ final class MockOverviewServer implements AutoCloseable {
             role == NodeRole.PRIMARY
                 ? new ComparisonStatus("2027-01-02T03:04:05Z", List.of())
                 : null,
-            null);
+            null,
+            /* isVoter= */ true);
     var metrics =
         Map.of(
             "uptime_ms",

@@ -61,7 +61,7 @@ public final class AdminClient {
   }
 
   /** Returns a client for {@code newConfig}, which is this one if the configuration is equal. */
-  AdminClient withConfig(ClientConfig newConfig) {
+  public AdminClient withConfig(ClientConfig newConfig) {
     return newConfig.equals(config) ? this : new AdminClient(newConfig);
   }
 
@@ -83,8 +83,14 @@ public final class AdminClient {
     return fetchStatuses(getNodes());
   }
 
-  /** Returns {@link #fetchStatuses()} for one shard. */
+  /** Returns {@link #fetchStatuses()} for the voters of one shard. */
   public List<NodeStatus> fetchStatuses(int shard) throws InterruptedException {
+    return fetchStatuses(
+        config.getNodes(shard).stream().filter(node -> !node.isObserver()).toList());
+  }
+
+  /** Returns {@link #fetchStatuses()} for the voters and observers of one shard. */
+  public List<NodeStatus> fetchStatusesWithObservers(int shard) throws InterruptedException {
     return fetchStatuses(config.getNodes(shard));
   }
 
@@ -273,7 +279,8 @@ public final class AdminClient {
         /* needsClone= */ false,
         null,
         null,
-        node.zone());
+        node.zone(),
+        !node.isObserver());
   }
 
   /** Returns the nodes of all shards. */

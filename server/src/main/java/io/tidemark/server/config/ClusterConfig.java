@@ -45,7 +45,12 @@ public record ClusterConfig(
     ClusterConfigFile.formatValidCluster(this, file);
   }
 
+  /** Returns the voters and observers of all shards. */
   public List<NodeSpec> getNodes() {
+    return shards.stream().flatMap(shard -> shard.listAllNodes().stream()).toList();
+  }
+
+  public List<NodeSpec> getVoters() {
     return shards.stream().flatMap(shard -> shard.nodes().stream()).toList();
   }
 
@@ -84,8 +89,15 @@ public record ClusterConfig(
                     new ShardSpec(
                         shard.shard(),
                         shard.seedNodeId(),
-                        shard.nodes().stream().map(mapper).toList()))
+                        shard.nodes().stream().map(mapper).toList(),
+                        shard.observers().stream().map(mapper).toList()))
             .toList());
+  }
+
+  /** Returns a copy in which {@code shard} replaces the one of its number. */
+  public ClusterConfig withShard(ShardSpec shard) {
+    return withShards(
+        shards.stream().map(other -> other.shard() == shard.shard() ? shard : other).toList());
   }
 
   public ClusterConfig withShards(List<ShardSpec> newShards) {

@@ -93,7 +93,7 @@ final class ClusterConfigFile {
   }
 
   private ShardSpec readShard(ConfigValue value, int shard, Path markerDirectory) {
-    value.checkKeys(List.of("shard", "seed", "nodes"));
+    value.checkKeys(List.of("shard", "seed", "nodes", "observers"));
     if (value.get("shard").asInt() != shard) {
       throw value.get("shard").createError("expected " + shard + ": list shards in order from 0");
     }
@@ -106,8 +106,16 @@ final class ClusterConfigFile {
       checkConflicts(node, nodeValue, markerDirectory);
       nodes.add(node);
     }
+    List<NodeSpec> observers = new ArrayList<>();
+    ConfigValue observerValues = value.get("observers");
+    for (ConfigValue nodeValue :
+        observerValues.isPresent() ? observerValues.asList() : List.<ConfigValue>of()) {
+      NodeSpec node = readNode(nodeValue, shard);
+      checkConflicts(node, nodeValue, markerDirectory);
+      observers.add(node);
+    }
     return value.construct(
-        () -> new ShardSpec(shard, value.get("seed").asString(), nodes).checkZones());
+        () -> new ShardSpec(shard, value.get("seed").asString(), nodes, observers).checkZones());
   }
 
   private NodeSpec readNode(ConfigValue value, int shard) {
@@ -180,6 +188,9 @@ final class ClusterConfigFile {
     entries.put("shard", shard.shard());
     entries.put("seed", shard.seedNodeId());
     entries.put("nodes", shard.nodes().stream().map(this::formatNode).toList());
+    if (!shard.observers().isEmpty()) {
+      entries.put("observers", shard.observers().stream().map(this::formatNode).toList());
+    }
     return entries;
   }
 

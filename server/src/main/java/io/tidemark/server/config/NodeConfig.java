@@ -26,12 +26,16 @@ public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Creden
     return new NodeConfig(file, newCluster, newCluster.getNode(self.id()), credentials);
   }
 
-  /** Returns this node's shard, whose node list includes this node. */
+  /** Returns this node's shard, which lists it as a voter or as an observer. */
   public ShardSpec getShardSpec() {
     return cluster.shards().get(self.shard());
   }
 
-  /** Returns the other two nodes of the shard. */
+  public boolean isVoter() {
+    return getShardSpec().isVoter(self.id());
+  }
+
+  /** Returns the shard's voters, except this node. */
   public List<NodeSpec> getPeers() {
     return getShardSpec().nodes().stream().filter(node -> !node.id().equals(self.id())).toList();
   }

@@ -110,14 +110,15 @@ public record NodeSpec(
     return raftAddresses.getOrDefault(peer.id, new HostPort(peer.host, peer.ports.raft()));
   }
 
-  public ClientConfig.Node toClientNode() {
+  public ClientConfig.Node toClientNode(boolean isObserver) {
     return new ClientConfig.Node(
         id,
         getBinaryAddress().toString(),
         getHttpUrl(),
         getMysqlAddress().toString(),
         zone,
-        generation);
+        generation,
+        isObserver);
   }
 
   public NodeSpec withHosts(String newHost, String newBindHost) {

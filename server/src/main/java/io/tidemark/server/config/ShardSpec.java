@@ -1,22 +1,64 @@
 package io.tidemark.server.config;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Zones;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One shard's entry in the cluster configuration. Immutable.
  *
  * @param seedNodeId the only node that may write the first entry of the shard's log
+ * @param nodes the voters
+ * @param observers the copies that do not vote
  */
-public record ShardSpec(int shard, String seedNodeId, List<NodeSpec> nodes) {
+public record ShardSpec(
+    int shard, String seedNodeId, List<NodeSpec> nodes, List<NodeSpec> observers) {
   /** The recovery rule is proven for exactly this many copies. */
   public static final int NODES_PER_SHARD = 3;
 
+  /** All of them can fetch from one voter, which also serves an archive. */
+  public static final int MAX_OBSERVER_COUNT = 6;
+
   public ShardSpec {
     nodes = List.copyOf(nodes);
+    observers = List.copyOf(observers);
+    if (observers.size() > MAX_OBSERVER_COUNT) {
+      throw new IllegalArgumentException(
+          "shard %d can have at most %d observers, found %d"
+              .formatted(shard, MAX_OBSERVER_COUNT, observers.size()));
+    }
     checkNodeIds(shard, seedNodeId, nodes.stream().map(NodeSpec::id).toList());
+  }
+
+  /** Creates a shard without observers. */
+  public ShardSpec(int shard, String seedNodeId, List<NodeSpec> nodes) {
+    this(shard, seedNodeId, nodes, List.of());
+  }
+
+  /** Returns the voters, and then the observers. */
+  public List<NodeSpec> listAllNodes() {
+    return Stream.concat(nodes.stream(), observers.stream()).toList();
+  }
+
+  public boolean isVoter(String nodeId) {
+    return nodes.stream().anyMatch(node -> node.id().equals(nodeId));
+  }
+
+  public ShardSpec withObservers(List<NodeSpec> newObservers) {
+    return new ShardSpec(shard, seedNodeId, nodes, newObservers);
+  }
+
+  /** Returns this shard with other voters, and without an observer whose machine one has taken. */
+  public ShardSpec withVoters(List<NodeSpec> voters) {
+    List<HostPort> addresses = voters.stream().map(NodeSpec::getBinaryAddress).toList();
+    return new ShardSpec(
+        shard,
+        seedNodeId,
+        voters,
+        observers.stream().filter(node -> !addresses.contains(node.getBinaryAddress())).toList());
   }
 
   /** Throws {@link IllegalArgumentException} unless these are three ids that include the seed. */
@@ -54,7 +96,9 @@ public record ShardSpec(int shard, String seedNodeId, List<NodeSpec> nodes) {
   }
 
   public ClientConfig.Shard toClientShard() {
-    return new ClientConfig.Shard(shard, nodes.stream().map(NodeSpec::toClientNode).toList());
+    return new ClientConfig.Shard(
+        shard,
+        listAllNodes().stream().map(node -> node.toClientNode(!isVoter(node.id()))).toList());
   }
 
   /** Returns this shard, with each node of {@code other} that has a higher generation. */
@@ -67,6 +111,6 @@ public record ShardSpec(int shard, String seedNodeId, List<NodeSpec> nodes) {
                   ? candidate
                   : node);
     }
-    return new ShardSpec(shard, seedNodeId, merged);
+    return withVoters(merged);
   }
 }

@@ -11,6 +11,11 @@ import java.util.concurrent.CompletableFuture;
  * Thread-safe; no method waits for the network.
  */
 public interface Consensus {
+  /** Returns false on an observer, which follows the committed log and never leads. */
+  default boolean isVoter() {
+    return true;
+  }
+
   /** Returns the current state. */
   ConsensusState getState();
 
@@ -62,7 +67,7 @@ public interface Consensus {
   /** Returns what this node reports to its peers, the same object for the life of the process. */
   LocalMemberState getLocalState();
 
-  /** Returns the peers' last reports. */
+  /** Returns the last reports of the voters other than this node. */
   ShardMembers getMembers();
 
   /**

@@ -7,7 +7,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * One node's view of the other members of its shard, at one instant. Immutable.
+ * One node's view of the other voters of its shard, at one instant. It never has an observer.
+ * Immutable.
  *
  * @param peers the last report of each peer that has reported since this node started, however old,
  *     ordered by id
@@ -35,7 +36,7 @@ public record ShardMembers(List<PeerStatus> peers) {
   }
 
   public boolean areAllPeersReachable() {
-    return listReachablePeers().count() == PEER_COUNT;
+    return listReachablePeers().count() >= PEER_COUNT;
   }
 
   public Optional<PeerStatus> findReachablePrimary() {

@@ -57,7 +57,8 @@ record LocalNodeControl(
         quarantine.cloneReason() != null,
         watermarks.quarantine().getReleaseCount(),
         repairs.getStatus(),
-        self.zone());
+        self.zone(),
+        consensus.isVoter());
   }
 
   @Override

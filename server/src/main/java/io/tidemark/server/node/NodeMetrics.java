@@ -44,6 +44,9 @@ final class NodeMetrics {
           .tag("role", role.toString())
           .register(registry);
     }
+    Gauge.builder("tidemark.node.is.voter", () -> node.consensus().isVoter() ? 1 : 0)
+        .description("1 on a voter, and 0 on an observer")
+        .register(registry);
     Gauge.builder(
             "tidemark.slow.primary.handovers",
             () -> {

@@ -47,6 +47,7 @@ final class Cloning implements RoleState {
     boolean needsPrimary = context.watermarks().quarantine().getState().cloneReason() != null;
     return context
         .listReachablePeers()
+        .filter(peer -> !mustYieldToVoter(context))
         .filter(peer -> peer.visiblePosition() >= minPosition)
         .filter(peer -> peer.state().isServingHistory(context.getLog().getLineage().getCurrentId()))
         .filter(peer -> !context.getSeriesPolicy().isOlderThan(getVersion(peer)))
@@ -71,7 +72,18 @@ final class Cloning implements RoleState {
     if (context.getMembers().findPeer(donorId).filter(Cloning::isRunningDonor).isEmpty()) {
       throw new DatabaseException("clone donor " + donorId + " has stopped");
     }
+    if (mustYieldToVoter(context)) {
+      throw new DatabaseException("a voter needs a clone first");
+    }
     return this;
+  }
+
+  /** MySQL donates one clone at a time, so an observer's clone would delay a voter's. */
+  private static boolean mustYieldToVoter(RoleContext context) {
+    return !context.consensus().isVoter()
+        && context
+            .listReachablePeers()
+            .anyMatch(peer -> !peer.state().isStarting() && !peer.state().canRecoverLocally());
   }
 
   private static MysqlVersion getVersion(PeerStatus servingPeer) {

@@ -46,7 +46,7 @@ final class SlowPrimaryHandover {
 
   /** Observes the primary, and reports this node's request and history to the peers. */
   void judgePrimary(RoleState state) {
-    if (context.settings().slowPrimaryTimeout().isZero()) {
+    if (context.settings().slowPrimaryTimeout().isZero() || !context.consensus().isVoter()) {
       return;
     }
     long nowNs = context.clockNs().getAsLong();

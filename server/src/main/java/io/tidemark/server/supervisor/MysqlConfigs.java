@@ -53,7 +53,7 @@ public final class MysqlConfigs {
         node.self().bindHost(),
         node.self().ports().mysql(),
         node.self().ports().feed(),
-        node.self().shard() * 10L + node.getShardSpec().nodes().indexOf(node.self()) + 1,
+        node.self().shard() * 10L + node.getShardSpec().listAllNodes().indexOf(node.self()) + 1,
         node.credentials().toMysqlAccounts(),
         new MysqlServerConfig.TlsFiles(
             files.authorityFile(), files.identityFile(), files.identityFile()),
@@ -74,8 +74,7 @@ public final class MysqlConfigs {
   /** Counts the cluster's nodes that share the machine of {@code node}, itself included. */
   private static long countLocalNodes(NodeConfig node) {
     String host = node.self().host();
-    return node.cluster().shards().stream()
-        .flatMap(shard -> shard.nodes().stream())
+    return node.cluster().getNodes().stream()
         .map(NodeSpec::host)
         .filter(HostPort.isLoopback(host) ? HostPort::isLoopback : host::equalsIgnoreCase)
         .count();

@@ -6,6 +6,7 @@ import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Zones;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.Credentials;
+import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.ShardSpec;
 import io.tidemark.server.security.ApiKeys;
 import java.nio.charset.StandardCharsets;
@@ -71,10 +72,16 @@ public record Topology(
       ShardSpec.checkNodeIds(shard, seed, nodes.stream().map(TopologyNode::id).toList());
     }
 
-    /** Returns {@code spec} as a shard without observers. */
     public static Shard of(ShardSpec spec, ShardState state) {
       List<TopologyNode> nodes = spec.nodes().stream().map(TopologyNode::of).toList();
-      return new Shard(spec.shard(), state, null, spec.seedNodeId(), null, nodes, List.of());
+      return new Shard(
+          spec.shard(),
+          state,
+          null,
+          spec.seedNodeId(),
+          null,
+          nodes,
+          spec.observers().stream().map(TopologyNode::of).toList());
     }
 
     /** Returns the voter {@code nodeId}, or null. */
@@ -82,8 +89,21 @@ public record Topology(
       return nodes.stream().filter(node -> node.id().equals(nodeId)).findFirst().orElse(null);
     }
 
+    /** See {@link ShardSpec#withVoters}. */
     public Shard withNodes(List<TopologyNode> newNodes) {
-      return new Shard(shard, state, keyRange, seed, genesisId, newNodes, observers);
+      ShardSpec spec = toShardSpec().withVoters(toNodeSpecs(newNodes));
+      return new Shard(
+          shard,
+          state,
+          keyRange,
+          seed,
+          genesisId,
+          newNodes,
+          spec.observers().stream().map(TopologyNode::of).toList());
+    }
+
+    public Shard withObservers(List<TopologyNode> newObservers) {
+      return new Shard(shard, state, keyRange, seed, genesisId, nodes, newObservers);
     }
 
     Shard withGenesisId(@Nullable String newGenesisId) {
@@ -91,8 +111,11 @@ public record Topology(
     }
 
     public ShardSpec toShardSpec() {
-      return new ShardSpec(
-          shard, seed, nodes.stream().map(node -> node.toNodeSpec(shard)).toList());
+      return new ShardSpec(shard, seed, toNodeSpecs(nodes), toNodeSpecs(observers));
+    }
+
+    private List<NodeSpec> toNodeSpecs(List<TopologyNode> topologyNodes) {
+      return topologyNodes.stream().map(node -> node.toNodeSpec(shard)).toList();
     }
   }
 

@@ -280,7 +280,24 @@ public final class TopologyCache {
       }
       nodes.add(node);
     }
-    nodes.set(spec.nodes().indexOf(self), self.withRaftAddresses(raftAddresses));
-    return new ShardSpec(shard, spec.seedNodeId(), nodes);
+    nodes.replaceAll(
+        node -> node.id().equals(nodeId) ? self.withRaftAddresses(raftAddresses) : node);
+    boolean isInDocument = document != null && shard < document.topology().shards().size();
+    ShardSpec listed =
+        document != null && isInDocument
+            ? document.topology().shards().get(shard).toShardSpec()
+            : spec;
+    List<NodeSpec> observers =
+        new ArrayList<>(spec.withObservers(listed.observers()).withVoters(nodes).observers());
+    if (!spec.isVoter(nodeId)) {
+      // The voters refuse an observer that their topology lacks.
+      observers.removeIf(node -> node.id().equals(nodeId));
+      observers.add(0, self);
+    }
+    return new ShardSpec(
+        shard,
+        spec.seedNodeId(),
+        nodes,
+        observers.stream().limit(ShardSpec.MAX_OBSERVER_COUNT).toList());
   }
 }

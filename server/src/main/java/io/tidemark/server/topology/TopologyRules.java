@@ -36,6 +36,7 @@ public final class TopologyRules {
     for (Shard shard : proposed.shards()) {
       if (shard.shard() < current.shards().size()) {
         checkVotersUnchanged(current.shards().get(shard.shard()), shard);
+        shard.toShardSpec(); // Checks the number of observers.
       } else if (shard.state() != ShardState.PENDING) {
         throw new IllegalArgumentException(
             "the added shard %d must have the state 'pending'".formatted(shard.shard()));
@@ -70,13 +71,14 @@ public final class TopologyRules {
     }
     return current.withShard(
         new Shard(
-            report.shard(),
-            ShardState.ACTIVE,
-            known.keyRange(),
-            report.seed(),
-            report.genesisId(),
-            report.nodes(),
-            known.observers()));
+                report.shard(),
+                ShardState.ACTIVE,
+                known.keyRange(),
+                report.seed(),
+                report.genesisId(),
+                report.nodes(),
+                known.observers())
+            .withNodes(report.nodes()));
   }
 
   /**

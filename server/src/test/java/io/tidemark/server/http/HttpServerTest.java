@@ -261,7 +261,7 @@ class HttpServerTest {
           @Override
           public void removeListener(Runnable listener) {}
         };
-    var shard = new ClientConfig.Shard(0, List.of(self.toClientNode()));
+    var shard = new ClientConfig.Shard(0, List.of(self.toClientNode(false)));
     var clientConfig = new ClientConfig("key", null, null, null, List.of(shard), List.of());
     apiKeys.setServiceKeys(List.of(createKey("first"), createKey("second")));
     server =

@@ -3,6 +3,7 @@ package io.tidemark.server.consensus.raft;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import io.tidemark.server.consensus.StateTracker;
 import io.tidemark.server.consensus.recovery.Vote;
 import io.tidemark.server.consensus.recovery.VoteStore;
 import java.io.IOException;

@@ -52,13 +52,15 @@ final class PeerServices {
   CompletableFuture<byte[]> handleRequest(String peerId, byte[] message) {
     ByteBuf input = Unpooled.wrappedBuffer(message);
     String serviceName = input.readCharSequence(input.readUnsignedShort(), UTF_8).toString();
+    return callService(peerId, serviceName, ByteBufUtil.getBytes(input));
+  }
+
+  CompletableFuture<byte[]> callService(String peerId, String serviceName, byte[] request) {
     PeerService service = servicesByName.get(serviceName);
     return service == null
         ? CompletableFuture.failedFuture(
             new IOException("peer service " + serviceName + " is not registered"))
-        : service
-            .handleRequest(peerId, ByteBufUtil.getBytes(input))
-            .thenCompose(PeerServices::checkSize);
+        : service.handleRequest(peerId, request).thenCompose(PeerServices::checkSize);
   }
 
   private static CompletableFuture<byte[]> checkSize(byte[] body) {

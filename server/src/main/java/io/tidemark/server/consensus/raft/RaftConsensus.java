@@ -11,6 +11,7 @@ import io.tidemark.server.consensus.LocalMemberState;
 import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.consensus.PeerService;
 import io.tidemark.server.consensus.ShardMembers;
+import io.tidemark.server.consensus.StateTracker;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.transport.PeerTransport;
@@ -246,6 +247,12 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   public CompletableFuture<byte[]> sendRequest(
       String peerId, String serviceName, byte[] request, Duration timeout) {
     return services.sendRequest(peerId, serviceName, request, timeout);
+  }
+
+  /** Calls a registered service for {@code senderId}, whose request has arrived outside Raft. */
+  public CompletableFuture<byte[]> callService(
+      String senderId, String serviceName, byte[] request) {
+    return services.callService(senderId, serviceName, request);
   }
 
   /** Leaves the group. A leader first asks its most current follower to take over. */

@@ -3,6 +3,7 @@ package io.tidemark.server.consensus.raft;
 import com.alipay.sofa.jraft.entity.PeerId;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.server.consensus.ConsensusConfig;
+import io.tidemark.server.consensus.StateTracker;
 import io.tidemark.server.consensus.transport.PeerTransport;
 import io.tidemark.server.log.PersistentLog;
 import io.tidemark.server.watermark.Watermarks;

@@ -1,7 +1,9 @@
 package io.tidemark.server.consensus.raft;
 
 import io.tidemark.protocol.task.GuardedScheduler;
+import io.tidemark.server.consensus.RetentionGuard;
 import io.tidemark.server.consensus.ShardMembers;
+import io.tidemark.server.consensus.StateTracker;
 import io.tidemark.server.consensus.recovery.PeerReport;
 import io.tidemark.server.consensus.recovery.RecoveryRule;
 import io.tidemark.server.consensus.recovery.VoteStore;

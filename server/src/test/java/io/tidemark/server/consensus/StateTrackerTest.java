@@ -1,4 +1,4 @@
-package io.tidemark.server.consensus.raft;
+package io.tidemark.server.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,5 @@
-package io.tidemark.server.consensus.raft;
+package io.tidemark.server.consensus;
 
-import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.log.store.EntryId;
 import java.time.Duration;
 import java.util.List;
@@ -11,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Derives the {@link ConsensusState} from Raft's events, and notifies listeners. Thread-safe. */
-final class StateTracker {
+public final class StateTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTracker.class);
 
   /** A leader's commit index, and when this node learned of it. */
@@ -30,21 +29,21 @@ final class StateTracker {
   private volatile boolean hasDiverged;
   private volatile ConsensusState state;
 
-  StateTracker(String nodeId) {
+  public StateTracker(String nodeId) {
     this.nodeId = nodeId;
     this.state = buildState();
   }
 
-  ConsensusState getState() {
+  public ConsensusState getState() {
     return state;
   }
 
-  void addListener(Runnable listener) {
+  public void addListener(Runnable listener) {
     listeners.add(listener);
   }
 
   /** Records a leader. This node counts as one only after it has applied an entry of its term. */
-  void setLeader(long leaderTerm, String newLeaderId) {
+  public void setLeader(long leaderTerm, String newLeaderId) {
     LOGGER.info("The leader of term {} is {}", leaderTerm, newLeaderId);
     updateState(
         () -> {
@@ -53,7 +52,7 @@ final class StateTracker {
         });
   }
 
-  void clearLeader(String reason) {
+  public void clearLeader(String reason) {
     LOGGER.info("No leader: {}", reason);
     updateState(
         () -> {
@@ -67,12 +66,12 @@ final class StateTracker {
         });
   }
 
-  void setAppliedId(EntryId newAppliedId) {
+  public void setAppliedId(EntryId newAppliedId) {
     updateState(() -> appliedId = newAppliedId);
   }
 
   /** Records a current leader's commit index. Applying the first one completes catching up. */
-  void recordLeaderCommit(EntryId id) {
+  public void recordLeaderCommit(EntryId id) {
     // Replacing a pending commit would leave none applied on a follower that is always behind.
     LeaderCommit pending = pendingCommit;
     if (pending == null || appliedId.isAtLeast(pending.id)) {
@@ -84,7 +83,7 @@ final class StateTracker {
     }
   }
 
-  boolean isCurrentWithin(Duration maxStaleness) {
+  public boolean isCurrentWithin(Duration maxStaleness) {
     if (state.isLeader()) {
       return true;
     }
@@ -97,12 +96,12 @@ final class StateTracker {
     return pending != null && appliedId.isAtLeast(pending.id) ? pending : appliedCommit;
   }
 
-  void setRecovering(boolean newIsRecovering) {
+  public void setRecovering(boolean newIsRecovering) {
     updateState(() -> isRecovering = newIsRecovering);
   }
 
   /** Records that Raft must restart. The first of several errors is the cause. */
-  void setFailure(String message) {
+  public void setFailure(String message) {
     updateState(() -> failure = Objects.requireNonNullElse(failure, message));
   }
 
@@ -110,25 +109,25 @@ final class StateTracker {
    * Records that the shard has discarded the entry at {@code index}. No restart repairs that, and
    * the node must not serve. Returns the failure.
    */
-  String setDiverged(long index) {
+  public String setDiverged(long index) {
     return setDiverged(
         "the shard has discarded committed entry " + index + ", as after force-recover");
   }
 
   /** Stops the node for good because of {@code cause}, and returns the message for the operator. */
-  String setDiverged(String cause) {
+  public String setDiverged(String cause) {
     String message = cause + "; stop the node, move its data directory away and start it again";
     hasDiverged = true;
     setFailure(message);
     return message;
   }
 
-  boolean hasDiverged() {
+  public boolean hasDiverged() {
     return hasDiverged;
   }
 
   /** Forgets the failure, and what was learned before it. */
-  void resetAfterOpening(boolean newIsRecovering) {
+  public void resetAfterOpening(boolean newIsRecovering) {
     updateState(
         () -> {
           failure = null;
@@ -150,7 +149,7 @@ final class StateTracker {
     notifyListeners();
   }
 
-  void notifyListeners() {
+  public void notifyListeners() {
     listeners.forEach(Runnable::run);
   }
 

@@ -1,10 +1,8 @@
-package io.tidemark.server.consensus.raft;
+package io.tidemark.server.consensus;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tidemark.server.consensus.PeerStatus;
-import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.log.PersistentLog;
 import io.tidemark.server.watermark.Watermark;
 import java.io.IOException;
@@ -21,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Limits retention, so that the shard keeps two copies of each transaction. Deleting what the local
  * MySQL server has not synced makes its data unusable. Not thread-safe.
  */
-final class RetentionGuard {
+public final class RetentionGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetentionGuard.class);
   private static final int PEER_COUNT = 2;
 
@@ -34,13 +32,13 @@ final class RetentionGuard {
   /** It outlasts a crash of MySQL, which needs the log again for what it had not synced. */
   private long maxVisiblePosition = Watermark.UNKNOWN;
 
-  RetentionGuard(Path logDirectory, Supplier<ShardMembers> members) {
+  public RetentionGuard(Path logDirectory, Supplier<ShardMembers> members) {
     this.file = logDirectory.resolve("mysql-position");
     this.members = members;
   }
 
   /** Reads the position of {@link #storeSyncedPosition}. A missing or torn file holds none. */
-  void loadSyncedPosition() throws IOException {
+  public void loadSyncedPosition() throws IOException {
     try {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
       if (content.remaining() == 2 * Long.BYTES
@@ -53,7 +51,7 @@ final class RetentionGuard {
   }
 
   /** Needs no fsync, because an earlier position only retains more of the log. */
-  void storeSyncedPosition(long position) {
+  public void storeSyncedPosition(long position) {
     if (position == Watermark.UNKNOWN || position == syncedPosition) {
       return;
     }
@@ -71,7 +69,7 @@ final class RetentionGuard {
    * Returns how far the size limit of {@code log} may apply. That is beyond the synced position
    * only if the local MySQL server lags so far that the limit passes all that it has applied.
    */
-  long getMaxDeletablePosition(PersistentLog log, long visiblePosition) {
+  public long getMaxDeletablePosition(PersistentLog log, long visiblePosition) {
     maxVisiblePosition = Math.max(maxVisiblePosition, visiblePosition);
     long oversizePosition = log.findOversizePosition(getPeerPosition());
     return oversizePosition > maxVisiblePosition

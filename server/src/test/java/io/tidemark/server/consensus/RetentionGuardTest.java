@@ -1,13 +1,10 @@
-package io.tidemark.server.consensus.raft;
+package io.tidemark.server.consensus;
 
 import static io.tidemark.server.log.TestTransactions.GENESIS;
 import static io.tidemark.server.log.TestTransactions.createTransaction;
 import static io.tidemark.server.watermark.Watermark.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.server.consensus.LocalMemberState;
-import io.tidemark.server.consensus.PeerStatus;
-import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.LogSettings;
 import io.tidemark.server.log.TestLog;
