@@ -20,6 +20,7 @@ import io.tidemark.testkit.load.WorkerRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,6 +65,18 @@ public final class BenchCommand extends BaseCommand {
       description = "With --listen: the number of workers to wait for.")
   private int workerCount;
 
+  @Option(
+      names = "--row-cache-mib",
+      paramLabel = "N",
+      description = "The row cache of each node of the temporary cluster.")
+  private @Nullable Integer rowCacheMib;
+
+  @Option(
+      names = "--buffer-pool-mib",
+      paramLabel = "N",
+      description = "MySQL's buffer pool on each node of the temporary cluster.")
+  private @Nullable Integer bufferPoolMib;
+
   @Mixin private ConsumerThreadsOption consumerThreads;
 
   private final RunClock clock = new RunClock();
@@ -80,12 +93,19 @@ public final class BenchCommand extends BaseCommand {
     checkUsage(
         listenAddress == null || (clientConfigFile != null && historyFile == null),
         "--listen requires --client-config and excludes --history");
+    checkUsage(
+        clientConfigFile == null || (rowCacheMib == null && bufferPoolMib == null),
+        "--client-config excludes --row-cache-mib and --buffer-pool-mib");
+    checkUsage(
+        (rowCacheMib == null || rowCacheMib >= 1) && (bufferPoolMib == null || bufferPoolMib >= 5),
+        "--row-cache-mib must be at least 1, and --buffer-pool-mib at least 5");
     int threadCount = parseArgument(consumerThreads::getThreadCount);
     if (clientConfigFile == null) {
       LoadSettings settings =
           parseArgument(() -> load.createSettings(1, LocalCluster.MAX_SHARD_COUNT));
       printProgress("Starting a temporary cluster");
-      try (LocalCluster cluster = LocalCluster.startTemporary(settings.countShards())) {
+      try (LocalCluster cluster =
+          LocalCluster.startTemporary(settings.countShards(), listMysqlOptions(), listSettings())) {
         runLocally(ClientConfig.load(cluster.getClientConfigFile()), settings, threadCount);
       }
       return;
@@ -101,6 +121,18 @@ public final class BenchCommand extends BaseCommand {
     }
   }
 
+  private Map<String, String> listMysqlOptions() {
+    return bufferPoolMib == null
+        ? Map.of()
+        : Map.of("innodb_buffer_pool_size", bufferPoolMib + "M");
+  }
+
+  private Map<String, ?> listSettings() {
+    return rowCacheMib == null
+        ? Map.of()
+        : Map.of("read", Map.of("cache_bytes", rowCacheMib + "MiB"));
+  }
+
   private void runLocally(ClientConfig config, LoadSettings settings, int threadCount)
       throws IOException, InterruptedException {
     checkUsage(
@@ -108,8 +140,7 @@ public final class BenchCommand extends BaseCommand {
     try (HistoryWriter history = historyFile == null ? null : new HistoryWriter(historyFile);
         LocalWorker worker = new LocalWorker(config, WorkerRole.BOTH, threadCount, clock, history);
         LoadRun run = new LoadRun(config, settings, List.of(worker), clock, history)) {
-      run.prepareRun();
-      printReport(run.executeRun(), null);
+      printReport(executeRun(run, config, settings), null);
     }
   }
 
@@ -124,9 +155,20 @@ public final class BenchCommand extends BaseCommand {
                 listener.awaitWorkers(workerCount, WorkerAgent.START_TIMEOUT),
                 clock,
                 null)) {
-      run.prepareRun();
-      BenchReport report = run.executeRun();
+      BenchReport report = executeRun(run, config, settings);
       printReport(report, listener.getClockReport());
+    }
+  }
+
+  private BenchReport executeRun(LoadRun run, ClientConfig config, LoadSettings settings)
+      throws IOException, InterruptedException {
+    ConsumerKeys keys = new ConsumerKeys(config, this::printProgress);
+    try {
+      keys.createKeys(run.getSchema().database(), settings.scenario().resumedConsumerCount());
+      run.prepareRun();
+      return run.executeRun();
+    } finally {
+      keys.revokeKeys();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.cli.bench;
 
 import io.tidemark.testkit.load.LoadSettings;
+import io.tidemark.testkit.load.Scenario;
 import io.tidemark.testkit.workload.Traffic;
 import io.tidemark.testkit.workload.WorkloadKind;
 import java.time.Duration;
@@ -117,6 +118,20 @@ final class LoadOptions {
   private LoadSettings.ColdReads coldReads;
 
   @Option(
+      names = "--cold-read-interval",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "With --cold-reads: only for one transaction in N. Default: ${DEFAULT-VALUE}.")
+  private int coldReadInterval;
+
+  @Option(
+      names = "--resumed-consumers",
+      paramLabel = "N",
+      description =
+          "So many of the consumers stop at evenly spread times of the warm-up, and resume together when it ends. Each has an API key of its own.")
+  private int resumedConsumerCount;
+
+  @Option(
       names = "--keys-only",
       description =
           "Subscribe without rows, and check each answer's version against the number of its key's events. Requires --workload single-row.")
@@ -169,6 +184,7 @@ final class LoadOptions {
         keysOnly,
         watchedShards,
         seed,
+        new Scenario(resumedConsumerCount, coldReadInterval),
         consumerApi);
   }
 }

@@ -77,6 +77,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Writes the configuration and credentials of a new local cluster. Starts nothing. */
   public static void initialize(Path directory, int shardCount, int basePort) throws IOException {
+    initialize(directory, shardCount, basePort, Map.of(), Map.of());
+  }
+
+  private static void initialize(
+      Path directory,
+      int shardCount,
+      int basePort,
+      Map<String, String> mysqlOverrides,
+      Map<String, ?> settings)
+      throws IOException {
     ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
     List<NodeSpec> nodes = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
@@ -91,8 +101,9 @@ public final class LocalCluster implements AutoCloseable {
     }
     // Checked before any file exists, so that the user can retry with another base port.
     nodes.forEach(LocalPorts::checkAvailable);
-    clusterDirectory.initialize(
-        nodes, LocalSizing.forThisMachine(nodes.size()).getMysqlOptions(), Map.of());
+    Map<String, String> mysqlOptions = LocalSizing.forThisMachine(nodes.size()).getMysqlOptions();
+    mysqlOptions.putAll(mysqlOverrides);
+    clusterDirectory.initialize(nodes, mysqlOptions, settings);
   }
 
   /** Opens an initialized cluster whose nodes outlive this process. */
@@ -115,9 +126,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts a cluster as {@link #openTemporary} describes, in a new directory and on free ports. */
   public static LocalCluster startTemporary(int shardCount)
       throws IOException, InterruptedException {
+    return startTemporary(shardCount, Map.of(), Map.of());
+  }
+
+  /** Like {@link #startTemporary(int)}, with further {@code mysql_options} and {@code settings}. */
+  public static LocalCluster startTemporary(
+      int shardCount, Map<String, String> mysqlOverrides, Map<String, ?> settings)
+      throws IOException, InterruptedException {
     PortReservation ports = PortReservation.reserve(shardCount * PORTS_PER_SHARD);
     Path directory = Files.createTempDirectory("tidemark-");
-    initialize(directory, shardCount, ports.getFirstPort());
+    initialize(directory, shardCount, ports.getFirstPort(), mysqlOverrides, settings);
     LocalCluster cluster = openTemporary(directory);
     cluster.portReservation = ports;
     try {

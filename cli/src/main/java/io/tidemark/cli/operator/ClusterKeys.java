@@ -16,12 +16,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Changes the service keys of the shards that have a primary, from which the others copy them. */
-final class ClusterKeys {
+public final class ClusterKeys {
   private final AvailableShards shards;
   private final ServiceKeyClient keyClient;
   private final Consumer<String> warningPrinter;
 
-  ClusterKeys(AdminClient client, Consumer<String> warningPrinter) {
+  public ClusterKeys(AdminClient client, Consumer<String> warningPrinter) {
     this.shards = new AvailableShards(client, warningPrinter);
     this.keyClient = new ServiceKeyClient(client);
     this.warningPrinter = warningPrinter;
@@ -43,7 +43,7 @@ final class ClusterKeys {
   }
 
   /** Returns once every serving node accepts {@code key} or answers it retryably. */
-  void createKey(ApiKeyRecord key) throws InterruptedException {
+  public void createKey(ApiKeyRecord key) throws InterruptedException {
     if (countShardsByKey().keySet().stream().anyMatch(other -> other.name().equals(key.name()))) {
       throw new CommandException("a key named '" + key.name() + "' exists");
     }
@@ -73,7 +73,7 @@ final class ClusterKeys {
    *
    * @throws CommandException after that, if an unavailable shard cannot copy the revocation
    */
-  boolean revokeKey(String name) throws InterruptedException {
+  public boolean revokeKey(String name) throws InterruptedException {
     List<ServiceKeyList> changedLists = new ArrayList<>();
     shards.forEachPrimary(
         primary -> {

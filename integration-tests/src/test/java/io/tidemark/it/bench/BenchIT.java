@@ -53,6 +53,31 @@ class BenchIT {
   }
 
   @Test
+  void resumesConsumersWithKeysThatItRevokes() throws Exception {
+    JsonNode report =
+        cluster
+            .runCommand(
+                "bench",
+                "--json",
+                "--rate=100",
+                "--consumers=3",
+                "--resumed-consumers=1",
+                "--warmup=2s",
+                "--duration=3s",
+                "--orders=1000",
+                "--cold-reads=random",
+                "--cold-read-interval=20")
+            .parseJson();
+
+    assertThat(report.get("wrong_count").asLong()).isZero();
+    assertThat(report.at("/counts/incomplete_streams").asLong()).isZero();
+    assertThat(report.at("/replay_read_back_ms/count").asLong()).isPositive();
+    assertThat(report.at("/cold_read_ms/count").asLong())
+        .isBetween(1L, report.at("/counts/events").asLong() / 5);
+    assertThat(cluster.runCommand("keys", "list").stdout()).doesNotContain("tidemark_bench");
+  }
+
+  @Test
   void mergesResultsOfRemoteWorkers() throws Exception {
     String address = "127.0.0.1:" + TestPorts.reserveRange(1);
     Future<List<CommandResult>> workers =

@@ -25,6 +25,8 @@ public record BenchReport(
     Percentiles coldReadMs,
     Percentiles jobReadBackMs,
     Percentiles replayReadBackMs,
+    Percentiles catchUpMs,
+    double catchUpEventsPerS,
     double hitRate,
     double bytesPerReadBack,
     double packetsPerReadBack,
@@ -100,7 +102,8 @@ public record BenchReport(
             readBacksPerS,
             formatOptionalLine("cold read", coldReadMs)
                 + formatOptionalLine("with jobs", jobReadBackMs)
-                + formatOptionalLine("replaying", replayReadBackMs),
+                + formatOptionalLine("replaying", replayReadBackMs)
+                + formatCatchUpLine(),
             details.readBackMsByShard().stream().mapToDouble(Percentiles::p99).max().orElse(0),
             hitRate * 100,
             bytesPerReadBack,
@@ -121,6 +124,12 @@ public record BenchReport(
         + violations.stream()
             .map(violation -> "  " + violation + "\n")
             .collect(Collectors.joining());
+  }
+
+  private String formatCatchUpLine() {
+    return catchUpMs.count() == 0
+        ? ""
+        : String.format(Locale.ROOT, "catch-up      %s (%,.0f/s)\n", catchUpMs, catchUpEventsPerS);
   }
 
   private static String formatOptionalLine(String label, Percentiles latencies) {

@@ -23,7 +23,9 @@ public enum ConsumerKind {
   JOBS(Timer.JOB_READ_BACK, List.of("*")),
 
   /** Starts from the run's beginning when the measured time starts. */
-  REPLAY(Timer.REPLAY_READ_BACK, BenchSchema.MIXED_TABLES);
+  REPLAY(Timer.REPLAY_READ_BACK, BenchSchema.MIXED_TABLES),
+  /** Stops during the warm-up, and resumes when the measured time starts. */
+  RESUMED(Timer.REPLAY_READ_BACK, BenchSchema.MIXED_TABLES);
 
   private static final int JOB_CONSUMER_INTERVAL = 10;
 
@@ -46,6 +48,8 @@ public enum ConsumerKind {
     Set<Traffic> traffic = settings.traffic();
     if (isAuditor(settings, consumerIndex, shard)) {
       return ALL_ORDER_TABLES;
+    } else if (settings.getResumedIndex(consumerIndex) >= 0) {
+      return RESUMED;
     } else if (consumerIndex % JOB_CONSUMER_INTERVAL == 3 && !Job.selectJobs(traffic).isEmpty()) {
       return JOBS;
     } else if (consumerIndex == 4 && traffic.contains(Traffic.REPLAY)) {

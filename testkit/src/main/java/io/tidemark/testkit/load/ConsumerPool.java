@@ -67,7 +67,7 @@ final class ConsumerPool implements AutoCloseable {
       }
       TidemarkClient client =
           TidemarkClient.connect(
-              config,
+              selectApiKey(config, consumerIndex),
               ClientOptions.DEFAULTS
                   .withClientName(HistoryRecord.JAVA_CONSUMER_PREFIX + consumerIndex)
                   .withEventLoops(eventLoops.get(threadIndex)));
@@ -88,6 +88,14 @@ final class ConsumerPool implements AutoCloseable {
       throw new IOException(
           "the consumers did not subscribe within " + START_TIMEOUT.toSeconds() + " s");
     }
+  }
+
+  private ClientConfig selectApiKey(ClientConfig config, int consumerIndex) {
+    int resumedIndex = context.settings().getResumedIndex(consumerIndex);
+    return resumedIndex < 0
+        ? config
+        : config.withApiKey(
+            Scenario.deriveApiKey(config.apiKey(), context.schema().database(), resumedIndex));
   }
 
   void startReplays() {
@@ -139,7 +147,9 @@ final class ConsumerPool implements AutoCloseable {
         throws InterruptedException {
       SubscriptionRequest request = createRequest(selection, tokens);
       boolean isMeasured = selection.kind().getTimer() == Measurements.Timer.READ_BACK;
-      if (isMeasured && httpConsumers != null) {
+      if (selection.kind() == ConsumerKind.RESUMED) {
+        startResumedShards(selection, tokens);
+      } else if (isMeasured && httpConsumers != null) {
         List<TableName> tables =
             request.getTables().isEmpty()
                 ? List.of(context.schema().getTable("*"))
@@ -165,6 +175,25 @@ final class ConsumerPool implements AutoCloseable {
           starts.add(openSubscription(request));
         }
       }
+    }
+
+    private void startResumedShards(ShardConsumer.Selection selection, List<Token> tokens) {
+      LoadSettings settings = context.settings();
+      var subscription =
+          new ResumedSubscription(
+              context.clock(),
+              recorder,
+              client,
+              from -> client.subscribe(createRequest(selection, from)),
+              this::dispatchBatch,
+              subscriptionFailure::completeExceptionally,
+              1000
+                  * settings.warmupMs()
+                  * settings.getResumedIndex(consumerIndex)
+                  / settings.scenario().resumedConsumerCount());
+      addHandlers(tokens, subscription);
+      starts.add(subscription.openSubscription(tokens));
+      replayStarters.add(subscription::resumeSubscription);
     }
 
     private void addHandlers(List<Token> tokens, RowReader reader) {

@@ -41,6 +41,7 @@ public record LoadSettings(
     boolean keysOnly,
     Set<Integer> watchedShards,
     long seed,
+    Scenario scenario,
     ConsumerApi consumerApi) {
   /** The Zipf exponent of YCSB. */
   public static final double DEFAULT_KEY_SKEW = 0.99;
@@ -107,6 +108,7 @@ public record LoadSettings(
         keysOnly,
         watchedShards,
         seed,
+        Scenario.DEFAULT,
         ConsumerApi.SUBSCRIPTION);
   }
 
@@ -127,6 +129,11 @@ public record LoadSettings(
     checkRange("the number of orders", orderCount, 1, 10_000_000);
     checkRange("the key skew", keySkew, 0, 10);
     checkRange("the number of writers", writerCount, 1, 1000);
+    checkRange(
+        "the number of resumed consumers",
+        scenario.resumedConsumerCount(),
+        0,
+        Math.max(0, consumerCount - 1));
     traffic = Set.copyOf(traffic);
     if (traffic.isEmpty() == (workload == WorkloadKind.MIXED)) {
       throw new IllegalArgumentException(
@@ -172,6 +179,11 @@ public record LoadSettings(
     return ratesPerSecond.size();
   }
 
+  /** Returns the index of a consumer among the resumed ones, or a negative number. */
+  int getResumedIndex(int consumerIndex) {
+    return consumerIndex - consumerCount + scenario.resumedConsumerCount();
+  }
+
   /** Returns the generator of this run's transactions. */
   public Workload createWorkload() {
     return new Workload(workload, traffic, seed, orderCount, keySkew);
@@ -185,7 +197,7 @@ public record LoadSettings(
         coldReads == ColdReads.NONE && !traffic.contains(Traffic.OLD_READS) ? 0 : orderCount);
   }
 
-  private static void checkRange(String name, double value, double minimum, double maximum) {
+  static void checkRange(String name, double value, double minimum, double maximum) {
     if (!(value >= minimum && value <= maximum)) {
       NumberFormat format = NumberFormat.getInstance(Locale.ROOT);
       throw new IllegalArgumentException(

@@ -8,7 +8,7 @@ public record Measurements(
     Map<Timer, Latencies> latencies,
     Map<Timer, long[]> completedCounts,
     Map<Counter, Long> counts) {
-  /** A timed operation. Each is timed from the scheduled time of its write, except the last. */
+  /** A timed operation. Each is timed from the scheduled time of its write, except the last two. */
   public enum Timer {
     /** Until the writer receives the acknowledgment. */
     COMMIT,
@@ -23,6 +23,8 @@ public record Measurements(
 
     /** {@link #READ_BACK} for the replaying consumer. */
     REPLAY_READ_BACK,
+    /** From a consumer's resumption until a shard's first event that was committed after it. */
+    CATCH_UP,
 
     /** From sending the transaction until the acknowledgment. */
     COMMIT_SERVICE
@@ -39,6 +41,8 @@ public record Measurements(
 
     /** A consumer received an event. */
     EVENT,
+    /** A resumed consumer received an event before it had caught up. */
+    BACKLOG_EVENT,
     /** A read ended with an error, after the client's own retries. */
     FAILED_READ,
     /** A consumer did not reach the end of a shard's stream with every read decided. */

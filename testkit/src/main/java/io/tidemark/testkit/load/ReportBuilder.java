@@ -73,6 +73,8 @@ final class ReportBuilder {
         measurements.summarizeTimer(Timer.COLD_READ),
         measurements.summarizeTimer(Timer.JOB_READ_BACK),
         measurements.summarizeTimer(Timer.REPLAY_READ_BACK),
+        measurements.summarizeTimer(Timer.CATCH_UP),
+        computeCatchUpRate(),
         computeHitRate(usage),
         computePerReadBack(MachineUsage::bytesPerS),
         computePerReadBack(MachineUsage::packetsPerS),
@@ -144,6 +146,14 @@ final class ReportBuilder {
       }
     }
     return eventCount;
+  }
+
+  /** Divides the resumed consumers' backlog by the time until the last one had caught up. */
+  private double computeCatchUpRate() {
+    double durationMs = measurements.summarizeTimer(Timer.CATCH_UP).max();
+    return durationMs == 0
+        ? 0
+        : roundValue(1000.0 * measurements.getCount(Counter.BACKLOG_EVENT) / durationMs);
   }
 
   private static double computeHitRate(ServerMetrics.Usage usage) {

@@ -260,7 +260,8 @@ final class ShardConsumer {
               }
               finishIfDone();
             });
-    if (context.settings().coldReads() != LoadSettings.ColdReads.NONE
+    if ((context.settings().coldReads() != LoadSettings.ColdReads.NONE
+            && position % context.settings().scenario().coldReadInterval() == 0)
         || (readsOldRows && position % OLD_READ_INTERVAL == 0)) {
       readCustomer(event.token(), transactionScheduledUs);
     }

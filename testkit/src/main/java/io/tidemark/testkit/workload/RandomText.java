@@ -25,6 +25,11 @@ final class RandomText {
     return text.substring(0, length - 1) + ".";
   }
 
+  /** Returns a document of 6 KB. */
+  static String generateWideJson(long seed) {
+    return "{\"text\": \"" + generateText(seed, 6000) + "\"}";
+  }
+
   /** Returns a document of 50 B to 8 KiB, with a mean near 200 B. */
   static String generateJson(long seed) {
     double length = 24 / Math.max(0.003, new SplittableRandom(seed).nextDouble());

@@ -92,6 +92,9 @@ final class WorkloadTable {
     if (traffic.contains(Traffic.JSON)) {
       addColumn("attributes", "JSON NOT NULL", RandomText::generateJson);
     }
+    if (traffic.contains(Traffic.WIDE_ROWS)) {
+      addColumn("document", "JSON NOT NULL", RandomText::generateWideJson);
+    }
     addContactColumns(100);
   }
 
