@@ -41,6 +41,7 @@ final class ApplyProgress {
   private Sample lastSample;
   private long visiblePosition;
   private int saturatedSampleCount;
+  private int growingSampleCount;
   private boolean isBlocked;
   private boolean hasReachedSample;
 
@@ -62,6 +63,11 @@ final class ApplyProgress {
     long appliedCount = newVisiblePosition - visiblePosition;
     boolean isBusy = newVisiblePosition < lastSample.durablePosition();
     long previousStallNs = getStallNs();
+    boolean hasGrown = durablePosition - lastSample.durablePosition() > appliedCount;
+    growingSampleCount =
+        hasGrown && appliedCount > 0
+            ? Math.min(MIN_SATURATED_SAMPLE_COUNT, growingSampleCount + 1)
+            : 0;
     visiblePosition = newVisiblePosition;
     lastSample = new Sample(timeNs, durablePosition);
     updatePendingSamples();
@@ -101,6 +107,11 @@ final class ApplyProgress {
   /** Returns whether the applier has a lasting backlog, so that its rate is its maximum. */
   boolean isSaturated() {
     return saturatedSampleCount == MIN_SATURATED_SAMPLE_COUNT;
+  }
+
+  /** Returns whether the backlog grows although the applier makes progress. */
+  boolean isFallingBehind() {
+    return growingSampleCount == MIN_SATURATED_SAMPLE_COUNT;
   }
 
   /** Returns whether the last sample showed a backlog and no progress. */

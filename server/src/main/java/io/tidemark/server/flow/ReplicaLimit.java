@@ -1,5 +1,7 @@
 package io.tidemark.server.flow;
 
+import java.util.concurrent.TimeUnit;
+
 /** The commit rate that one replica can follow. Not thread-safe. */
 final class ReplicaLimit {
   /** The share of the apply rate that writers get while a replica catches up. */
@@ -14,6 +16,9 @@ final class ReplicaLimit {
   /** Above this backlog, a replica must not slow writes further if the current one fails. */
   private static final double MAX_SUCCESSOR_BACKLOG_SECONDS = 2;
 
+  /** A stall or a burst may keep the backlog above the target for this long without a limit. */
+  private static final long MAX_EXCESS_NS = TimeUnit.SECONDS.toNanos(3);
+
   private static final double MIN_SHARE = 0.25;
 
   /** Per sample without lag, so that a limit ends gradually. */
@@ -23,11 +28,15 @@ final class ReplicaLimit {
 
   private final ApplyProgress progress;
   private double commitRate = CommitThrottle.UNLIMITED;
+  private long lastOnTargetNs;
+  private long expectedSaturationEndNs;
   private boolean isCatchingUp = true;
   private boolean isBehind = true;
 
   ReplicaLimit(ApplyProgress progress) {
     this.progress = progress;
+    lastOnTargetNs = progress.getLastSampleTimeNs();
+    expectedSaturationEndNs = lastOnTargetNs;
   }
 
   ApplyProgress getProgress() {
@@ -42,6 +51,16 @@ final class ReplicaLimit {
   /** Returns whether the backlog has another cause than the shard's commit rate. */
   boolean isCatchingUp() {
     return isCatchingUp;
+  }
+
+  /** Returns whether the commit rate is at this replica's maximum. */
+  boolean isLimiting() {
+    return commitRate < CommitThrottle.UNLIMITED && progress.isSaturated();
+  }
+
+  /** Makes any backlog until {@code endNs} start a limit, because it is not a burst. */
+  void expectSaturation(long endNs) {
+    expectedSaturationEndNs = endNs;
   }
 
   boolean isCurrent() {
@@ -65,8 +84,9 @@ final class ReplicaLimit {
     if (progress.isBacklogKnown() && backlogSeconds <= TARGET_BACKLOG_SECONDS) {
       isCatchingUp = false;
       isBehind = false;
+      lastOnTargetNs = timeNs;
     }
-    if (progress.isSaturated()) {
+    if (progress.isSaturated() && (commitRate < CommitThrottle.UNLIMITED || needsLimit(timeNs))) {
       // Near the target, the square root halves the loop's gain, so that the rate stays smooth.
       double ratio = TARGET_BACKLOG_SECONDS / backlogSeconds;
       double share = Math.max(MIN_SHARE, Math.min(Math.sqrt(ratio), 1.25 * ratio));
@@ -77,5 +97,15 @@ final class ReplicaLimit {
               ? CommitThrottle.UNLIMITED
               : commitRate * RELEASE_FACTOR;
     }
+  }
+
+  /** A backlog that soon ends by itself needs no limit, which would only queue the writers. */
+  private boolean needsLimit(long timeNs) {
+    return expectedSaturationEndNs - timeNs > 0
+        || timeNs - lastOnTargetNs >= MAX_EXCESS_NS
+        || progress.getBacklogSeconds()
+            > (progress.isFallingBehind()
+                ? MAX_CURRENT_BACKLOG_SECONDS
+                : MAX_SUCCESSOR_BACKLOG_SECONDS);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the policy and the throttle against modelled writers and replicas, in steps of 1 ms. */
 class FlowPolicyTest {
@@ -133,6 +134,43 @@ class FlowPolicyTest {
     second.applyRate = slowRate + 0.001;
     runWriters(offeredRate, 5);
     assertThat(runWriters(offeredRate, 120).getAverage()).isGreaterThan(expectedRate);
+  }
+
+  /** Each rate of the slow replica is near the offered one, where a reserve would let it gain. */
+  @ParameterizedTest
+  @ValueSource(ints = {1650, 1822, 1950})
+  void delaysNothingForALaggingReplicaWhileTheOtherKeepsUp(int slowRate) {
+    runWriters(1822, 3);
+    second.applyRate = slowRate;
+    second.stallMs = 1200;
+    runWriters(1822, 60);
+    assertThat(throttle.getTotalDelaySeconds()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1650, 1822, 2500})
+  void hardlyDelaysWritesForStallsOfTheReplicaThatKeepsUp(int slowRate) {
+    runWriters(1822, 3);
+    first.applyRate = 3000;
+    second.applyRate = slowRate;
+    for (int index = 0; index < 40; index++) {
+      second.stallMs = 900;
+      runWriters(1822, 2);
+      first.stallMs = random.nextInt(100, 700);
+    }
+    // The slow replica's limit applies only while the other one is stalled.
+    assertThat(throttle.getTotalDelaySeconds()).isLessThan(0.1);
+  }
+
+  @Test
+  void delaysNothingForTheBurstAfterAFailover() {
+    second.isDown = true;
+    first.applyRate = 3000;
+    runWriters(1822, 3);
+    runWriters(0, 2);
+    runWriters(5000, 1);
+    runWriters(1822, 10);
+    assertThat(throttle.getTotalDelaySeconds()).isZero();
   }
 
   @ParameterizedTest
