@@ -326,7 +326,10 @@ public final class TestCluster implements AutoCloseable {
     private Function<ClusterConfig, ClusterConfig> configEditor = Function.identity();
     private int shardCount = 1;
 
-    private Builder() {}
+    private Builder() {
+      // Tests attribute each change of a primary to their own steps.
+      setting("placement.balance_after", "0s");
+    }
 
     public Builder shardCount(int count) {
       shardCount = count;

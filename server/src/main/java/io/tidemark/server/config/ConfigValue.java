@@ -140,6 +140,16 @@ public final class ConfigValue {
     return scalar.getValue();
   }
 
+  /** Returns the elements of this list or comma-separated scalar; an absent value has none. */
+  public List<String> asNames() {
+    if (node instanceof SequenceNode) {
+      return asList().stream().map(ConfigValue::asString).toList();
+    }
+    return node == null || asString().isBlank()
+        ? List.of()
+        : List.of(asString().strip().split("\\s*,\\s*", -1));
+  }
+
   public int asInt() {
     return parse(Integer::parseInt);
   }
@@ -188,6 +198,9 @@ public final class ConfigValue {
   }
 
   private Object toPlainValue(int depth) {
+    if (node instanceof SequenceNode) {
+      return String.join(",", asNames());
+    }
     return node instanceof ScalarNode ? asString() : toPlainMap(depth);
   }
 

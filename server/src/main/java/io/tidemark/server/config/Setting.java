@@ -10,7 +10,8 @@ import java.lang.annotation.Target;
  * check, the error message and its row in docs/configuration.md.
  *
  * <p>The key is the component's name in snake case. The type is {@code int}, {@code long}, {@code
- * double} or {@code Duration}, and an integer whose name contains {@code Bytes} accepts units.
+ * double} or {@code Duration}, and an integer whose name contains {@code Bytes} accepts units. A
+ * {@code List<String>} holds names, and is empty by default.
  *
  * <p>Defaults and bounds are terms: a literal such as {@code 16MiB}, or a variable that is
  * optionally scaled, such as {@code heap / 8} or {@code segment_bytes * 2}. The variables are

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -70,6 +71,9 @@ record SettingDefinition(RecordComponent component, Setting declaration) {
   }
 
   String describeDefault() {
+    if (component.getType() == List.class) {
+      return "none";
+    }
     String[] terms = declaration.defaultValue();
     String range = describeRange(declaration.defaultMin(), declaration.defaultMax());
     return (terms.length == 1 ? terms[0] : "min(" + String.join(", ", terms) + ")")
@@ -77,6 +81,9 @@ record SettingDefinition(RecordComponent component, Setting declaration) {
   }
 
   String describeValidValues() {
+    if (component.getType() == List.class) {
+      return "a list of names";
+    }
     String range = describeRange(declaration.min(), declaration.max());
     if (!declaration.min().isEmpty()) {
       return range;

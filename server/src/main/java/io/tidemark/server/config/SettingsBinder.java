@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Creates a public record from a YAML mapping. Each component is a {@link Setting}, or a section:
@@ -61,8 +63,8 @@ public final class SettingsBinder {
   }
 
   /**
-   * Returns every value of {@code settings} by its dotted key, in declaration order. Durations are
-   * converted to text.
+   * Returns every value of {@code settings} by its dotted key, in declaration order. Durations and
+   * lists are converted to text.
    */
   public static Map<String, Object> flatten(Record settings) {
     Map<String, Object> values = new LinkedHashMap<>();
@@ -106,6 +108,9 @@ public final class SettingsBinder {
 
   private static Object bindSetting(
       ConfigValue value, RecordComponent component, Map<String, BigDecimal> variables) {
+    if (component.getType() == List.class) {
+      return value.asNames();
+    }
     SettingDefinition definition = new SettingDefinition(component);
     BigDecimal number =
         value.isPresent()
@@ -122,6 +127,9 @@ public final class SettingsBinder {
   }
 
   private static Object toPlainValue(Object value) {
+    if (value instanceof List<?> names) {
+      return names.stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
     return value instanceof Duration duration ? Quantities.formatDuration(duration) : value;
   }
 

@@ -22,6 +22,7 @@ public final class LocalMemberState {
   private @Nullable Demotion demotion;
   private @Nullable MachineHealth health;
   private @Nullable HandoverStatus handover;
+  private @Nullable PlacementStatus placement;
 
   /** Returns the current values. */
   public synchronized MemberState getState() {
@@ -41,7 +42,8 @@ public final class LocalMemberState {
         forcedSwitchover,
         demotion,
         health,
-        handover);
+        handover,
+        placement);
   }
 
   /** The first call also ends {@link MemberState#isStarting}. */
@@ -98,5 +100,9 @@ public final class LocalMemberState {
 
   public synchronized void setHandover(HandoverStatus handover) {
     this.handover = handover;
+  }
+
+  public synchronized void setPlacement(PlacementStatus placement) {
+    this.placement = placement;
   }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param demotion the end of its last term as the primary
  * @param health null until measured, and in commit e2265c8d
  * @param handover null if it takes no part in replacing a slow primary
+ * @param placement null before its first role step, and in commit e2265c8d
  */
 public record MemberState(
     NodeRole role,
@@ -41,7 +42,8 @@ public record MemberState(
     @Nullable ForcedSwitchover forcedSwitchover,
     @Nullable Demotion demotion,
     @Nullable MachineHealth health,
-    @Nullable HandoverStatus handover) {
+    @Nullable HandoverStatus handover,
+    @Nullable PlacementStatus placement) {
   /** Returns whether the node serves data of {@code expectedHistoryId}. */
   public boolean isServingHistory(long expectedHistoryId) {
     return role.isServing() && historyId == expectedHistoryId;

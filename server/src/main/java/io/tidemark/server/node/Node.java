@@ -30,6 +30,7 @@ import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.machine.MachineProbe;
 import io.tidemark.server.pacing.PacingController;
+import io.tidemark.server.placement.ConfiguredPlacement;
 import io.tidemark.server.read.LocalReadService;
 import io.tidemark.server.repair.RepairContext;
 import io.tidemark.server.repair.RepairService;
@@ -132,7 +133,8 @@ public final class Node implements AutoCloseable {
             mysql.getFence(),
             watermarks,
             System::nanoTime,
-            HistoryIds::createInitial);
+            HistoryIds::createInitial,
+            new ConfiguredPlacement(admin::getNodeConfig));
     RoleThread roles = new RoleThread(roleContext, servingState);
     mysql.setChangeListener(roles::wakeUp);
     RepairContext repairContext =

@@ -4,6 +4,7 @@ import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.consensus.ConsensusSettings;
 import io.tidemark.server.delivery.StreamSettings;
 import io.tidemark.server.http.HttpSettings;
+import io.tidemark.server.placement.PlacementSettings;
 import io.tidemark.server.read.ReadSettings;
 import io.tidemark.server.repair.RepairSettings;
 import io.tidemark.server.role.RoleSettings;
@@ -13,6 +14,7 @@ import io.tidemark.server.supervisor.StorageSettings;
 /** The {@code settings} section of the cluster configuration. Immutable. */
 public record NodeSettings(
     RoleSettings role,
+    PlacementSettings placement,
     ConsensusSettings consensus,
     StorageSettings storage,
     StreamSettings stream,

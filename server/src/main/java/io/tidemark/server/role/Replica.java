@@ -2,7 +2,9 @@ package io.tidemark.server.role;
 
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.PeerStatus;
 import java.time.Duration;
+import java.util.Optional;
 
 /** MySQL applies the log and the node serves consumers. */
 final class Replica implements RoleState {
@@ -11,11 +13,16 @@ final class Replica implements RoleState {
    */
   private static final Duration OLDER_PEER_TIMEOUT = Duration.ofSeconds(60);
 
+  /** How long the seed of a new shard waits for the preferred primary to become a replica. */
+  private static final Duration PREFERRED_PEER_TIMEOUT = Duration.ofSeconds(30);
+
   private final RoleContext context;
+  private final Deadline preferredPeerDeadline;
   private Deadline olderPeerDeadline;
 
   private Replica(RoleContext context) {
     this.context = context;
+    preferredPeerDeadline = context.startDeadline(PREFERRED_PEER_TIMEOUT);
     olderPeerDeadline = context.startDeadline(OLDER_PEER_TIMEOUT);
   }
 
@@ -33,9 +40,31 @@ final class Replica implements RoleState {
       olderPeerDeadline = context.startDeadline(OLDER_PEER_TIMEOUT);
       return this;
     }
+    if (deferToPreferredPeer()) {
+      return this;
+    }
     return canLead() && DataRedundancy.hasReachableCopy(context)
         ? Promoting.start(context, consensus.term())
         : this;
+  }
+
+  /**
+   * Spares a shard that has had no write a later switchover. Returns whether the promotion waits.
+   */
+  private boolean deferToPreferredPeer() {
+    if (preferredPeerDeadline.hasPassed()
+        || context.getLog().getLastPosition() > 0
+        || !context.nodeId().equals(context.seedNodeId())) {
+      return false;
+    }
+    Optional<PeerStatus> preferred =
+        PrimaryBalancer.findPreferredPeer(context).filter(PeerStatus::isReachable);
+    preferred
+        .filter(
+            peer ->
+                context.listReplicas().anyMatch(replica -> replica.nodeId().equals(peer.nodeId())))
+        .ifPresent(peer -> context.consensus().transferLeadership(peer.nodeId()));
+    return preferred.isPresent();
   }
 
   @Override

@@ -8,12 +8,14 @@ import io.tidemark.server.consensus.LocalMemberState;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.placement.PrimaryPlacement;
 import io.tidemark.server.watermark.Watermarks;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  *
  * @param clockNs a monotonic clock
  * @param historyIds the source of random, non-zero history ids
+ * @param placements gives the current placement, quickly
  */
 public record RoleContext(
     String nodeId,
@@ -32,7 +35,12 @@ public record RoleContext(
     WriteFence fence,
     Watermarks watermarks,
     LongSupplier clockNs,
-    LongSupplier historyIds) {
+    LongSupplier historyIds,
+    Supplier<PrimaryPlacement> placements) {
+
+  PrimaryPlacement getPlacement() {
+    return placements.get();
+  }
 
   CommittedLog getLog() {
     return consensus.getLog();

@@ -42,6 +42,7 @@ public final class RoleMachine {
   private final LossAcceptance lossAcceptance;
   private final DataRedundancy redundancy;
   private final SlowPrimaryHandover handover;
+  private final PrimaryBalancer balancer;
   private volatile RoleState state;
   private volatile @Nullable Switchover switchover;
 
@@ -58,6 +59,7 @@ public final class RoleMachine {
     lossAcceptance = new LossAcceptance(context);
     redundancy = new DataRedundancy(context);
     handover = new SlowPrimaryHandover(context);
+    balancer = new PrimaryBalancer(context);
     QuarantineRank.startReporting(context);
     state = new Stopped(context, "the node is starting", Duration.ZERO);
     leaderDeadline = context.startDeadline(Duration.ZERO);
@@ -71,11 +73,7 @@ public final class RoleMachine {
       state = state.runStep();
       state = cloneScheduler.runStep(state);
       handover.judgePrimary(state);
-      Switchover request = switchover;
-      state =
-          request != null && !request.getResult().isDone()
-              ? request.runStep(state)
-              : handover.serveRequest(state);
+      runSwitchovers();
     } catch (DatabaseException e) {
       state = handleFailure(e);
     } catch (RuntimeException e) {
@@ -92,6 +90,24 @@ public final class RoleMachine {
     publishState();
     transferUnusableLeadership();
     return !state.equals(previous);
+  }
+
+  /** An operator's request goes first, then that of a faster replica, and then the balance. */
+  private void runSwitchovers() throws DatabaseException {
+    Switchover request = switchover;
+    if (request == null || request.getResult().isDone()) {
+      state = handover.serveRequest(state);
+      state = balancer.runStep(state, /* isOtherSwitchoverRunning= */ false);
+      return;
+    }
+    RoleState previous = state;
+    state = request.runStep(state);
+    if (previous instanceof Primary primary
+        && request.hasTransferred()
+        && !state.equals(previous)) {
+      balancer.holdPrimary(primary.getTerm(), request.getRequestedId());
+    }
+    state = balancer.runStep(state, /* isOtherSwitchoverRunning= */ true);
   }
 
   /** See {@link NodeControl#switchOver}. */
@@ -128,7 +144,9 @@ public final class RoleMachine {
   /** Says what the node is doing and why. */
   public String describe() {
     String failure = context.consensus().getState().failure();
-    return state.describe() + (failure == null ? "" : "; Raft storage failed: " + failure);
+    return state.describe()
+        + balancer.describe()
+        + (failure == null ? "" : "; Raft storage failed: " + failure);
   }
 
   /** Returns whether the next step depends on the {@code visible} watermark and is urgent. */

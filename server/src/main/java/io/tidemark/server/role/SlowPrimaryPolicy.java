@@ -83,7 +83,8 @@ final class SlowPrimaryPolicy {
     return hasAdvantage(candidate, primary) && !hasAdvantage(primary, candidate);
   }
 
-  private static boolean hasAdvantage(MachineHealth first, MachineHealth second) {
+  /** Returns whether {@code first} is much faster than {@code second} in some respect. */
+  static boolean hasAdvantage(MachineHealth first, MachineHealth second) {
     return first.runShare()
             >= Math.max(
                 MIN_RUN_SHARE_RATIO * second.runShare(), second.runShare() + MIN_RUN_SHARE_GAIN)

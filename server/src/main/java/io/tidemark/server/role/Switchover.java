@@ -113,6 +113,10 @@ final class Switchover {
     return nodeId.equals(requestedId);
   }
 
+  @Nullable String getRequestedId() {
+    return requestedId;
+  }
+
   boolean hasTransferred() {
     return hasTransferred;
   }

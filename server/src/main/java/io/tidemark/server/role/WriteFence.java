@@ -1,6 +1,7 @@
 package io.tidemark.server.role;
 
 import io.tidemark.mysql.control.WriterActivity;
+import java.time.Duration;
 
 /**
  * Admits and refuses the users of the running local MySQL server and their writes. All calls come
@@ -18,6 +19,9 @@ public interface WriteFence {
 
   /** Makes the completed commits durable, also while another commit waits. */
   void flushCommits() throws DatabaseException;
+
+  /** Returns whether a user's statement or transaction has run for {@code age}. */
+  boolean hasSessionOlderThan(Duration age) throws DatabaseException;
 
   /** Returns what the sessions that {@link #setOffline} has killed still do. */
   WriterActivity readWriterActivity() throws DatabaseException;

@@ -9,6 +9,7 @@ import io.tidemark.mysql.control.MysqlProcess;
 import io.tidemark.mysql.control.MysqlServerConfig;
 import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
+import io.tidemark.mysql.control.UserSessions;
 import io.tidemark.mysql.control.WriterActivity;
 import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.role.DatabaseException;
@@ -94,6 +95,11 @@ final class SupervisedFence implements WriteFence {
     run(
         "flushing the redo log",
         () -> admin.flushEngineLogs(timeout.multipliedBy(FLUSH_TIMEOUT_FACTOR)));
+  }
+
+  @Override
+  public boolean hasSessionOlderThan(Duration age) throws DatabaseException {
+    return call("listing sessions", () -> UserSessions.hasSessionOlderThan(session, age, timeout));
   }
 
   @Override

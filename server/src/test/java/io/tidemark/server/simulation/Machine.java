@@ -1,6 +1,8 @@
 package io.tidemark.server.simulation;
 
 import io.tidemark.server.consensus.recovery.RecoveryMarker;
+import io.tidemark.server.placement.PlacementSettings;
+import io.tidemark.server.placement.PrimaryPlacement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,6 +48,7 @@ final class Machine {
   @Nullable RecoveryMarker marker;
   @Nullable SimulatedNode node;
   long slowDiskUntilUs;
+  PrimaryPlacement placement;
 
   /** False from the loss of a disk until the node serves again. */
   boolean isCompleteCopy;
@@ -54,6 +57,7 @@ final class Machine {
     this.id = id;
     this.scheduler = scheduler;
     this.history = history;
+    placement = new PrimaryPlacement(PlacementSettings.DEFAULTS, null, 0, 1, scheduler::getInstant);
   }
 
   /**

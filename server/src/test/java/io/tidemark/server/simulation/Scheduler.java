@@ -1,5 +1,6 @@
 package io.tidemark.server.simulation;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,10 @@ final class Scheduler {
 
   long getTimeNs() {
     return TimeUnit.MICROSECONDS.toNanos(nowUs);
+  }
+
+  Instant getInstant() {
+    return Instant.EPOCH.plusNanos(getTimeNs());
   }
 
   boolean drawChance(double probability) {

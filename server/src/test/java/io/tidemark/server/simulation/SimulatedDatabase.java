@@ -18,6 +18,7 @@ import io.tidemark.server.role.RoleSettings;
 import io.tidemark.server.role.WriteFence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +36,7 @@ final class SimulatedDatabase implements MysqlLifecycle, ReplicationControl, Wri
   }
 
   @Nullable MysqlModel server;
+  boolean hasLongSession;
   int disconnectionCount;
   final QuarantinePolicy policy;
   boolean hasCrashed;
@@ -280,6 +282,12 @@ final class SimulatedDatabase implements MysqlLifecycle, ReplicationControl, Wri
     MysqlData data = waitUntil(() -> true, 3 * TIMEOUT_US).data;
     data.syncedPosition = data.getPosition();
     machine.history.incrementCount("flushes of deposed primaries");
+  }
+
+  @Override
+  public boolean hasSessionOlderThan(Duration age) throws DatabaseException {
+    runStatement();
+    return hasLongSession;
   }
 
   @Override

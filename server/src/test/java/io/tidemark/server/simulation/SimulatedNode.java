@@ -48,7 +48,8 @@ final class SimulatedNode {
             database,
             watermarks,
             scheduler::getTimeNs,
-            () -> scheduler.random.nextLong() | 1);
+            () -> scheduler.random.nextLong() | 1,
+            () -> machine.placement);
     roleMachine = new RoleMachine(context, servingState);
     readPath = new SimulatedReadPath(this);
     watermarks.durable().addListener(this::feedApplier);

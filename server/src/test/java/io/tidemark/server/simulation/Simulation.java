@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.server.placement.PlacementSettings;
+import io.tidemark.server.placement.PrimaryPlacement;
 import io.tidemark.server.quarantine.QuarantineState;
 import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.simulation.Machine.Link;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -87,6 +90,21 @@ final class Simulation {
                           scheduler.random.nextLong(8_000_000, 14_000_000),
                           () -> node.isRoleThreadBlocked = false);
                     }));
+  }
+
+  /**
+   * Prefers another primary every few seconds until the end of the faults, which are delayed so
+   * that they meet the moves.
+   */
+  void drawPlacements() {
+    var settings = new PlacementSettings(List.of(), Duration.ofMillis(20), Duration.ZERO);
+    faultDelayUs = scheduler.random.nextLong(10_000_000, 16_000_000);
+    for (long timeUs = 0; timeUs < FAULT_PHASE_US; timeUs += 1_500_000) {
+      String preferredId = scheduler.drawElement(machines).id;
+      var placement = new PrimaryPlacement(settings, preferredId, 0, 1, scheduler::getInstant);
+      scheduler.scheduleEvent(
+          timeUs, () -> machines.forEach(machine -> machine.placement = placement));
+    }
   }
 
   private void scheduleRepair() {

@@ -3,6 +3,7 @@ package io.tidemark.server.consensus.raft;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.server.consensus.HandoverStatus;
 import io.tidemark.server.consensus.MachineHealth;
+import io.tidemark.server.consensus.PlacementStatus;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,4 +23,5 @@ record NodeDescription(
     Map<String, String> attributes,
     @Nullable Long durablePosition,
     @Nullable MachineHealth health,
-    @Nullable HandoverStatus handover) {}
+    @Nullable HandoverStatus handover,
+    @Nullable PlacementStatus placement) {}

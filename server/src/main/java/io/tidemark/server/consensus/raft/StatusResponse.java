@@ -72,7 +72,8 @@ record StatusResponse(
                 encodeAttributes(),
                 durablePosition,
                 state.health(),
-                state.handover()));
+                state.handover(),
+                state.placement()));
     ByteBuf output = Unpooled.buffer();
     output.writeByte(FORMAT_VERSION).writeInt(description.length).writeBytes(description);
     output.writeBoolean(report != null);
@@ -169,7 +170,8 @@ record StatusResponse(
         decodeForcedSwitchover(attributes),
         demotion == null ? null : decodeDemotion(demotion),
         description.health(),
-        description.handover());
+        description.handover(),
+        description.placement());
   }
 
   private static @Nullable ForcedSwitchover decodeForcedSwitchover(Map<String, String> attributes) {
