@@ -5,6 +5,7 @@ import unittest
 import httpx
 
 from tidemark import ShardFailedError
+from tidemark._selection import Selection
 from tidemark._subscription import Subscription
 from tidemark._transport import Router
 
@@ -14,5 +15,5 @@ class RefusedSnapshotTest(unittest.TestCase):
         error = {"code": "INVALID_REQUEST", "message": "no primary key", "retryable": False}
         transport = httpx.MockTransport(lambda _: httpx.Response(400, json={"error": error}))
         router = Router([httpx.Client(base_url="http://shard0.invalid", transport=transport)])
-        with Subscription({0: router}, [], {0: "snapshot"}) as subscription:
+        with Subscription({0: router}, Selection(), {0: "snapshot"}) as subscription:
             self.assertRaises(ShardFailedError, subscription.poll_events)

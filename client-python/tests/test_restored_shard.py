@@ -6,6 +6,7 @@ import httpx
 
 from tidemark._group import GroupConsumer
 from tidemark._model import JsonObject
+from tidemark._selection import Selection
 from tidemark._transport import Router
 
 
@@ -18,7 +19,7 @@ class RestoredShardTest(unittest.TestCase):
         response = {"groups": [status], "unavailable_shards": [], "op": "heartbeat", "token": "t1"}
         transport = httpx.MockTransport(lambda _: httpx.Response(200, json=response))
         router = Router([httpx.Client(base_url="http://shard0.invalid", transport=transport)])
-        member = GroupConsumer(router, {0: router}, "g", [], lambda _: None, "latest", 1, None, 5)
+        member = GroupConsumer(router, {0: router}, "g", Selection(), lambda _: None, "latest", 1, None, 5)
         self.addCleanup(member._leave_group)
         status["owner"] = member._membership["member"]
 

@@ -6,6 +6,7 @@ import unittest
 import httpx
 
 from tidemark._group import GroupConsumer
+from tidemark._selection import Selection
 from tidemark._transport import Router
 
 TIMEOUT_S = 30
@@ -39,7 +40,7 @@ class SilentNodeTest(unittest.TestCase):
             self.addCleanup(node.close)
         routers = {shard: Router([node]) for shard, node in enumerate(nodes)}
         member = GroupConsumer(
-            Router(nodes), routers, "g", [], lambda _: None, "latest", 1, None, 1.0
+            Router(nodes), routers, "g", Selection(), lambda _: None, "latest", 1, None, 1.0
         )
         member.run()
         self.assertEqual((heartbeat_hosts, timed_out_hosts), (["shard0.invalid"] * 3, []))

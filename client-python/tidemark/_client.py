@@ -14,7 +14,8 @@ from ._model import (
     BatchHandler, Event, JsonObject, KeyRead, NamedStart, ReadResult, Row, VisiblePosition,
     WhereRead,
 )
-from ._stream import check_tables
+from ._selection import Select, create_selection
+from ._stream import check_start
 from ._subscription import MAX_BATCH_EVENTS, Subscription
 from ._topology import Topology
 from ._transport import Router
@@ -58,14 +59,16 @@ class Client:
         shards: Sequence[int] = (),
         default_start: NamedStart | None = None,
         keys_only: bool = False,
+        select: Select | None = None,
     ) -> Subscription:
         """Stream `tables` of `shards`. An empty sequence means all, also shards added later.
 
         A mapping as `start` gives each shard a token or a named start. It must have all selected
         shards, unless `default_start` applies to the others. With `keys_only`, row events have
-        neither `before` nor `after`.
+        neither `before` nor `after`. `select` replaces `tables` by mappings with the keys `table`,
+        `where`, `changed` and `columns`, of which the server sends only those rows and columns.
         """
-        tables = _copy_tables(tables)
+        selection = create_selection(tables, select)
         known_shards = self._topology.discover_shards(START_TIMEOUT_S)
         if isinstance(start, Mapping):
             # The consumer that stored these positions may not have known the later shards.
@@ -73,9 +76,10 @@ class Client:
             known_shards = known_shards[:shard_count]
         starts = _resolve_starts(start, shards or known_shards, default_start)
         routers = {shard: self._get_router(shard) for shard in starts}
-        if tables and set(starts.values()) == {"snapshot"}:
-            check_tables(routers[min(routers)], tables, list(starts))
-        subscription = Subscription(routers, tables, starts, keys_only)
+        is_snapshot = set(starts.values()) == {"snapshot"}
+        if (tables and is_snapshot) or (select is not None and not isinstance(start, Mapping)):
+            check_start(routers[min(routers)], selection, starts)
+        subscription = Subscription(routers, selection, starts, keys_only)
         self._consumers.add(subscription)
         if not shards:
             added_start = _select_added_start([*starts.values(), default_start])
@@ -97,20 +101,21 @@ class Client:
         max_attempts: int | None = None,
         drain_timeout_s: float = 5.0,
         keys_only: bool = False,
+        select: Select | None = None,
     ) -> GroupConsumer:
         """Return a member whose `run` passes batches of one shard's events to `handler`."""
         consumer = GroupConsumer(
-            self._topology.cluster_router, self._routers, group, _copy_tables(tables), handler,
-            start, parallelism, max_attempts, drain_timeout_s, keys_only,
+            self._topology.cluster_router, self._routers, group, create_selection(tables, select),
+            handler, start, parallelism, max_attempts, drain_timeout_s, keys_only,
         )
         self._consumers.add(consumer)
         return consumer
 
-    def read_rows(self, events: Sequence[Event]) -> list[Row | None]:
+    def read_rows(self, events: Sequence[Event], columns: Sequence[str] = ()) -> list[Row | None]:
         """Return the row of each event at that change or a newer one, or None if it is deleted.
 
         If later DDL has removed an event's table or changed its key, the result is its own row.
-        A keys-only event has none, so the error is raised.
+        A keys-only event has none, so the error is raised. With `columns`, rows have only those.
         """
         indexes_by_request = defaultdict(list)
         for index, event in enumerate(events):
@@ -121,7 +126,8 @@ class Client:
         for indexes in indexes_by_request.values():
             for offset in range(0, len(indexes), MAX_BATCH_EVENTS):
                 batch = indexes[offset:offset + MAX_BATCH_EVENTS]
-                rows.update(zip(batch, self._read_batch([events[index] for index in batch])))
+                batch_events = [events[index] for index in batch]
+                rows.update(zip(batch, self._read_batch(batch_events, columns)))
         return [rows[index] for index in range(len(events))]
 
     def read_related(self, shard: int, token: str, *reads: KeyRead | WhereRead) -> ReadResult:
@@ -132,6 +138,9 @@ class Client:
             else {"table": read.table, "where": dict(read.where)}
             for read in reads
         ]
+        for element, read in zip(elements, reads):
+            if read.columns:
+                element["columns"] = list(read.columns)
         body = {"token": token, "reads": elements}
         response = self._post_json(shard, "/v1/read?int64=number", body)
         results = [result["rows"] for result in response["results"]]
@@ -149,10 +158,10 @@ class Client:
         response = self._post_json(shard, "/v1/wait", body)
         return VisiblePosition(response["token"], response["mysql_address"])
 
-    def _read_batch(self, events: Sequence[Event]) -> list[Row | None]:
+    def _read_batch(self, events: Sequence[Event], columns: Sequence[str]) -> list[Row | None]:
         """Read back `events`, which have the same shard, table and key columns."""
         try:
-            rows = self._read_keys(events, max(event.token for event in events))
+            rows = self._read_keys(events, max(event.token for event in events), columns)
             # Only a token before the DDL reveals that it has converted or replaced a key.
             earliest = min(events, key=lambda event: event.token)
             unverified = [
@@ -160,22 +169,25 @@ class Client:
                 if event is earliest or (row is None and event.op != "d")
             ]
             if len(events) > 1:
-                self._read_keys(unverified, earliest.token)
+                self._read_keys(unverified, earliest.token, columns)
             return rows
         except TidemarkError as error:
             is_divisible = error.code in ("INVALID_REQUEST", "KEY_MISMATCH", "REQUEST_TOO_LARGE")
             if not is_divisible or len(events) == 1:
                 have_rows = all(event.after is not None or event.op == "d" for event in events)
-                if have_rows and error.code in ("KEY_MISMATCH", "UNKNOWN_TABLE"):
+                if have_rows and not columns and error.code in ("KEY_MISMATCH", "UNKNOWN_TABLE"):
                     return [event.after for event in events]
                 raise
         middle = len(events) // 2
-        return self._read_batch(events[:middle]) + self._read_batch(events[middle:])
+        first_rows = self._read_batch(events[:middle], columns)
+        return first_rows + self._read_batch(events[middle:], columns)
 
-    def _read_keys(self, events: Sequence[Event], token: str) -> list[Row | None]:
+    def _read_keys(
+        self, events: Sequence[Event], token: str, columns: Sequence[str]
+    ) -> list[Row | None]:
         first_event = events[0]
         assert first_event.table is not None
-        read = KeyRead(first_event.table, [event.key for event in events if event.key])
+        read = KeyRead(first_event.table, [event.key for event in events if event.key], columns)
         return self.read_related(first_event.shard, token, read).results[0]
 
     def _post_json(self, shard: int, path: str, body: JsonObject) -> JsonObject:
@@ -219,7 +231,3 @@ def _select_added_start(starts: Sequence[str | None]) -> NamedStart:
     """Return where a shard starts that is added after a subscription from `starts`."""
     has_snapshot = any(str(start).startswith(("snapshot", CURSOR_PREFIX)) for start in starts)
     return "snapshot" if has_snapshot else "earliest"
-
-
-def _copy_tables(tables: Sequence[str]) -> list[str]:
-    return [tables] if isinstance(tables, str) else list(tables)

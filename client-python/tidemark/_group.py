@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from ._errors import ShardFailedError, TidemarkError
 from ._model import BatchHandler, JsonObject, NamedStart
+from ._selection import Selection
 from ._shard_worker import ShardWorker, WorkerContext
 from ._transport import Router, logger
 
@@ -26,7 +27,7 @@ class GroupConsumer:
         cluster_router: Router,
         routers: Mapping[int, Router],
         group: str,
-        tables: Sequence[str],
+        selection: Selection,
         handler: BatchHandler,
         start: NamedStart,
         parallelism: int,
@@ -42,11 +43,11 @@ class GroupConsumer:
         self._cluster_router = cluster_router
         self._routers = routers
         self._membership = {"group": group, "member": str(uuid.uuid4())}
-        self._heartbeat = {**self._membership, "tables": tables, "from": start}
+        self._heartbeat = {**self._membership, **selection.to_body(), "from": start}
         self._drain_timeout_s = drain_timeout_s
         executor = ThreadPoolExecutor(parallelism, "tidemark-handler")
         self._context = WorkerContext(
-            tables, handler, executor, max_attempts, self._record_failure, keys_only
+            selection, handler, executor, max_attempts, self._record_failure, keys_only
         )
         self._workers: dict[int, ShardWorker] = {}
         self._workers_awaiting_reset: dict[int, ShardWorker] = {}  # Ended, with a lost position.

@@ -34,6 +34,7 @@ class KeyRead:
 
     table: str
     keys: Sequence[Mapping[str, Any]]
+    columns: Sequence[str] = ()  # Empty for all.
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,7 @@ class WhereRead:
 
     table: str
     where: Mapping[str, Any]
+    columns: Sequence[str] = ()  # Empty for all.
 
 
 @dataclass(frozen=True)

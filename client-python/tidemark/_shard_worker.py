@@ -9,6 +9,7 @@ from typing import get_args
 
 from ._errors import SHARD_ERROR_CODES, ShardFailedError, TidemarkError
 from ._model import BatchHandler, Event, JsonObject, NamedStart
+from ._selection import Selection
 from ._subscription import Subscription
 from ._transport import Router, generate_retry_delays, logger
 
@@ -23,7 +24,7 @@ POLL_INTERVAL_S = 0.1
 class WorkerContext:
     """The state that the workers of one member share."""
 
-    tables: Sequence[str]
+    selection: Selection
     handler: BatchHandler
     handler_executor: Executor
     max_attempts: int | None
@@ -99,7 +100,7 @@ class ShardWorker(threading.Thread):
     def _consume_stream(self) -> None:
         routers, starts = {self._shard: self._router}, {self._shard: self._offset}
         context = self._context
-        with Subscription(routers, context.tables, starts, context.keys_only) as subscription:
+        with Subscription(routers, context.selection, starts, context.keys_only) as subscription:
             while not self._release_requested.is_set():
                 if not subscription.wait_until_started(POLL_INTERVAL_S):
                     continue

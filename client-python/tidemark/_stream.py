@@ -1,6 +1,6 @@
 """Reads the lines of GET /v1/events."""
 
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import closing
 from typing import NamedTuple
 
@@ -8,6 +8,7 @@ import httpx
 
 from ._errors import TidemarkError
 from ._model import Event, JsonObject, parse_event
+from ._selection import Selection
 from ._transport import CONNECT_TIMEOUT_S, Router, parse_response
 
 # A node sends a heartbeat at least once a second.
@@ -48,9 +49,15 @@ def stream_lines(node: httpx.Client, query: JsonObject) -> Generator[StreamLine,
     raise TidemarkError("UNAVAILABLE", message, True)
 
 
-def check_tables(router: Router, tables: Sequence[str], shards: Sequence[int]) -> None:
-    """Raise UNKNOWN_TABLE if all `shards` respond and lack one of `tables`."""
-    query = {"shard": list(shards), "table": list(tables), "require_tables": "true"}
+def check_start(router: Router, selection: Selection, starts: Mapping[int, str]) -> None:
+    """Raise if no shard has a column of `selection`, or a table that a snapshot needs."""
+    named_starts = set(starts.values())
+    query = {
+        "shard": list(starts),
+        **selection.to_query(),
+        "from": "earliest" if named_starts == {"earliest"} else "latest",
+        "require_tables": "true" if named_starts == {"snapshot"} else "false",
+    }
     try:
         with router.use_node() as node, closing(stream_lines(node, query)) as lines:
             next(lines)

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from ._errors import SHARD_ERROR_CODES, ShardFailedError, TidemarkError
 from ._model import Event
+from ._selection import Selection
 from ._stream import StreamLine, stream_lines
 from ._transport import Router, generate_retry_delays, logger
 
@@ -47,12 +48,12 @@ class Subscription:
     def __init__(
         self,
         routers: Mapping[int, Router],
-        tables: Sequence[str],
+        selection: Selection,
         starts: Mapping[int, str],
         keys_only: bool = False,
     ) -> None:
         self._keys_only = keys_only
-        self._tables = list(tables)
+        self._selection = selection
         self._closed = threading.Event()
         self._lock = threading.RLock()
         self._readable = threading.Condition(self._lock)
@@ -162,7 +163,7 @@ class Subscription:
     def _receive_lines(self, router: Router, buffer: _ShardBuffer) -> None:
         query = {
             "shard": buffer.shard,
-            "table": self._tables,
+            **self._selection.to_query(),
             "from": buffer.position,
             "require_tables": "false",  # A table need not exist on every shard.
         }
