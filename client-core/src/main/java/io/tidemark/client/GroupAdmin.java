@@ -6,6 +6,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
@@ -99,6 +100,15 @@ public final class GroupAdmin {
    */
   public CompletableFuture<Report> setTables(String group, List<TableName> tables) {
     return sendRequests(null, shard -> GroupRequest.setTables(shard, group, tables));
+  }
+
+  /** Like {@link #setTables}, with the rows and columns of each table. */
+  public CompletableFuture<Report> setSelection(String group, Selection selection) {
+    IntFunction<GroupRequest> requests =
+        shard -> GroupRequest.setTables(shard, group, List.of()).withSelection(selection);
+    // One shard's refusal must precede the change of another.
+    return sendRequests(null, shard -> requests.apply(shard).toPreview())
+        .thenCompose(unused -> sendRequests(null, requests));
   }
 
   /**

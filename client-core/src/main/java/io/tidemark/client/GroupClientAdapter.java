@@ -4,6 +4,7 @@ import io.tidemark.client.internal.group.GroupClient;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,11 @@ record GroupClientAdapter(TidemarkClient client, SubscriptionRequest events)
   @Override
   public CompletableFuture<List<GroupStatus>> sendGroupRequest(
       GroupRequest request, Duration timeout) {
-    return client.sendGroupRequest(request.withTables(events.getTables()), timeout);
+    Selection selection = events.getSelection();
+    return client.sendGroupRequest(
+        selection == null
+            ? request.withTables(events.getTables())
+            : request.withSelection(selection),
+        timeout);
   }
 }

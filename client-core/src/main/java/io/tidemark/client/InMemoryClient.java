@@ -7,6 +7,7 @@ import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.ReadResult;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
@@ -109,6 +110,12 @@ public final class InMemoryClient extends TidemarkClient {
     if (closed) {
       subscription.fail(Router.createClosedError());
     }
+    try {
+      checkSelection(request.getSelection());
+    } catch (TidemarkException e) {
+      subscription.fail(e);
+      return subscription;
+    }
     starts.forEach((shard, start) -> getShard(shard).addSubscriber(start, request, subscription));
     return subscription;
   }
@@ -159,6 +166,7 @@ public final class InMemoryClient extends TidemarkClient {
     return runRequest(
         () -> {
           ClientConfig.checkShard(request.shard(), shards.size());
+          checkSelection(request.select());
           return groups.get(request.shard()).handleRequest(request);
         });
   }
@@ -204,6 +212,12 @@ public final class InMemoryClient extends TidemarkClient {
     }
   }
 
+  private void checkSelection(@Nullable Selection selection) {
+    if (selection != null) {
+      schemas.values().forEach(selection::bindTo);
+    }
+  }
+
   private ReadResult selectRows(InMemoryShard shard, ReadRequest request) {
     TableSchema schema = getSchema(request.table());
     List<@Nullable Row> rows = new ArrayList<>();
@@ -214,8 +228,9 @@ public final class InMemoryClient extends TidemarkClient {
     } else {
       request.keys().forEach(key -> rows.add(shard.findRow(schema, schema.normalizeKey(key))));
     }
-    return new ReadResult(
-        Collections.unmodifiableList(rows), schema, shard.getEndToken(), NODE_ID, true);
+    return request.projectResult(
+        new ReadResult(
+            Collections.unmodifiableList(rows), schema, shard.getEndToken(), NODE_ID, true));
   }
 
   private List<List<String>> getIndexes(TableSchema schema) {

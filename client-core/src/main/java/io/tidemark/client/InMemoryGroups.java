@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
@@ -22,6 +23,7 @@ final class InMemoryGroups {
     @Nullable String owner;
     @Nullable String offset;
     @Nullable List<String> tables;
+    @Nullable Selection select;
     long epoch;
   }
 
@@ -52,6 +54,7 @@ final class InMemoryGroups {
     group.epoch = former.epoch;
     group.offset = resolveResetOffset(request, former.offset);
     group.tables = request.tables();
+    group.select = request.select();
     if (request.action() == GroupRequest.Action.RESET) {
       groups.put(name, group);
     }
@@ -86,7 +89,12 @@ final class InMemoryGroups {
 
   private static void declareTables(String name, Group group, GroupRequest request) {
     TableSets.checkGroupTables(name, group.tables, request.tables());
-    group.tables = group.tables == null ? request.tables() : group.tables;
+    if (group.tables == null) {
+      group.tables = request.tables();
+      group.select = request.select();
+    } else if (request.tables() != null) {
+      TableSets.checkGroupSelection(name, group.select, request.select());
+    }
   }
 
   private @Nullable String resolveResetOffset(GroupRequest request, @Nullable String storedOffset) {
@@ -126,6 +134,7 @@ final class InMemoryGroups {
         null,
         null,
         null,
-        null);
+        null,
+        group.select);
   }
 }

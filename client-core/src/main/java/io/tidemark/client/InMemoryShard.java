@@ -3,9 +3,11 @@ package io.tidemark.client;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.internal.routing.Router;
+import io.tidemark.protocol.BoundSelection;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
@@ -43,9 +45,19 @@ final class InMemoryShard {
                       tables.isEmpty()
                           || tables.contains(event.table())
                           || tables.contains(event.table().toWildcard()))
+              .flatMap(this::applySelection)
               .map(event -> request.isKeysOnly() ? event.withoutRows() : event)
               .toList();
       subscription.addBatch(new EventBatch(selected, resumeToken, null), () -> {});
+    }
+
+    private Stream<ChangeEvent> applySelection(ChangeEvent event) {
+      Selection selection = request.getSelection();
+      if (selection == null) {
+        return Stream.of(event);
+      }
+      BoundSelection bound = selection.bindTo(requireNonNull(event.schema()));
+      return Stream.of(event).filter(bound.predicate()::acceptsEvent).map(bound::projectEvent);
     }
   }
 

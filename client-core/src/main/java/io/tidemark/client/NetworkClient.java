@@ -118,8 +118,8 @@ final class NetworkClient extends TidemarkClient {
           starts.forEach(
               (shard, start) -> openStream(shard, start, request, subscription.asSink()));
         };
-    if (request.requiresTables()) {
-      checkTables(request)
+    if (request.needsStartCheck()) {
+      checkStart(request)
           .whenComplete(
               (unused, failure) -> {
                 if (failure != null
@@ -161,7 +161,9 @@ final class NetworkClient extends TidemarkClient {
           && !first.isWhere()
           && (!first.keys().isEmpty() || first.keyColumns().isEmpty())) {
         // A READ frame is smaller, and servers answer it in batches.
-        return readAsync(token, first.table(), first.keys(), timeout)
+        checkTableName(first.table());
+        ReadRequest read = ReadRequest.of(first.table(), first.keys()).withColumns(first.columns());
+        return submitRequest(token.shard(), new Request.Read(token, read), timeout)
             .thenApply(
                 result -> new MultiReadResult(List.of(result), result.token(), result.nodeId()));
       }

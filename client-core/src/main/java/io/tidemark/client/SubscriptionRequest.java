@@ -2,7 +2,9 @@ package io.tidemark.client;
 
 import io.tidemark.client.internal.routing.StreamOptions;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TableSelection;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class SubscriptionRequest {
   private final Set<Integer> shards;
   private final List<TableName> tables;
+  private final @Nullable Selection selection;
+  private final boolean checksSelection;
   private final boolean keysOnly;
   private final int bufferBytes;
   private final boolean requiresTables;
@@ -39,7 +43,12 @@ public final class SubscriptionRequest {
 
   private SubscriptionRequest(Builder builder) {
     shards = Set.copyOf(builder.shards);
-    tables = List.copyOf(builder.tables);
+    tables = builder.tables.stream().map(TableSelection::getTable).toList();
+    selection =
+        builder.tables.stream().anyMatch(TableSelection::isRestricted)
+            ? Selection.of(builder.tables)
+            : null;
+    checksSelection = builder.checksSelection;
     keysOnly = builder.keysOnly;
     effectListener = builder.effectListener;
     quotaKeyName = builder.quotaKeyName;
@@ -65,6 +74,11 @@ public final class SubscriptionRequest {
     return tables;
   }
 
+  /** Returns the rows and columns of {@link #getTables} to deliver, or null for all of them. */
+  public @Nullable Selection getSelection() {
+    return selection;
+  }
+
   /** Returns whether events omit their rows. */
   public boolean isKeysOnly() {
     return keysOnly;
@@ -76,12 +90,18 @@ public final class SubscriptionRequest {
   }
 
   StreamOptions toStreamOptions() {
-    return new StreamOptions(tables, keysOnly, bufferBytes, effectListener, quotaKeyName);
+    return new StreamOptions(
+        tables, keysOnly, bufferBytes, effectListener, quotaKeyName, selection);
   }
 
   /** Returns whether a table that no subscribed shard has is an error. */
   public boolean requiresTables() {
     return requiresTables && !tables.isEmpty();
+  }
+
+  /** Returns whether {@link TidemarkClient#checkStart} has anything to check. */
+  public boolean needsStartCheck() {
+    return requiresTables() || (selection != null && checksSelection);
   }
 
   /**
@@ -90,7 +110,12 @@ public final class SubscriptionRequest {
    */
   public SubscriptionRequest restrictToShard(int shard, StartPosition start) {
     Builder builder = builder().shard(shard).from(start).requireTables(false);
-    tables.forEach(builder::table);
+    if (selection == null) {
+      tables.forEach(builder::table);
+    } else {
+      builder.select(selection);
+    }
+    builder.checksSelection = false;
     builder.quotaKeyName = quotaKeyName;
     return builder.keysOnly(keysOnly).bufferBytes(bufferBytes).build();
   }
@@ -164,10 +189,11 @@ public final class SubscriptionRequest {
   /** Builds a {@link SubscriptionRequest}. Not thread-safe. */
   public static final class Builder {
     private final Set<Integer> shards = new TreeSet<>();
-    private final List<TableName> tables = new ArrayList<>();
+    private final List<TableSelection> tables = new ArrayList<>();
     private final Map<Integer, StartPosition> startsByShard = new HashMap<>();
     private @Nullable StartPosition defaultStart;
     private boolean isDefaultStartListed;
+    private boolean checksSelection = true;
     private boolean keysOnly;
     private @Nullable Consumer<Key> effectListener;
     private @Nullable String quotaKeyName;
@@ -189,7 +215,18 @@ public final class SubscriptionRequest {
 
     /** Adds a table. Without any, the subscription is to all tables that the API key allows. */
     public Builder table(TableName table) {
+      return select(TableSelection.of(table));
+    }
+
+    /** Adds a table, of which servers send only the selected rows and columns. */
+    public Builder select(TableSelection table) {
       tables.add(table);
+      return this;
+    }
+
+    /** Adds each element of {@code selection}. */
+    public Builder select(Selection selection) {
+      tables.addAll(selection.getElements());
       return this;
     }
 

@@ -3,7 +3,6 @@ package io.tidemark.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
@@ -18,10 +17,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  * keys at its latest position. A shard that does not answer may have any table. Thread-safe.
  */
 final class TableCheck {
-  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
 
   /** A replica can learn of a table shortly after its creator, and a swap can take two renames. */
-  private static final long RECHECK_DELAY_MS = 1000;
+  static final long RECHECK_DELAY_MS = 1000;
 
   private final TidemarkClient client;
   private final SubscriptionRequest request;
@@ -62,7 +61,11 @@ final class TableCheck {
     // The second check includes the shards that the client has discovered during the first.
     var shards = request.listShards(client.getShardCount());
     List<CompletableFuture<Token>> tokens =
-        tables.isEmpty() ? List.of() : shards.stream().map(this::fetchLatestToken).toList();
+        tables.isEmpty()
+            ? List.of()
+            : shards.stream()
+                .map(shard -> fetchLatestToken(client, shard, request.getTables()))
+                .toList();
     List<CompletableFuture<Boolean>> absences =
         tables.stream().map(table -> checkAbsence(table, tokens)).toList();
     return CompletableFuture.allOf(absences.toArray(CompletableFuture<?>[]::new))
@@ -96,8 +99,12 @@ final class TableCheck {
     return isAbsent;
   }
 
-  private CompletableFuture<Token> fetchLatestToken(int shard) {
-    Subscription probe = client.subscribe(request.restrictToShard(shard, StartPosition.latest()));
+  /** Subscribes to {@code tables} until the first heartbeat. */
+  static CompletableFuture<Token> fetchLatestToken(
+      TidemarkClient client, int shard, List<TableName> tables) {
+    SubscriptionRequest.Builder request = SubscriptionRequest.builder().shard(shard).keysOnly(true);
+    tables.forEach(request::table);
+    Subscription probe = client.subscribe(request.build());
     return probe
         .whenStarted()
         .orTimeout(ANSWER_TIMEOUT.toMillis(), MILLISECONDS)

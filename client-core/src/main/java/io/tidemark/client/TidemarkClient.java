@@ -8,12 +8,14 @@ import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.ReadRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -120,6 +122,37 @@ public abstract sealed class TidemarkClient implements AutoCloseable
   }
 
   /**
+   * Runs the checks that precede a subscription: {@link #checkTables} if {@code request} requires
+   * its tables, and that of its selection. The future fails with {@code INVALID_REQUEST} for an
+   * unknown column or a value of the wrong type.
+   */
+  public CompletableFuture<Void> checkStart(SubscriptionRequest request) {
+    CompletableFuture<Void> tables =
+        request.requiresTables() ? checkTables(request) : CompletableFuture.completedFuture(null);
+    Selection selection = request.getSelection();
+    return selection == null
+        ? tables
+        : CompletableFuture.allOf(
+            tables, new SelectionCheck(this, request).checkSelection(selection));
+  }
+
+  /** Yields the current definition of {@code table} on a replica of {@code shard}. */
+  public CompletableFuture<TableSchema> describeTable(int shard, TableName table) {
+    return TableCheck.fetchLatestToken(this, shard, List.of(table))
+        .exceptionally(
+            failure -> {
+              throw TidemarkException.unwrapFailure(failure) instanceof TidemarkException error
+                  ? error
+                  : TidemarkException.of(
+                      ErrorCode.UNAVAILABLE,
+                      "no copy of shard " + shard + " has answered",
+                      failure);
+            })
+        .thenCompose(token -> readAsync(token, table, List.of()))
+        .thenApply(ReadResult::schema);
+  }
+
+  /**
    * Reads rows of any table in the token's shard, from one committed state at or after the token.
    *
    * @param timeout how long to wait for visibility and to retry
@@ -134,11 +167,7 @@ public abstract sealed class TidemarkClient implements AutoCloseable
 
   /** Reads the row of {@code event}, which must have a key. */
   public CompletableFuture<ReadResult> readAsync(ChangeEvent event) {
-    if (event.key() == null) {
-      throw new IllegalArgumentException(
-          event.operation() + " event of " + event.table() + " has no key to read");
-    }
-    return readAsync(event.token(), event.table(), List.of(event.key()));
+    return readAsync(event.token(), event.table(), List.of(getKey(event)));
   }
 
   /**
@@ -179,6 +208,25 @@ public abstract sealed class TidemarkClient implements AutoCloseable
    */
   public @Nullable Row readRow(ChangeEvent event) throws InterruptedException {
     return awaitRow(event, readAsync(event));
+  }
+
+  /**
+   * Returns only {@code columns} of the row of {@code event}, at that change or a newer one, or
+   * null if it is deleted.
+   */
+  public @Nullable Row readColumns(ChangeEvent event, String... columns)
+      throws InterruptedException {
+    ReadRequest request =
+        ReadRequest.of(event.table(), List.of(getKey(event))).withColumns(columns);
+    return read(event.token(), List.of(request)).getFirstRow(0);
+  }
+
+  private static Key getKey(ChangeEvent event) {
+    if (event.key() == null) {
+      throw new IllegalArgumentException(
+          event.operation() + " event of " + event.table() + " has no key to read");
+    }
+    return event.key();
   }
 
   /** Returns {@link #readRow(ChangeEvent)} of each event, reading them concurrently. */

@@ -200,6 +200,7 @@ class ShardMembershipTest {
         null,
         resetTimeMs,
         null,
+        null,
         null);
   }
 }

@@ -8,6 +8,7 @@ import static io.tidemark.kafka.TidemarkSourceConfig.TIME_PRECISION_MODE;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds the settings that would have no effect: unknown ones, and those that another overrides. */
 final class SettingChecks {
@@ -43,6 +44,12 @@ final class SettingChecks {
             && hasValue(properties, INCLUDE_TRUNCATES, "false"))) {
       errors.put(SKIPPED_OPERATIONS, formatConflict(SKIPPED_OPERATIONS, INCLUDE_TRUNCATES));
     }
+    if (Stream.of(TidemarkSourceConfig.TABLES, TidemarkSourceConfig.SELECT)
+        .allMatch(name -> properties.get(name) != null && !properties.get(name).isBlank())) {
+      errors.put(
+          TidemarkSourceConfig.SELECT,
+          formatConflict(TidemarkSourceConfig.SELECT, TidemarkSourceConfig.TABLES));
+    }
     return errors;
   }
 
@@ -58,6 +65,9 @@ final class SettingChecks {
   private static String getAdvice(String name) {
     if (name.matches("(database|table)\\.(include|exclude)\\.list")) {
       return "select tables with '" + TidemarkSourceConfig.TABLES + "'";
+    }
+    if (name.matches("column\\.(include|exclude)\\.list")) {
+      return "select columns with '" + TidemarkSourceConfig.SELECT + "'";
     }
     if (name.startsWith("column.") || name.equals("message.key.columns")) {
       return "change records with a transformation";

@@ -1,11 +1,13 @@
 package io.tidemark.kafka;
 
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,16 +25,22 @@ final class ShardOffsets {
   private static final String POSITION_FIELD = "position";
   private static final String TABLES_FIELD = "tables";
   private static final String STREAMED_TABLES_FIELD = "streamed_tables";
+  private static final String SELECTION_FIELD = "select_hash";
   private static final String SHARD_COUNT_FIELD = "initial_shard_count";
 
   private static final List<String> FIELDS =
-      List.of(POSITION_FIELD, TABLES_FIELD, STREAMED_TABLES_FIELD, SHARD_COUNT_FIELD);
+      List.of(
+          POSITION_FIELD, TABLES_FIELD, STREAMED_TABLES_FIELD, SELECTION_FIELD, SHARD_COUNT_FIELD);
 
   private final int shard;
   private final int shardCount;
   private final TidemarkSourceConfig config;
   private final List<String> tables;
   private final String tablesText;
+
+  /** Empty if whole tables are streamed. */
+  private final String selectionHash;
+
   private int initialShardCount;
   private boolean requiresWholeLog;
   private List<String> streamedTables = List.of();
@@ -49,6 +57,9 @@ final class ShardOffsets {
     this.config = config;
     tables = TableSets.normalize(deliveredTables);
     tablesText = String.join(",", tables);
+    Selection selection = config.createRequest().build().getSelection();
+    selectionHash =
+        selection == null ? "" : Long.toHexString(ScanState.hashSelection(selection.toString()));
     initialShardCount = shardCount;
   }
 
@@ -75,6 +86,9 @@ final class ShardOffsets {
                 tablesText,
                 SHARD_COUNT_FIELD,
                 Integer.toString(initialShardCount)));
+    if (!selectionHash.isEmpty()) {
+      offset.put(SELECTION_FIELD, selectionHash);
+    }
     if (position instanceof StartPosition.AfterCursor && !streamedTables.isEmpty()) {
       offset.put(STREAMED_TABLES_FIELD, String.join(",", streamedTables));
     }
@@ -193,10 +207,17 @@ final class ShardOffsets {
 
   private boolean needsSnapshot(Map<String, Object> stored) {
     Object storedTables = stored.getOrDefault(TABLES_FIELD, tablesText);
-    if (storedTables.equals(tablesText)) {
+    // An offset that an operator has written with only a position is for the current settings.
+    boolean hasOtherSelection =
+        stored.containsKey(TABLES_FIELD)
+            && !selectionHash.equals(stored.getOrDefault(SELECTION_FIELD, ""));
+    if (storedTables.equals(tablesText) && !hasOtherSelection) {
       return false; // Also if an API key's table has a comma, at which the text is split.
     }
-    List<String> added = TableSets.subtract(tables, parseTables(storedTables));
+    List<String> added =
+        hasOtherSelection
+            ? List.of("another 'select'")
+            : TableSets.subtract(tables, parseTables(storedTables));
     String mode = config.getString(TidemarkSourceConfig.ADDED_TABLES_MODE);
     if (!added.isEmpty() && mode.equals("fail")) {
       throw new ConnectException(

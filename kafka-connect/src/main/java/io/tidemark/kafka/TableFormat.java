@@ -7,6 +7,7 @@ import io.tidemark.protocol.row.TableSchema;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -23,6 +24,14 @@ final class TableFormat {
   private final TableSchema table;
   private final List<ColumnMapping> mappings = new ArrayList<>();
   private final boolean hasShardInKey;
+
+  /** The key's own columns if a selection has omitted one of them from the rows, otherwise null. */
+  private final @Nullable TableSchema separateKey;
+
+  /** The indexes of the key's columns in {@link #separateKey}, or else in the rows. */
+  private final List<Integer> keyIndexes;
+
+  private final List<ColumnMapping> keyMappings = new ArrayList<>();
   private final Schema keySchema;
   private final Schema rowSchema;
   private final Schema envelopeSchema;
@@ -64,9 +73,19 @@ final class TableFormat {
       row.field(fieldName, mapping.buildSchema(isOptional));
     }
     SchemaBuilder key = SchemaBuilder.struct().name(namespace + ".Key");
-    for (int index : table.getPrimaryKeyIndexes()) {
-      key.field(row.fields().get(index).name(), mappings.get(index).buildSchema(false));
+    List<Column> keyColumns = table.getPrimaryKeyColumns();
+    for (Column column : keyColumns) {
+      ColumnMapping mapping = ColumnMapping.of(column, config);
+      keyMappings.add(mapping);
+      key.field(fieldAdjustment.adjustName(column.name()), mapping.buildSchema(false));
     }
+    boolean isKeyInRows = table.getPrimaryKeyIndexes().size() == keyColumns.size();
+    this.keyIndexes =
+        isKeyInRows
+            ? table.getPrimaryKeyIndexes()
+            : IntStream.range(0, keyColumns.size()).boxed().toList();
+    this.separateKey =
+        isKeyInRows ? null : new TableSchema(table.getTable(), keyColumns, keyIndexes);
     this.keySchema = (hasShardInKey ? key.field(SHARD_FIELD, Schema.INT32_SCHEMA) : key).build();
     this.rowSchema = row.build();
     this.envelopeSchema =
@@ -97,7 +116,8 @@ final class TableFormat {
     Struct struct = new Struct(rowSchema);
     for (Field field : rowSchema.fields()) {
       try {
-        struct.put(field, convertValue(row, field.index(), field.schema()));
+        struct.put(
+            field, convertValue(row, field.index(), mappings.get(field.index()), field.schema()));
       } catch (DateTimeException e) {
         if (!field.schema().isOptional()) {
           throw createInvalidDateError(row, field.index(), e);
@@ -114,11 +134,15 @@ final class TableFormat {
     if (row == null || event.key() == null) {
       return null;
     }
+    if (separateKey != null) {
+      row = Row.wrap(separateKey, event.key().toByteArray());
+    }
     Struct key = new Struct(keySchema);
-    for (int index : table.getPrimaryKeyIndexes()) {
-      Field field = keySchema.field(rowSchema.fields().get(index).name());
+    for (int keyIndex = 0; keyIndex < keyIndexes.size(); keyIndex++) {
+      int index = keyIndexes.get(keyIndex);
+      Field field = keySchema.fields().get(keyIndex);
       try {
-        key.put(field, convertValue(row, index, field.schema()));
+        key.put(field, convertValue(row, index, keyMappings.get(keyIndex), field.schema()));
       } catch (DateTimeException e) {
         throw createInvalidDateError(row, index, e);
       }
@@ -126,11 +150,9 @@ final class TableFormat {
     return hasShardInKey ? key.put(SHARD_FIELD, event.token().shard()) : key;
   }
 
-  private @Nullable Object convertValue(Row row, int index, Schema schema) {
+  private @Nullable Object convertValue(Row row, int index, ColumnMapping mapping, Schema schema) {
     try {
-      return row.isNull(index)
-          ? null
-          : mappings.get(index).converter().convertValue(row, index, schema);
+      return row.isNull(index) ? null : mapping.converter().convertValue(row, index, schema);
     } catch (DataException e) {
       throw new DataException(describeValue(row, index) + " " + e.getMessage(), e);
     }
@@ -148,6 +170,6 @@ final class TableFormat {
 
   private String describeValue(Row row, int index) {
     return "The value '%s' in column %s of %s"
-        .formatted(row.getString(index), table.getColumn(index).name(), table.getTable());
+        .formatted(row.getString(index), row.getSchema().getColumn(index).name(), table.getTable());
   }
 }

@@ -2,8 +2,11 @@ package io.tidemark.kafka;
 
 import io.tidemark.client.ClientConfigFile;
 import io.tidemark.client.ClientOptions;
+import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +26,7 @@ final class TidemarkSourceConfig extends AbstractConfig {
   static final String CLIENT_CONFIG = "tidemark.client.config";
   static final String TOPIC_PREFIX = "topic.prefix";
   static final String TABLES = "tables";
+  static final String SELECT = "select";
   static final String REQUIRE_TABLES = "require.tables";
   static final String SNAPSHOT_MODE = "snapshot.mode";
   static final String ADDED_TABLES_MODE = "added.tables.mode";
@@ -82,6 +86,13 @@ final class TidemarkSourceConfig extends AbstractConfig {
               Importance.HIGH,
               "The tables, as DATABASE.TABLE. Default: all that the API key may read.")
           .define(
+              SELECT,
+              ConfigDef.Type.STRING,
+              "",
+              (name, value) -> parseSelection((String) value),
+              Importance.MEDIUM,
+              "In place of 'tables', a JSON array with the rows and columns of each table.")
+          .define(
               REQUIRE_TABLES,
               ConfigDef.Type.BOOLEAN,
               true,
@@ -100,7 +111,7 @@ final class TidemarkSourceConfig extends AbstractConfig {
               "fail",
               ValidString.in("fail", "snapshot", "no_data"),
               Importance.MEDIUM,
-              "When 'tables', or without it the API key, has grown since the stored offset: fail, send the rows of all tables again (snapshot), or send only later changes (no_data).")
+              "When 'tables', or without it the API key, has grown since the stored offset, or 'select' has changed: fail, send the rows of all tables again (snapshot), or send only later changes (no_data).")
           .define(
               KEY_INCLUDE_SHARD,
               ConfigDef.Type.BOOLEAN,
@@ -258,7 +269,16 @@ final class TidemarkSourceConfig extends AbstractConfig {
   }
 
   List<TableName> getTables() {
-    return parseTables(getList(TABLES));
+    Selection selection = parseSelection(getString(SELECT));
+    return selection == null ? parseTables(getList(TABLES)) : selection.getTables();
+  }
+
+  /** Returns a request for the events of {@code tables} or {@code select}. */
+  SubscriptionRequest.Builder createRequest() {
+    SubscriptionRequest.Builder request = SubscriptionRequest.builder();
+    parseTables(getList(TABLES)).forEach(request::table);
+    Selection selection = parseSelection(getString(SELECT));
+    return selection == null ? request : request.select(selection);
   }
 
   StartPosition getInitialPosition() {
@@ -267,6 +287,14 @@ final class TidemarkSourceConfig extends AbstractConfig {
       case "never" -> StartPosition.earliest();
       default -> StartPosition.snapshot();
     };
+  }
+
+  private static @Nullable Selection parseSelection(@Nullable String json) {
+    try {
+      return json == null || json.isEmpty() ? null : Selection.parse(json);
+    } catch (TidemarkException e) {
+      throw new ConfigException(SELECT, json, e.getMessage());
+    }
   }
 
   private static List<TableName> parseTables(List<?> names) {

@@ -13,6 +13,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -136,13 +137,21 @@ public final class TidemarkSourceTask extends SourceTask {
       List<Integer> shards,
       List<TableName> deliveredTables) {
     var events = new EventConverter(config, InstantSource.system());
-    SubscriptionRequest.Builder request = SubscriptionRequest.builder();
-    config.getTables().forEach(request::table);
+    SubscriptionRequest.Builder request = config.createRequest().requireTables(false);
     OffsetStorageReader storage = context.offsetStorageReader();
-    List<ShardSource> readers = new ArrayList<>();
+    Map<ShardOffsets, StartPosition> starts = new LinkedHashMap<>();
     for (int shard : shards) {
       var offsets = new ShardOffsets(shard, shardCount, config, deliveredTables);
       StartPosition start = offsets.restoreStart(storage);
+      starts.put(offsets, start);
+      request.shard(shard).from(shard, start);
+    }
+    checkSelection(connectedClient, request.build());
+    List<ShardSource> readers = new ArrayList<>();
+    for (Map.Entry<ShardOffsets, StartPosition> entry : starts.entrySet()) {
+      ShardOffsets offsets = entry.getKey();
+      StartPosition start = entry.getValue();
+      int shard = offsets.getShard();
       var converter = new ShardConverter(offsets, start, config, events, InstantSource.system());
       readers.add(
           new ShardSource(
@@ -170,6 +179,15 @@ public final class TidemarkSourceTask extends SourceTask {
       }
       LOGGER.warn("Shard {} did not report the tables of the API key: {}", shard, e.getMessage());
       return null;
+    }
+  }
+
+  private static void checkSelection(TidemarkClient client, SubscriptionRequest request) {
+    try {
+      client.checkStart(request).join();
+    } catch (CompletionException e) {
+      Throwable cause = TidemarkException.unwrapFailure(e);
+      throw new ConnectException(cause.getMessage(), cause);
     }
   }
 

@@ -37,7 +37,9 @@ public enum ErrorCode {
   KEY_MISMATCH(400, INVALID_REQUEST),
 
   /** A change of the topology is based on a version that is no longer the current one. */
-  VERSION_CONFLICT(409, INVALID_REQUEST);
+  VERSION_CONFLICT(409, INVALID_REQUEST),
+  /** The server is older than a feature of the request. An upgraded server can answer it. */
+  UNSUPPORTED(503, UNAVAILABLE);
 
   private final int httpStatus;
   private final boolean retryable;

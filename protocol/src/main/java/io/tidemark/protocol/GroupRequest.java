@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.protocol.row.TableName;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     first offset, the group's creation on any shard
  * @param tables the member's tables, or the group's new ones, as {@link TableSets} lists them; null
  *     if they are not declared
+ * @param select the rows and columns of {@code tables}, or null for all of them
  */
 public record GroupRequest(
     Action action,
@@ -25,8 +27,8 @@ public record GroupRequest(
     long epoch,
     @Nullable String offset,
     @Nullable Long timeMs,
-    @Nullable List<String> tables) {
-
+    @Nullable List<String> tables,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select) {
   /** A member that sends no request for this long loses its shards. */
   public static final long SESSION_TIMEOUT_MS = 3000;
 
@@ -49,6 +51,19 @@ public record GroupRequest(
     /** Answers as {@link #RESET} would, and changes nothing. */
     PREVIEW_RESET,
     DELETE
+  }
+
+  /** Creates a request without a selection. */
+  public GroupRequest(
+      Action action,
+      int shard,
+      @Nullable String group,
+      @Nullable String member,
+      long epoch,
+      @Nullable String offset,
+      @Nullable Long timeMs,
+      @Nullable List<String> tables) {
+    this(action, shard, group, member, epoch, offset, timeMs, tables, null);
   }
 
   /** Joins the group or renews the member's session. */
@@ -104,7 +119,7 @@ public record GroupRequest(
   /** Returns this reset as one that changes nothing. */
   public GroupRequest toPreview() {
     return new GroupRequest(
-        Action.PREVIEW_RESET, shard, group, member, epoch, offset, timeMs, tables);
+        Action.PREVIEW_RESET, shard, group, member, epoch, offset, timeMs, tables, select);
   }
 
   /** Throws {@link ErrorCode#INVALID_REQUEST} for a reset to a time after {@code nowMs}. */
@@ -123,13 +138,27 @@ public record GroupRequest(
         action, shard, group, member, epoch, offset, timeMs, TableSets.normalize(names));
   }
 
+  /** Returns this request with the tables, rows and columns of {@code selection}. */
+  public GroupRequest withSelection(Selection selection) {
+    return new GroupRequest(
+        action,
+        shard,
+        group,
+        member,
+        epoch,
+        offset,
+        timeMs,
+        TableSets.normalize(selection.getTables()),
+        selection.isRestricted() ? selection : null);
+  }
+
   /**
    * Returns this heartbeat as one that sets the shard's first offset, if its member is the owner.
    */
   public GroupRequest withStart(@Nullable StartPosition start, long groupCreationTimeMs) {
     String startText = start == null ? null : start.toString();
     return new GroupRequest(
-        action, shard, group, member, epoch, startText, groupCreationTimeMs, tables);
+        action, shard, group, member, epoch, startText, groupCreationTimeMs, tables, select);
   }
 
   /** Returns a valid group or member {@code name}, or throws {@link ErrorCode#INVALID_REQUEST}. */

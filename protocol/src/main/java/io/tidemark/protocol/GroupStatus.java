@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param resetTimeMs when the offset was last reset; null if no reset is recorded
  * @param leaderTimeMs the clock of the shard's leader at this answer; null if it is not reported
  * @param formerOffset in the response to a reset, the offset that it replaces; otherwise null
+ * @param select the rows and columns of {@code tables} that members must stream, or null for all
  */
 public record GroupStatus(
     String group,
@@ -37,7 +38,8 @@ public record GroupStatus(
     @Nullable History history,
     @Nullable Long resetTimeMs,
     @Nullable Long leaderTimeMs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerOffset) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerOffset,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select) {
   /** Returns this status as the response to a reset that replaces {@code replacedOffset}. */
   public GroupStatus withFormerOffset(@Nullable String replacedOffset) {
     return new GroupStatus(
@@ -55,7 +57,8 @@ public record GroupStatus(
         history,
         resetTimeMs,
         leaderTimeMs,
-        replacedOffset);
+        replacedOffset,
+        select);
   }
 
   /**

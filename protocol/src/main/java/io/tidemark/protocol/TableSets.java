@@ -3,6 +3,7 @@ package io.tidemark.protocol;
 import io.tidemark.protocol.row.TableName;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,18 @@ public final class TableSets {
           "the offsets of group '%s' are for other tables: this member adds %s and omits %s; change them with 'tidemark groups set-tables', or reset the group"
               .formatted(
                   group, subtract(memberTables, groupTables), subtract(groupTables, memberTables)));
+    }
+  }
+
+  /** Throws {@link ErrorCode#INVALID_REQUEST} if the selections of equal tables differ. */
+  public static void checkGroupSelection(
+      String group, @Nullable Selection stored, @Nullable Selection declared) {
+    if (!Objects.equals(stored, declared)) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST,
+          "the offsets of group '%s' are for another 'select': the group has %s, and this member %s; change it with 'tidemark groups set-tables', or reset the group"
+              .formatted(
+                  group, Objects.toString(stored, "none"), Objects.toString(declared, "none")));
     }
   }
 }

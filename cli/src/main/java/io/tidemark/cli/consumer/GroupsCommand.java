@@ -8,6 +8,7 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.GroupAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
@@ -159,8 +160,18 @@ public final class GroupsCommand {
     @Option(names = "--all-tables", description = "For members that name no table.")
     private boolean hasAllTables;
 
+    @Option(
+        names = "--select",
+        paramLabel = "JSON",
+        description = "In place of --table, the rows and columns of each table, as for 'tail'.")
+    private @Nullable String selectionText;
+
     @Override
     CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
+      if (selectionText != null) {
+        checkUsage(tables.isEmpty() && !hasAllTables, "--select excludes --table and --all-tables");
+        return admin.setSelection(group, Selection.parse(selectionText));
+      }
       checkUsage(tables.isEmpty() == hasAllTables, "give either --table or --all-tables");
       return admin.setTables(group, tables);
     }

@@ -67,6 +67,12 @@ public final class ReadCommand extends BaseCommand {
   private @Nullable String whereText;
 
   @Option(
+      names = "--column",
+      paramLabel = "NAME",
+      description = "With --table, a column to return; repeatable. Default: all.")
+  private List<String> columns = new ArrayList<>();
+
+  @Option(
       names = "--reads",
       paramLabel = "JSON",
       description =
@@ -89,7 +95,7 @@ public final class ReadCommand extends BaseCommand {
     checkUsage(
         readsText == null
             ? table != null && keyTexts.isEmpty() != (whereText == null)
-            : table == null && keyTexts.isEmpty() && whereText == null,
+            : table == null && keyTexts.isEmpty() && whereText == null && columns.isEmpty(),
         "specify either --table with --key or --where, or --reads");
     try (TidemarkClient client =
         TidemarkClient.connect(
@@ -120,7 +126,7 @@ public final class ReadCommand extends BaseCommand {
                     ? ReadRequest.of(
                         name, keyTexts.stream().map(text -> parseKey(text, schema)).toList())
                     : ReadRequest.ofWhere(name, RowJson.parseWhere(whereText, schema)));
-    return client.read(token, List.of(request)).results().get(0);
+    return client.read(token, List.of(request.withColumns(columns))).results().get(0);
   }
 
   private static Key parseKey(String text, TableSchema schema) {

@@ -8,6 +8,7 @@ import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
@@ -41,6 +42,14 @@ public final class TailCommand extends BaseCommand {
       paramLabel = "DB.TABLE",
       description = "A table, or DB.* for a database; repeatable. Default: all.")
   private final List<TableName> tables = new ArrayList<>();
+
+  @Option(
+      names = "--select",
+      paramLabel = "JSON",
+      description =
+          "In place of --table, the rows and columns of each table, such as"
+              + " [{\"table\":\"shop.orders\",\"where\":{\"warehouse_id\":7}}].")
+  private @Nullable String selectionText;
 
   @Option(
       names = "--from",
@@ -85,6 +94,10 @@ public final class TailCommand extends BaseCommand {
         SubscriptionRequest.builder().from(startPositions).keysOnly(isKeysOnly);
     shards.forEach(request::shard);
     tables.forEach(request::table);
+    if (selectionText != null) {
+      checkUsage(tables.isEmpty(), "give either --table or --select");
+      request.select(Selection.parse(selectionText));
+    }
     if (requiresTables != null) {
       request.requireTables(requiresTables);
     } else if (startPositions.stream().allMatch(StartPosition.latest()::equals)) {

@@ -76,9 +76,12 @@ public final class Row extends EncodedValues {
     return getArray().length - getLength() <= getLength() / 8 ? this : wrap(schema, toByteArray());
   }
 
-  /** Returns a copy of the primary key values, or null if the table has no primary key. */
+  /**
+   * Returns a copy of the primary key values, or null if the table has no primary key or a
+   * selection has omitted one of its columns.
+   */
   public @Nullable Key getKey() {
-    if (!schema.hasPrimaryKey()) {
+    if (schema.getPrimaryKeyIndexes().isEmpty()) {
       return null;
     }
     RowWriter writer = new RowWriter();
@@ -95,6 +98,13 @@ public final class Row extends EncodedValues {
       scanToColumn(schema.getColumnIndex(name)).copyValue(writer);
     }
     return Key.wrap(writer.toByteArray(), names);
+  }
+
+  /** Returns the encoded value of column {@code index}, which shares this row's array. */
+  public Key sliceValue(int index) {
+    ValueReader reader = scanToColumn(index);
+    return Key.wrap(
+        getArray(), reader.getValueOffset(), reader.getValueEndOffset() - reader.getValueOffset());
   }
 
   /** Returns whether the columns from {@code index} on start with the bytes of {@code values}. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableSchema {
   private static final int FORMAT_VERSION = 1;
 
+  /** The format of a projection that omits a key column, which only a selection can produce. */
+  private static final int SEPARATE_KEY_FORMAT_VERSION = 2;
+
   private final TableName table;
   private final List<Column> columns;
   private final List<Integer> primaryKeyIndexes;
@@ -40,23 +43,58 @@ public final class TableSchema {
       List<Column> columns,
       List<Integer> primaryKeyIndexes,
       boolean hasCommonKeyCollations) {
-    for (int index : primaryKeyIndexes) {
+    this(
+        table,
+        columns,
+        primaryKeyIndexes,
+        findKeyColumns(columns, primaryKeyIndexes),
+        hasCommonKeyCollations);
+  }
+
+  private TableSchema(
+      TableName table,
+      List<Column> columns,
+      List<Integer> primaryKeyIndexes,
+      List<Column> primaryKeyColumns,
+      boolean hasCommonKeyCollations) {
+    this.table = table;
+    this.hasCommonKeyCollations = hasCommonKeyCollations;
+    this.columns = List.copyOf(columns);
+    this.primaryKeyIndexes = List.copyOf(primaryKeyIndexes);
+    this.primaryKeyColumns = List.copyOf(primaryKeyColumns);
+    this.primaryKeyNames = List.copyOf(primaryKeyColumns.stream().map(Column::name).toList());
+    for (int index = 0; index < columns.size(); index++) {
+      indexesByName.put(columns.get(index).name(), index);
+    }
+    this.encoded = encodeSchema(table, columns, primaryKeyIndexes, primaryKeyColumns);
+    this.fingerprint = computeFingerprint(encoded);
+  }
+
+  private static List<Column> findKeyColumns(List<Column> columns, List<Integer> keyIndexes) {
+    for (int index : keyIndexes) {
       if (index < 0 || index >= columns.size()) {
         throw new IllegalArgumentException(
             "primary key index " + index + " is outside the " + columns.size() + " columns");
       }
     }
-    this.table = table;
-    this.hasCommonKeyCollations = hasCommonKeyCollations;
-    this.columns = List.copyOf(columns);
-    this.primaryKeyIndexes = List.copyOf(primaryKeyIndexes);
-    this.primaryKeyColumns = primaryKeyIndexes.stream().map(columns::get).toList();
-    this.primaryKeyNames = List.copyOf(primaryKeyColumns.stream().map(Column::name).toList());
-    for (int index = 0; index < columns.size(); index++) {
-      indexesByName.put(columns.get(index).name(), index);
-    }
-    this.encoded = encodeSchema(table, columns, primaryKeyIndexes);
-    this.fingerprint = computeFingerprint(encoded);
+    return keyIndexes.stream().map(columns::get).toList();
+  }
+
+  /** Returns this schema with {@link #hasCommonKeyCollations} set. */
+  public TableSchema withCommonKeyCollations() {
+    return new TableSchema(table, columns, primaryKeyIndexes, primaryKeyColumns, true);
+  }
+
+  /** Returns the schema of rows that have only the columns at {@code indexes}, and the same key. */
+  TableSchema selectColumns(List<Integer> indexes) {
+    return new TableSchema(
+        table,
+        indexes.stream().map(columns::get).toList(),
+        indexes.containsAll(primaryKeyIndexes)
+            ? primaryKeyIndexes.stream().map(indexes::indexOf).toList()
+            : List.of(),
+        primaryKeyColumns,
+        hasCommonKeyCollations);
   }
 
   /** Returns the table's name. */
@@ -108,7 +146,7 @@ public final class TableSchema {
 
   /** Returns whether the table has a primary key. */
   public boolean hasPrimaryKey() {
-    return !primaryKeyIndexes.isEmpty();
+    return !primaryKeyColumns.isEmpty();
   }
 
   /**
@@ -120,7 +158,10 @@ public final class TableSchema {
     return hasCommonKeyCollations;
   }
 
-  /** Returns the indexes of the primary key columns, in key order. */
+  /**
+   * Returns the indexes of the primary key columns, in key order. It is empty if a selection has
+   * omitted one of them from the rows.
+   */
   public List<Integer> getPrimaryKeyIndexes() {
     return primaryKeyIndexes;
   }
@@ -249,8 +290,23 @@ public final class TableSchema {
    */
   public static TableSchema fromByteArray(byte[] bytes) {
     ValueReader reader = new ValueReader(bytes);
-    reader.checkFormatVersion("schema", FORMAT_VERSION);
+    int version = reader.readInt();
+    if (version != FORMAT_VERSION && version != SEPARATE_KEY_FORMAT_VERSION) {
+      throw new IllegalArgumentException("unsupported schema format version " + version);
+    }
     TableName table = new TableName(reader.readString(), reader.readString());
+    List<Column> columns = readColumns(reader);
+    if (version == SEPARATE_KEY_FORMAT_VERSION) {
+      return new TableSchema(table, columns, List.of(), readColumns(reader), false);
+    }
+    List<Integer> primaryKeyIndexes = new ArrayList<>();
+    while (reader.hasNext()) {
+      primaryKeyIndexes.add(reader.readInt());
+    }
+    return new TableSchema(table, columns, primaryKeyIndexes);
+  }
+
+  private static List<Column> readColumns(ValueReader reader) {
     List<Column> columns = new ArrayList<>();
     for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
       columns.add(
@@ -262,19 +318,25 @@ public final class TableSchema {
               reader.readInt(),
               reader.readInt()));
     }
-    List<Integer> primaryKeyIndexes = new ArrayList<>();
-    while (reader.hasNext()) {
-      primaryKeyIndexes.add(reader.readInt());
-    }
-    return new TableSchema(table, columns, primaryKeyIndexes);
+    return columns;
   }
 
   private static byte[] encodeSchema(
-      TableName table, List<Column> columns, List<Integer> primaryKeyIndexes) {
+      TableName table, List<Column> columns, List<Integer> keyIndexes, List<Column> keyColumns) {
+    boolean hasSeparateKey = keyIndexes.size() != keyColumns.size();
     RowWriter writer = new RowWriter();
-    writer.writeLong(FORMAT_VERSION);
+    writer.writeLong(hasSeparateKey ? SEPARATE_KEY_FORMAT_VERSION : FORMAT_VERSION);
     writer.writeString(table.database());
     writer.writeString(table.table());
+    writeColumns(writer, columns);
+    if (hasSeparateKey) {
+      writeColumns(writer, keyColumns);
+    }
+    keyIndexes.forEach(writer::writeLong);
+    return writer.toByteArray();
+  }
+
+  private static void writeColumns(RowWriter writer, List<Column> columns) {
     writer.writeLong(columns.size());
     for (Column column : columns) {
       writer.writeString(column.name());
@@ -284,8 +346,6 @@ public final class TableSchema {
       writer.writeLong(column.precision());
       writer.writeLong(column.scale());
     }
-    primaryKeyIndexes.forEach(writer::writeLong);
-    return writer.toByteArray();
   }
 
   private static long computeFingerprint(byte[] encoded) {

@@ -94,8 +94,12 @@ public record ScanState(
 
   /** Returns the nonzero hash of a subscription's {@code tables}. */
   public static long hashSelection(Collection<TableName> tables) {
-    return UUID.nameUUIDFromBytes(new TreeSet<>(tables).toString().getBytes(UTF_8))
-        .getMostSignificantBits();
+    return hashSelection(new TreeSet<>(tables).toString());
+  }
+
+  /** Returns the hash of the canonical {@code text} of a subscription's tables or selection. */
+  public static long hashSelection(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getMostSignificantBits();
   }
 
   /**

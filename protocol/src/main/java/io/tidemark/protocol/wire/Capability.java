@@ -39,4 +39,7 @@ public enum Capability {
   LOAD_REPORTS,
   /** The client accepts {@link Message.TopologyNotice}, and the server sends it. */
   TOPOLOGY,
+
+  /** The server accepts a selection in subscriptions and groups, and the columns of a read. */
+  SELECTIONS,
 }

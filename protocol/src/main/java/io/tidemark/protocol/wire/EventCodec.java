@@ -115,6 +115,11 @@ public final class EventCodec {
     }
   }
 
+  /** Returns whether the event at {@code offset}, in the general or compact form, is a cascade. */
+  public static boolean isCascade(byte[] data, int offset) {
+    return data[offset] == Operation.CASCADE.getWireId();
+  }
+
   /**
    * Overwrites two fields of the encoded event at the reader index of {@code event}, which moves.
    */

@@ -22,6 +22,7 @@ public final class FrameType {
   public static final byte GET_TOPOLOGY = 0x1c;
 
   public static final byte DESCRIBE_KEY = 0x22;
+  public static final byte SUBSCRIBE_SELECTION = 0x30;
 
   /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;

@@ -4,13 +4,16 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TopologyVersion;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Projection;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A control frame, encoded by {@link MessageCodec}. The frequent frames have their own codecs:
@@ -61,6 +64,8 @@ public sealed interface Message {
    * @param tables the tables to deliver; empty for all that the API key allows
    * @param creditBytes the initial credit. Each EVENTS frame consumes its whole length. The server
    *     sends while credit is positive, so one frame may overdraw it
+   * @param selection the rows and columns of exactly {@code tables}; it needs {@link
+   *     Capability#SELECTIONS}
    */
   record Subscribe(
       int id,
@@ -68,8 +73,20 @@ public sealed interface Message {
       StartPosition start,
       List<TableName> tables,
       boolean keysOnly,
-      int creditBytes)
-      implements Message {}
+      int creditBytes,
+      @Nullable Selection selection)
+      implements Message {
+    /** Subscribes to whole tables. */
+    public Subscribe(
+        int id,
+        int shard,
+        StartPosition start,
+        List<TableName> tables,
+        boolean keysOnly,
+        int creditBytes) {
+      this(id, shard, start, tables, keysOnly, creditBytes, null);
+    }
+  }
 
   /**
    * Requests {@link Effects} for the subscription {@code id}, which the next frame opens. It is
@@ -101,8 +118,10 @@ public sealed interface Message {
    *
    * @param keyColumns as in {@link ReadRequest}; empty without {@link Capability#KEY_COLUMNS}
    * @param isWhere as in {@link ReadRequest}; only a MULTI_READ frame can use such a definition
+   * @param columns as in {@link ReadRequest}; empty without {@link Capability#SELECTIONS}
    */
-  record DefineTable(int tableId, TableName table, List<String> keyColumns, boolean isWhere)
+  record DefineTable(
+      int tableId, TableName table, List<String> keyColumns, boolean isWhere, List<String> columns)
       implements Message {
     /** Table ids are less than this value. */
     public static final int TABLE_ID_LIMIT = 1024;
@@ -113,6 +132,12 @@ public sealed interface Message {
         throw new IllegalArgumentException("tableId " + tableId + " is out of range");
       }
       ReadRequest.checkKeyColumns(keyColumns);
+      Projection.checkNames("columns", columns);
+    }
+
+    /** Binds {@code tableId} for reads of whole rows. */
+    public DefineTable(int tableId, TableName table, List<String> keyColumns, boolean isWhere) {
+      this(tableId, table, keyColumns, isWhere, List.of());
     }
 
     /** Binds {@code tableId} for keys without column names. */

@@ -11,6 +11,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.TopologyVersion;
@@ -31,6 +32,9 @@ public final class MessageCodec {
 
   /** The tag of a DEFINE_TABLE option without a value: the key columns are those of a where. */
   private static final byte WHERE_TAG = 2;
+
+  /** The tag of a DEFINE_TABLE option that names the next column of the results. */
+  private static final byte COLUMN_TAG = 3;
 
   private MessageCodec() {}
 
@@ -63,7 +67,8 @@ public final class MessageCodec {
           new Message.Hello(id, input.readUnsignedShort(), readString(input), readString(input));
       case FrameType.CAPABILITIES -> readAnnounce(input);
       case FrameType.PING -> new Message.Ping();
-      case FrameType.SUBSCRIBE -> readSubscribe(id, input);
+      case FrameType.SUBSCRIBE -> readSubscribe(id, input, /* hasSelection= */ false);
+      case FrameType.SUBSCRIBE_SELECTION -> readSubscribe(id, input, /* hasSelection= */ true);
       case FrameType.FOLLOW_EFFECTS -> new Message.FollowEffects(id);
       case FrameType.QUOTA_KEY -> new Message.QuotaKey(id, readString(input));
       case FrameType.EFFECTS -> new Message.Effects(id, Key.wrap(Fields.readBytes(input)));
@@ -132,10 +137,7 @@ public final class MessageCodec {
     if (!input.isReadable() || !input.readBoolean()) {
       return new Message.Schema(schema);
     }
-    return new Message.Schema(
-        new TableSchema(
-            schema.getTable(), schema.getColumns(), schema.getPrimaryKeyIndexes(), true),
-        true);
+    return new Message.Schema(schema.withCommonKeyCollations(), true);
   }
 
   private static Message readAnnounce(ByteBuf input) {
@@ -150,23 +152,31 @@ public final class MessageCodec {
     int tableId = input.readUnsignedShort();
     TableName table = Fields.readTable(input);
     List<String> keyColumns = new ArrayList<>();
+    List<String> columns = new ArrayList<>();
     boolean isWhere = false;
     while (input.isReadable()) {
       byte tag = input.readByte();
       switch (tag) {
         case KEY_COLUMN_TAG -> keyColumns.add(readString(input));
         case WHERE_TAG -> isWhere = true;
+        case COLUMN_TAG -> columns.add(readString(input));
         default -> throw Fields.createMalformedError("unknown DEFINE_TABLE option " + tag);
       }
     }
-    return new Message.DefineTable(tableId, table, List.copyOf(keyColumns), isWhere);
+    return new Message.DefineTable(
+        tableId, table, List.copyOf(keyColumns), isWhere, List.copyOf(columns));
   }
 
-  private static Message readSubscribe(int id, ByteBuf input) {
+  private static Message readSubscribe(int id, ByteBuf input, boolean hasSelection) {
     int shard = input.readUnsignedShort();
     boolean keysOnly = input.readBoolean();
     int creditBytes = input.readInt();
     StartPosition start = StartPosition.parse(readString(input));
+    if (hasSelection) {
+      Selection selection = Selection.parse(new String(Fields.readBytes(input), UTF_8));
+      return new Message.Subscribe(
+          id, shard, start, selection.getTables(), keysOnly, creditBytes, selection);
+    }
     List<TableName> tables = new ArrayList<>();
     while (input.isReadable()) {
       tables.add(Fields.readTable(input));
@@ -190,6 +200,11 @@ public final class MessageCodec {
       output.writeShort(subscribe.shard()).writeBoolean(subscribe.keysOnly());
       output.writeInt(subscribe.creditBytes());
       writeString(output, subscribe.start().toString());
+      if (subscribe.selection() != null) {
+        // A type of its own, which a server without selections cannot take for whole tables.
+        Fields.writeBytes(output, subscribe.selection().toString().getBytes(UTF_8));
+        return FrameType.SUBSCRIBE_SELECTION;
+      }
       subscribe.tables().forEach(table -> Fields.writeTable(output, table));
       return FrameType.SUBSCRIBE;
     } else if (message instanceof Message.FollowEffects) {
@@ -209,6 +224,7 @@ public final class MessageCodec {
       if (definition.isWhere()) {
         output.writeByte(WHERE_TAG);
       }
+      definition.columns().forEach(name -> writeString(output.writeByte(COLUMN_TAG), name));
       return FrameType.DEFINE_TABLE;
     } else if (message instanceof Message.WaitForToken wait) {
       writeToken(output, wait.token());

@@ -187,7 +187,11 @@ public final class MultiReadCodec {
       keys[index] = Key.wrap(values, definition.keyColumns());
     }
     return new ReadRequest(
-        definition.table(), definition.keyColumns(), List.of(keys), definition.isWhere());
+        definition.table(),
+        definition.keyColumns(),
+        List.of(keys),
+        definition.isWhere(),
+        definition.columns());
   }
 
   private static List<@Nullable Row> readRows(

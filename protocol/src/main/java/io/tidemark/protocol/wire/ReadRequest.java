@@ -1,10 +1,15 @@
 package io.tidemark.protocol.wire;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.MultiReadResult;
+import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Projection;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -16,9 +21,14 @@ import java.util.Map;
  * @param keyColumns the columns of every key, which the answering schema resolves; empty for that
  *     schema's primary key
  * @param isWhere whether {@code keys} has one element that selects all rows with its values
+ * @param columns the columns of the result's rows; empty for all
  */
 public record ReadRequest(
-    TableName table, List<String> keyColumns, List<Key> keys, boolean isWhere) {
+    TableName table,
+    List<String> keyColumns,
+    List<Key> keys,
+    boolean isWhere,
+    List<String> columns) {
   /** The largest number of requests that are read from one state. */
   public static final int MAX_READ_COUNT = 1_000;
 
@@ -37,6 +47,74 @@ public record ReadRequest(
           ErrorCode.INVALID_REQUEST,
           "'where' for table " + table + " needs one set of named columns");
     }
+  }
+
+  /** Creates a request for whole rows. */
+  public ReadRequest(TableName table, List<String> keyColumns, List<Key> keys, boolean isWhere) {
+    this(table, keyColumns, keys, isWhere, List.of());
+  }
+
+  /** Returns this request for only the columns {@code names}, which rows have in table order. */
+  public ReadRequest withColumns(String... names) {
+    return withColumns(List.of(names));
+  }
+
+  /** Like {@link #withColumns(String...)}; an empty list means all columns. */
+  public ReadRequest withColumns(List<String> names) {
+    try {
+      Projection.checkNames("columns", names);
+    } catch (IllegalArgumentException e) {
+      throw TidemarkException.ofInvalidArgument(e);
+    }
+    return new ReadRequest(table, keyColumns, keys, isWhere, List.copyOf(names));
+  }
+
+  /** Returns whether one of {@code requests} names its columns. */
+  public static boolean hasColumns(List<ReadRequest> requests) {
+    for (int index = 0; index < requests.size(); index++) {
+      if (!requests.get(index).columns.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns {@code requests} as reads of whole rows, which is all that a row cache may hold. */
+  public static List<ReadRequest> removeColumns(List<ReadRequest> requests) {
+    return hasColumns(requests)
+        ? requests.stream().map(request -> request.withColumns(List.of())).toList()
+        : requests;
+  }
+
+  /** Returns {@link Projection#of}, or throws {@link ErrorCode#INVALID_REQUEST}. */
+  public static Projection bindColumns(TableSchema schema, List<String> columns) {
+    try {
+      return Projection.of(schema, columns);
+    } catch (IllegalArgumentException e) {
+      throw TidemarkException.of(ErrorCode.INVALID_REQUEST, "'columns': " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns {@code result}, which has whole rows, with this request's columns. */
+  public ReadResult projectResult(ReadResult result) {
+    if (columns.isEmpty()) {
+      return result;
+    }
+    Projection projection = bindColumns(result.schema(), columns);
+    return new ReadResult(
+        Collections.unmodifiableList(projection.projectRows(result.rows())),
+        projection.getSchema(),
+        result.token(),
+        result.nodeId(),
+        result.cacheable());
+  }
+
+  /** Returns {@link #projectResult} of each of {@code requests}. */
+  public static MultiReadResult projectResults(List<ReadRequest> requests, MultiReadResult result) {
+    List<ReadResult> results = new ArrayList<>(requests.size());
+    requests.forEach(
+        request -> results.add(request.projectResult(result.results().get(results.size()))));
+    return new MultiReadResult(List.copyOf(results), result.token(), result.nodeId());
   }
 
   /** Selects one row of {@code database.table}, or null, for each of {@code keys}. */

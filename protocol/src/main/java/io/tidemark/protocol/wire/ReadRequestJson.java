@@ -12,6 +12,7 @@ import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.json.RowJson;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.KeyMismatchException;
+import io.tidemark.protocol.row.Projection;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.io.IOException;
@@ -29,7 +30,8 @@ import java.util.function.Function;
  */
 public final class ReadRequestJson {
   /** One read, whose {@code keys} or {@code where} starts at {@code offset} of the text. */
-  private record Selection(String path, TableName table, boolean isWhere, int offset) {}
+  private record Selection(
+      String path, TableName table, boolean isWhere, int offset, List<String> columns) {}
 
   private final byte[] json;
   private final List<Selection> selections;
@@ -84,7 +86,10 @@ public final class ReadRequestJson {
         .results()
         .forEach(result -> schemas.put(result.schema().getTable(), result.schema()));
     return selections.stream()
-        .map(selection -> toRequest(selection, requireNonNull(schemas.get(selection.table()))))
+        .map(
+            selection ->
+                toRequest(selection, requireNonNull(schemas.get(selection.table())))
+                    .withColumns(selection.columns()))
         .toList();
   }
 
@@ -156,10 +161,12 @@ public final class ReadRequestJson {
     boolean isWhere = false;
     int offset = 0;
     int selectorCount = 0;
+    List<String> columns = List.of();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       boolean isSelector = name.equals("keys") || name.equals("where");
-      if (!path.isEmpty() && !isSelector && !name.equals("table")) {
-        throw createError("unknown field '" + path + name + "';", "known: [table, keys, where]");
+      if (!path.isEmpty() && !isSelector && !name.equals("table") && !name.equals("columns")) {
+        throw createError(
+            "unknown field '" + path + name + "';", "known: [table, keys, where, columns]");
       }
       boolean isPresent = parser.nextToken() != JsonToken.VALUE_NULL;
       if (isPresent && isSelector) {
@@ -168,6 +175,8 @@ public final class ReadRequestJson {
         selectorCount++;
       } else if (isPresent && name.equals("table")) {
         table = readTable(parser, path + name);
+      } else if (isPresent && name.equals("columns")) {
+        columns = readColumns(parser, path + name);
       }
       parser.skipChildren();
     }
@@ -177,7 +186,23 @@ public final class ReadRequestJson {
     if (selectorCount != 1) {
       throw createError("exactly one of '" + path + "keys' and '" + path + "where'", "is required");
     }
-    return new Selection(path, table, isWhere, offset);
+    return new Selection(path, table, isWhere, offset, columns);
+  }
+
+  private static List<String> readColumns(JsonParser parser, String field) throws IOException {
+    List<String> names = new ArrayList<>();
+    boolean isArray = parser.isExpectedStartArrayToken();
+    while (isArray
+        && names.size() <= Projection.MAX_COLUMN_COUNT
+        && parser.nextToken() == JsonToken.VALUE_STRING) {
+      names.add(parser.getText());
+    }
+    if (names.isEmpty() || !parser.hasToken(JsonToken.END_ARRAY)) {
+      throw createError(
+          "field '" + field + "'",
+          "must be an array of 1 to " + Projection.MAX_COLUMN_COUNT + " column names");
+    }
+    return names;
   }
 
   private static int getSelectorOffset(JsonParser parser, String field, boolean isWhere) {

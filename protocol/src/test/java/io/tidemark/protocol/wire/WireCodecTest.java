@@ -130,6 +130,7 @@ class WireCodecTest {
             new GroupStatus.History(5, true, true),
             6L,
             7L,
+            null,
             null);
     values.add(new Message.GroupResult(id, List.of(status)));
     values.add(new Message.Schema(SCHEMA));

@@ -33,6 +33,7 @@ final class ConnectionReads {
     private final byte frameType;
     private final Token token;
     private final int waitTimeoutMs;
+    private final List<ReadRequest> clientRequests;
     private final ShardReader reader;
     private final long currentHistoryId;
     private final List<HeldRows> heldRows;
@@ -47,7 +48,8 @@ final class ConnectionReads {
           ConnectionReads.this.principal,
           read.token().position(),
           read.timeoutMs(),
-          read.requests());
+          ReadRequest.removeColumns(read.requests()));
+      this.clientRequests = read.requests();
       this.id = id;
       this.frameType = frameType;
       this.token = read.token();
@@ -58,9 +60,10 @@ final class ConnectionReads {
     }
 
     @Override
-    protected void onRows(List<RowSet> results) {
+    protected void onRows(List<RowSet> wholeRows) {
       try {
         reader.checkNoForkSince(currentHistoryId);
+        List<RowSet> results = ProjectedRows.projectResults(clientRequests, wholeRows);
         if (frameType == FrameType.MULTI_READ) {
           connection.sendResults(id, currentHistoryId, results, heldRows);
           return;
@@ -185,7 +188,8 @@ final class ConnectionReads {
             definition.tableId(),
             new TableName(truncateIdentifier(name.database()), truncateIdentifier(name.table())),
             definition.keyColumns(),
-            definition.isWhere()));
+            definition.isWhere(),
+            definition.columns()));
   }
 
   /**
@@ -245,7 +249,7 @@ final class ConnectionReads {
       reader.admitRead(ReadRequest.countKeys(read.requests()));
       boolean isHandled =
           token.historyId() == currentHistoryId
-              && (isShareable
+              && ((isShareable && !ReadRequest.hasColumns(read.requests()))
                   ? tryShareRead(id, read, dispatcher)
                   : sendCachedResults(id, read, reader) != null);
       if (!isHandled) {
@@ -299,7 +303,11 @@ final class ConnectionReads {
     List<RowSet> results = reader.tryRead(read.token().position(), read.requests());
     if (results != null) {
       long historyId = read.token().historyId();
-      connection.sendResults(id, historyId, results, HeldRows.listByRequest(read, historyId));
+      connection.sendResults(
+          id,
+          historyId,
+          ProjectedRows.projectResults(read.requests(), results),
+          HeldRows.listByRequest(read, historyId));
     }
     return results;
   }
@@ -349,7 +357,11 @@ final class ConnectionReads {
               ? batch.tryRead(run.getPosition(), run.getFirstKeyIndex(), keyCount)
               : null;
       if (rows != null) {
-        connection.sendRows(run.getId(), rows, run);
+        List<String> columns = definition.columns();
+        connection.sendRows(
+            run.getId(),
+            columns.isEmpty() ? rows : ProjectedRows.projectRows(run.lookup.toRowSet(), columns),
+            run);
       } else {
         MultiReadCodec.MultiRead read = run.copyRead(definition);
         submitRead(

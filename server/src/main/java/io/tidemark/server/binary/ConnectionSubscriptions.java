@@ -59,7 +59,8 @@ final class ConnectionSubscriptions {
               principal,
               format,
               /* summarizesLargeTransactions= */ effectEncoder != null,
-              quotaKey != null && quotaKey.id() == id ? quotaKey.keyName() : principal.getName());
+              quotaKey != null && quotaKey.id() == id ? quotaKey.keyName() : principal.getName(),
+              request.selection());
       cursor = events.subscribe(parameters, this::schedulePoll);
     }
 

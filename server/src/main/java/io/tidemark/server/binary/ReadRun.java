@@ -163,7 +163,7 @@ final class ReadRun implements HeldRows {
     return new MultiReadCodec.MultiRead(
         Token.endOf(historyId, shard, current.position),
         current.timeoutMs,
-        List.of(new ReadRequest(definition.table(), keyColumns, keys, false)),
+        List.of(new ReadRequest(definition.table(), keyColumns, keys, false, definition.columns())),
         heldVersions);
   }
 }

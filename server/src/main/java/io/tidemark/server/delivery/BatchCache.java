@@ -76,6 +76,7 @@ public final class BatchCache {
 
   private final long capacityBytes;
   private final Consumer<EncodedBatch> evictionListener;
+  private final BatchIndexCache batchIndexes;
   private final Map<EventFormat, NavigableMap<Token, Entry>> indexesByFormat = new HashMap<>();
   private final Set<Entry> entriesByAge = new LinkedHashSet<>();
   private long retainedBytes;
@@ -91,6 +92,7 @@ public final class BatchCache {
   BatchCache(long capacityBytes, Consumer<EncodedBatch> evictionListener) {
     this.capacityBytes = capacityBytes;
     this.evictionListener = evictionListener;
+    this.batchIndexes = new BatchIndexCache(capacityBytes / 2);
   }
 
   public Cursor openCursor(EventFormat format) {
@@ -129,6 +131,11 @@ public final class BatchCache {
     while (!entriesByAge.isEmpty() && getOldestEntry().endToken.position() <= position) {
       evictEntry(getOldestEntry());
     }
+  }
+
+  /** Returns the separate cache for the selections of this cache's subscribers. */
+  BatchIndexCache getBatchIndexes() {
+    return batchIndexes;
   }
 
   long getCapacityBytes() {

@@ -18,12 +18,20 @@ public final class BatchReader {
   /** Bounds the duration of one call when the filter rejects most events. */
   private static final int MAX_EXAMINED_COUNT = 16_384;
 
+  /** A selection decodes and encodes the events that it examines. */
+  private static final int SELECTED_EVENT_WEIGHT = 8;
+
   private final BatchCache.Cursor liveBatches;
   private final @Nullable BatchLoader replayLoader;
   private final LargeTransactionCache largeTransactions;
 
   private final StreamRequest request;
   private final Runnable onReadable;
+  private final @Nullable EventSelector selector;
+
+  /** The format of the batches that this reader loads. A selector encodes its own results. */
+  private final EventFormat sourceFormat;
+
   private EventFilter filter;
   private Token resumeToken;
   private long lastLoadedBytes;
@@ -50,11 +58,17 @@ public final class BatchReader {
       StreamRequest request,
       Token afterToken,
       Runnable onReadable) {
-    this.liveBatches = liveBatches.openCursor(request.format());
+    this.sourceFormat = request.selection() == null ? request.format() : EventFormat.BINARY;
+    this.liveBatches = liveBatches.openCursor(sourceFormat);
     this.replayLoader = replayLoader;
     this.largeTransactions = largeTransactions;
     this.request = request;
     this.filter = EventFilter.of(request.tables(), request.principal());
+    this.selector =
+        request.selection() == null
+            ? null
+            : new EventSelector(
+                request.selection(), request.format(), filter, liveBatches.getBatchIndexes());
     this.resumeToken = afterToken;
     this.onReadable = onReadable;
   }
@@ -68,8 +82,11 @@ public final class BatchReader {
     return filter;
   }
 
-  void setFilter(EventFilter filter) {
+  void setFilter(EventFilter filter, boolean isInSnapshot) {
     this.filter = filter;
+    if (selector != null) {
+      selector.setFilter(filter, isInSnapshot);
+    }
   }
 
   /** Continues after {@code token}, which is the same position in another history. */
@@ -90,10 +107,14 @@ public final class BatchReader {
       if (batch == null) {
         break;
       }
-      examinedCount += 1 + batch.getEventCount();
+      examinedCount +=
+          1 + (long) batch.getEventCount() * (selector == null ? 1 : SELECTED_EVENT_WEIGHT);
       LargeTransaction large = batch.getLargeTransaction();
       if (large == null) {
         readBatch(batch, delivery, limitToken, maxBytes);
+        if (delivery.hasMore()) {
+          break;
+        }
       } else if (trySummarize(large, batch.getEndToken(), delivery)) {
         delivery.setHasMore(true);
         break;
@@ -143,7 +164,7 @@ public final class BatchReader {
               ErrorCode.POSITION_EXPIRED,
               "the events after " + resumeToken + " are not in memory"));
     }
-    var load = loader.loadBatch(new BatchKey(resumeToken, request.format()), request.principal());
+    var load = loader.loadBatch(new BatchKey(resumeToken, sourceFormat), request.principal());
     if (!load.isDone()) {
       load.whenComplete((loaded, error) -> onReadable.run());
     }
@@ -157,7 +178,7 @@ public final class BatchReader {
     long turnoverBytes = Math.max(loadedBytes - lastLoadedBytes, batch.getRetainedBytes());
     lastLoadedBytes = loadedBytes;
     loader.prefetchBatches(
-        new BatchKey(batch.getEndToken(), request.format()),
+        new BatchKey(batch.getEndToken(), sourceFormat),
         cache.getCapacityBytes() / 2 / turnoverBytes,
         request.principal());
   }
@@ -202,13 +223,11 @@ public final class BatchReader {
 
   private void readBatch(EncodedBatch batch, Delivery delivery, Token limitToken, int maxBytes) {
     Token endToken = batch.getEndToken();
+    Token lastToken = endToken.isAfter(limitToken) ? limitToken : endToken;
     resumeToken =
-        delivery.addEvents(
-            batch,
-            resumeToken,
-            endToken.isAfter(limitToken) ? limitToken : endToken,
-            filter,
-            maxBytes);
+        selector == null
+            ? delivery.addEvents(batch, resumeToken, lastToken, filter, maxBytes)
+            : selector.addEvents(delivery, batch, resumeToken, lastToken, maxBytes);
     partlyReadBatch =
         resumeToken.equals(endToken) || batch.isLarge() ? null : new SoftReference<>(batch);
     if (resumeToken.isEndOfPosition()) {

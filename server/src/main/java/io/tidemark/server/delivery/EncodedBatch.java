@@ -3,6 +3,7 @@ package io.tidemark.server.delivery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -55,6 +56,9 @@ public final class EncodedBatch {
   private final int restrictionCount;
   private final int[] runEndIndexes;
   private final @Nullable LargeTransaction largeTransaction;
+
+  /** Derived from the events, and owned by a {@link BatchIndexCache}. */
+  private volatile @Nullable BatchIndex batchIndex;
 
   EncodedBatch(
       byte[] data, @Nullable LargeEvent largeEvent, EventHeader[] headers, Token endToken) {
@@ -253,6 +257,23 @@ public final class EncodedBatch {
 
   TableName getTable(int index) {
     return headers[index].table();
+  }
+
+  @Nullable BatchIndex getIndex() {
+    return batchIndex;
+  }
+
+  void setIndex(@Nullable BatchIndex index) {
+    batchIndex = index;
+  }
+
+  /** Returns null unless event {@code index} of this binary batch concerns a single row. */
+  @Nullable TableSchema getRowSchema(int index) {
+    boolean isCascade =
+        index < getArrayEndIndex(headers.length)
+            ? EventCodec.isCascade(data, getOffset(index))
+            : getLargeEvent().getEvent().operation() == Operation.CASCADE;
+    return isCascade ? null : getSchema(index);
   }
 
   @Nullable TableSchema getSchema(int index) {

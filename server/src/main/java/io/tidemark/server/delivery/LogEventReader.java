@@ -37,8 +37,11 @@ public final class LogEventReader implements EventReader {
     return batches.getFilter();
   }
 
-  public void setFilter(EventFilter filter) {
-    batches.setFilter(filter);
+  /**
+   * Replaces the filter. A selection's {@code changed} omits nothing while {@code isInSnapshot}.
+   */
+  public void setFilter(EventFilter filter, boolean isInSnapshot) {
+    batches.setFilter(filter, isInSnapshot);
   }
 
   /** Withholds the events after {@code limitPosition}, in addition to the event gate. */

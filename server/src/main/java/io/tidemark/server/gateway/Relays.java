@@ -25,7 +25,11 @@ record Relays(int shard, TidemarkClient client, FairLimit limit, MemoryBudget me
             .keysOnly(request.format().isKeysOnly())
             .quotaKeyName(request.quotaKeyName())
             .bufferBytes(BUFFER_BYTES);
-    request.tables().forEach(builder::table);
+    if (request.selection() == null) {
+      request.tables().forEach(builder::table);
+    } else {
+      builder.select(request.selection());
+    }
     var upstreamRequest = builder.build();
     if (!limit.tryAcquire(request.principal(), 1)) {
       throw TidemarkException.of(

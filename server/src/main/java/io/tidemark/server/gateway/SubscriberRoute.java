@@ -61,7 +61,9 @@ record SubscriberRoute(
             ? principal.getTablePatterns()
             : request.tables();
     return relays.openReader(
-        new StreamRequest(from, tables, principal, request.format()), onReadable);
+        new StreamRequest(from, tables, principal, request.format())
+            .withSelection(request.selection()),
+        onReadable);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tidemark.server.group;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.protocol.Selection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables replace the group's tables in a reset, and otherwise only unknown ones
  * @param timeMs the time of a reset, and the creation time of a group that this command creates
  * @param creationPosition the primary's visible position, for a group that this command creates
+ * @param select accompanies {@code tables}; it needs {@code LOG_FORMAT_3}
  */
 record GroupCommand(
     CommandType type,
@@ -21,7 +23,8 @@ record GroupCommand(
     @Nullable String offset,
     @Nullable List<String> tables,
     long timeMs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long creationPosition) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long creationPosition,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select) {
 
   enum CommandType {
     ASSIGN,

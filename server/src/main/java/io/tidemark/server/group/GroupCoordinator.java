@@ -6,7 +6,6 @@ import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.group.GroupCommand.CommandType;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -48,20 +47,23 @@ final class GroupCoordinator {
   }
 
   synchronized CompletableFuture<?> handleHeartbeat(
-      String group, String member, @Nullable String keyName, @Nullable List<String> tables) {
+      String group, String member, @Nullable String keyName, @Nullable GroupDefinition definition) {
     GroupRecord current = getGroup(group);
-    TableSets.checkGroupTables(group, current.tables(), tables);
+    if (current.tables() != null && definition != null) {
+      TableSets.checkGroupTables(group, current.tables(), definition.tables());
+      TableSets.checkGroupSelection(group, current.select(), definition.select());
+    }
     GroupSessions sessions = getSessions(group);
     sessions.renewSession(member, clockMs.getAsLong());
     if (sessions.shouldAssign(member, current.owner(), clockMs.getAsLong())) {
       OwnerLease lease = getLease(group);
       lease.revokeOwner(current);
       if (lease.isAvailableTo(member, clockMs.getAsLong())) {
-        return submitCommand(CommandType.ASSIGN, current, keyName, member, null, tables);
+        return submitCommand(CommandType.ASSIGN, current, keyName, member, null, definition);
       }
     }
-    return member.equals(current.owner()) && current.tables() == null && tables != null
-        ? submitCommand(CommandType.COMMIT, current, null, member, null, tables)
+    return member.equals(current.owner()) && current.tables() == null && definition != null
+        ? submitCommand(CommandType.COMMIT, current, null, member, null, definition)
         : CompletableFuture.completedFuture(null);
   }
 
@@ -81,7 +83,7 @@ final class GroupCoordinator {
 
   /** Handles a commit or release whose offset is validated. */
   synchronized CompletableFuture<?> commitOffset(
-      String group, String member, GroupRequest request, @Nullable List<String> tables) {
+      String group, String member, GroupRequest request, @Nullable GroupDefinition definition) {
     CommandType type =
         request.action() == GroupRequest.Action.RELEASE ? CommandType.RELEASE : CommandType.COMMIT;
     if (type == CommandType.RELEASE) {
@@ -93,7 +95,7 @@ final class GroupCoordinator {
     if (type == CommandType.COMMIT && Objects.equals(request.offset(), current.offset())) {
       return CompletableFuture.completedFuture(null);
     }
-    return submitCommand(type, current, null, member, request.offset(), tables)
+    return submitCommand(type, current, null, member, request.offset(), definition)
         .thenAccept(
             isApplied -> {
               checkOwnership(isApplied, request);
@@ -120,9 +122,10 @@ final class GroupCoordinator {
   synchronized CompletableFuture<?> resetGroup(
       String group,
       @Nullable String offset,
-      @Nullable List<String> tables,
+      @Nullable GroupDefinition definition,
       @Nullable String keyName) {
-    return submitCommand(CommandType.RESET, store.getGroup(group), keyName, null, offset, tables);
+    return submitCommand(
+        CommandType.RESET, store.getGroup(group), keyName, null, offset, definition);
   }
 
   /** A live member would recreate the group at its initial position and so skip events. */
@@ -177,8 +180,11 @@ final class GroupCoordinator {
       @Nullable String keyName,
       @Nullable String member,
       @Nullable String offset,
-      @Nullable List<String> tables) {
+      @Nullable GroupDefinition definition) {
     long timeMs = System.currentTimeMillis();
+    // The log would otherwise repeat a selection with every commit.
+    GroupDefinition declared =
+        type == CommandType.COMMIT && current.tables() != null ? null : definition;
     boolean canCreateGroup = current.epoch() == 0 || type == CommandType.RESET;
     Long position = canCreateGroup ? latestPosition.getAsLong() : null;
     return log.apply(
@@ -189,9 +195,10 @@ final class GroupCoordinator {
             member,
             current.epoch(),
             offset,
-            tables,
+            declared == null ? null : declared.tables(),
             timeMs,
-            position));
+            position,
+            declared == null ? null : declared.select()));
   }
 
   private GroupSessions getSessions(String group) {

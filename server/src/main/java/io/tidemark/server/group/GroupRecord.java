@@ -1,5 +1,7 @@
 package io.tidemark.server.group;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.Token;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param creationTimeMs 0 if the group is older than this field
  * @param creationPosition the primary's visible position at the creation; null if not recorded
  * @param resetTimeMs when the offset was last reset; null if no reset is recorded
+ * @param select the rows and columns of {@code tables}, or null for all of them
  */
 record GroupRecord(
     String group,
@@ -26,7 +29,8 @@ record GroupRecord(
     @Nullable List<String> tables,
     long creationTimeMs,
     @Nullable Long creationPosition,
-    @Nullable Long resetTimeMs) {
+    @Nullable Long resetTimeMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select) {
 
   boolean isOwnedBy(@Nullable String member, long memberEpoch) {
     return owner != null && owner.equals(member) && epoch == memberEpoch;
@@ -34,7 +38,16 @@ record GroupRecord(
 
   GroupRecord withoutOwner() {
     return new GroupRecord(
-        group, keyName, null, epoch, offset, tables, creationTimeMs, creationPosition, resetTimeMs);
+        group,
+        keyName,
+        null,
+        epoch,
+        offset,
+        tables,
+        creationTimeMs,
+        creationPosition,
+        resetTimeMs,
+        select);
   }
 
   GroupRecord withOffset(@Nullable String newOffset) {
@@ -47,7 +60,8 @@ record GroupRecord(
         tables,
         creationTimeMs,
         creationPosition,
-        resetTimeMs);
+        resetTimeMs,
+        select);
   }
 
   static @Nullable Token parseToken(@Nullable String offset) {

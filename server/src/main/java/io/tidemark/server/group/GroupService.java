@@ -10,16 +10,21 @@ import io.micrometer.core.instrument.Tags;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.NodeCapability;
+import io.tidemark.server.read.ReadService;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -45,6 +50,7 @@ public final class GroupService implements AutoCloseable {
   private final Predicate<String> isActiveKeyName;
   private final VisiblePositions positions;
   private final OffsetResolver offsets;
+  private final SelectionValidator selections;
   private final MultiGauge lagGauge;
   private final CommandBatcher batcher;
   private final LeadershipCheck leadership;
@@ -65,6 +71,7 @@ public final class GroupService implements AutoCloseable {
       GroupStore store,
       Consensus consensus,
       Watermarks watermarks,
+      ReadService reads,
       Predicate<String> isActiveKeyName,
       MeterRegistry registry) {
     this.shard = shard;
@@ -72,6 +79,7 @@ public final class GroupService implements AutoCloseable {
     this.store = store;
     this.consensus = consensus;
     this.isActiveKeyName = isActiveKeyName;
+    selections = new SelectionValidator(reads);
     positions = new VisiblePositions(consensus.getLog(), watermarks);
     offsets = new OffsetResolver(shard, consensus.getLog(), positions);
     batcher =
@@ -126,9 +134,27 @@ public final class GroupService implements AutoCloseable {
             ? positions.waitForLogEnd(timer)
             : CompletableFuture.completedFuture(null);
     return ready
+        .thenCompose(unused -> checkNewSelection(principal, store.getGroup(group), request))
         .thenCompose(
             unused -> answerForGroup(coordinator, principal, store.getGroup(group), request))
         .thenApply(List::of);
+  }
+
+  /** Validates the selection of a request that would store it. */
+  private CompletableFuture<?> checkNewSelection(
+      Principal principal, GroupRecord group, GroupRequest request) {
+    Selection selection = request.select();
+    if (selection == null || (group.tables() != null && !isReset(request.action()))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (!consensus.isEnabled(NodeCapability.LOG_FORMAT_3)) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST,
+          "upgrade all nodes of shard " + shard + " before a group uses 'select'");
+    }
+    long position = positions.getLatestPosition();
+    long historyId = consensus.getLog().getLineage().getHistoryId(position);
+    return selections.checkSelection(principal, selection, Token.endOf(historyId, shard, position));
   }
 
   private CompletableFuture<GroupStatus> answerForGroup(
@@ -159,11 +185,13 @@ public final class GroupService implements AutoCloseable {
         request.action() == GroupRequest.Action.HEARTBEAT
             && store.getGroup(group).keyName() == null;
     String keyName = principal.isAdmin() && !isFirstMember ? null : principal.getName();
-    List<String> tables = getTables(request);
+    GroupDefinition definition = getDefinition(request);
     GroupRecord former = store.getGroup(group);
     if (request.action() == GroupRequest.Action.HEARTBEAT
-        && tables != null
-        && !tables.equals(former.tables())
+        && definition != null
+        && !definition.equals(
+            new GroupDefinition(
+                Objects.requireNonNullElse(former.tables(), List.of()), former.select()))
         && hasHiddenTables(principal, former)) {
       throw TidemarkException.of(
           ErrorCode.INVALID_REQUEST,
@@ -173,7 +201,7 @@ public final class GroupService implements AutoCloseable {
     return switch (request.action()) {
       case HEARTBEAT ->
           coordinator
-              .handleHeartbeat(group, getMember(request), keyName, tables)
+              .handleHeartbeat(group, getMember(request), keyName, definition)
               .thenCompose(
                   unused ->
                       initializeOffset(coordinator, principal, store.getGroup(group), request));
@@ -181,22 +209,17 @@ public final class GroupService implements AutoCloseable {
         if (request.offset() != null || request.action() == GroupRequest.Action.COMMIT) {
           offsets.checkOffset(request.offset());
         }
-        yield coordinator.commitOffset(group, getMember(request), request, tables);
+        yield coordinator.commitOffset(group, getMember(request), request, definition);
       }
       case LEAVE -> coordinator.removeMember(group, getMember(request));
       case RESET -> {
-        if (request.tables() != null && tables == null) {
-          throw TidemarkException.of(
-              ErrorCode.INVALID_REQUEST,
-              "upgrade all nodes of shard " + shard + " before setting a group's tables");
-        }
         yield diskTasks
             .submitTask(
                 principal,
                 () ->
                     Optional.ofNullable(offsets.resolveResetOffset(request, store.getGroup(group))))
             .thenCompose(
-                offset -> coordinator.resetGroup(group, offset.orElse(null), tables, keyName));
+                offset -> coordinator.resetGroup(group, offset.orElse(null), definition, keyName));
       }
       case DELETE -> coordinator.deleteGroup(group);
       case LIST, PREVIEW_RESET ->
@@ -225,8 +248,13 @@ public final class GroupService implements AutoCloseable {
                     : coordinator.initializeOffset(group, offset.get()).thenRun(() -> {}));
   }
 
-  /** Returns the request's validated tables, or null if it has none . */
-  private @Nullable List<String> getTables(GroupRequest request) {
+  /** Returns the request's validated tables and selection, or null if it has none. */
+  private static @Nullable GroupDefinition getDefinition(GroupRequest request) {
+    Selection selection = request.select();
+    if (selection != null) {
+      return new GroupDefinition(
+          TableSets.normalize(selection.getTables()), selection.isRestricted() ? selection : null);
+    }
     List<String> names = request.tables();
     if (names == null) {
       return null;
@@ -237,8 +265,9 @@ public final class GroupService implements AutoCloseable {
           "'tables' exceeds " + MAX_TABLES_LENGTH + " characters; use DATABASE.*");
     }
     try {
-      return TableSets.normalize(
-          names.stream().map(String::valueOf).map(TableName::parse).toList());
+      return new GroupDefinition(
+          TableSets.normalize(names.stream().map(String::valueOf).map(TableName::parse).toList()),
+          null);
     } catch (IllegalArgumentException e) {
       throw TidemarkException.of(ErrorCode.INVALID_REQUEST, "'tables': " + e.getMessage(), e);
     }
@@ -304,7 +333,8 @@ public final class GroupService implements AutoCloseable {
         offsets.describeHistory(),
         group.resetTimeMs(),
         System.currentTimeMillis(),
-        null);
+        null,
+        hasHiddenTables(principal, group) ? null : group.select());
   }
 
   private synchronized GroupCoordinator getCoordinator(long term) {

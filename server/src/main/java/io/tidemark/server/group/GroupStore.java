@@ -26,7 +26,7 @@ public final class GroupStore implements ReplicatedState {
   /** Returns the record of {@code group}, with epoch 0 if the group does not exist. */
   synchronized GroupRecord getGroup(String group) {
     return groups.getOrDefault(
-        group, new GroupRecord(group, null, null, 0, null, null, 0, null, null));
+        group, new GroupRecord(group, null, null, 0, null, null, 0, null, null, null));
   }
 
   synchronized List<GroupRecord> listGroups() {
@@ -83,6 +83,7 @@ public final class GroupStore implements ReplicatedState {
           case RESET -> command.offset() == null ? current.offset() : command.offset();
           default -> selectLaterOffset(current.offset(), command.offset());
         };
+    boolean replacesTables = type == CommandType.RESET || current.tables() == null;
     boolean keepsEpoch = type == CommandType.INITIALIZE || type == CommandType.COMMIT;
     return new GroupRecord(
         current.group(),
@@ -90,12 +91,13 @@ public final class GroupStore implements ReplicatedState {
         keepsEpoch || type == CommandType.ASSIGN ? command.member() : null,
         keepsEpoch ? current.epoch() : ++lastEpoch,
         offset,
-        type == CommandType.RESET || current.tables() == null ? command.tables() : current.tables(),
+        replacesTables ? command.tables() : current.tables(),
         current.epoch() == 0 ? command.timeMs() : current.creationTimeMs(),
         current.epoch() == 0 ? command.creationPosition() : current.creationPosition(),
         type == CommandType.RESET && command.offset() != null
             ? Long.valueOf(command.timeMs())
-            : current.resetTimeMs());
+            : current.resetTimeMs(),
+        replacesTables ? command.select() : current.select());
   }
 
   /** A retried commit can arrive after a newer one. */

@@ -74,8 +74,8 @@ final class EventResponseStream implements ResponseStream {
                     writer ->
                         new HttpShardStream.Context(
                             request, query, events, shards, writer, onReadable)));
-    return query.subscription().requiresTables()
-        ? shards.getClient(request).checkTables(query.subscription()).thenApply(unused -> response)
+    return query.subscription().needsStartCheck()
+        ? shards.getClient(request).checkStart(query.subscription()).thenApply(unused -> response)
         : response.toFuture();
   }
 

@@ -2,10 +2,13 @@ package io.tidemark.server.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.row.TableName;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -19,12 +22,14 @@ import java.util.stream.Stream;
  * The validated parameters of {@code GET /v1/events}. Immutable and thread-safe.
  *
  * @param starts the start position of each subscribed shard
+ * @param selectionLength the length of the parameter {@code select} in a URL
  */
 record EventsQuery(
     SubscriptionRequest subscription,
     SortedMap<Integer, StartPosition> starts,
     boolean isServerSent,
-    Int64Format int64Format) {
+    Int64Format int64Format,
+    int selectionLength) {
   static final String SERVER_SENT_TYPE = "text/event-stream";
 
   /** The memory for the unsent events of other shards, per stream and at least per shard. */
@@ -35,13 +40,23 @@ record EventsQuery(
 
   static EventsQuery parse(ApiRequest request, ShardDirectory shards) {
     request.checkParameterNames(
-        List.of("shard", "from", "table", "require_tables", "keys_only", "int64"));
+        List.of("shard", "from", "table", "select", "require_tables", "keys_only", "int64"));
     SubscriptionRequest.Builder builder = SubscriptionRequest.builder();
     for (String shard : request.getParameters("shard")) {
       builder.shard(ApiRequest.parseValue("shard", () -> Integer.parseInt(shard)));
     }
     for (String table : request.getParameters("table")) {
       builder.table(ApiRequest.<TableName>parseValue("table", () -> TableName.parse(table)));
+    }
+    String selectionText = request.getParameter("select");
+    int selectionLength = 0;
+    if (selectionText != null) {
+      if (!request.getParameters("table").isEmpty()) {
+        throw ApiRequest.createInvalidError("give either 'table' or 'select', not both");
+      }
+      Selection selection = Selection.parse(selectionText);
+      selectionLength = URLEncoder.encode(selection.toString(), StandardCharsets.UTF_8).length();
+      builder.select(selection);
     }
     for (String value : request.getParameters("require_tables")) {
       builder.requireTables(parseBoolean("require_tables", value));
@@ -57,7 +72,8 @@ record EventsQuery(
         builder.build(),
         starts,
         accept.toLowerCase(Locale.ROOT).contains(SERVER_SENT_TYPE),
-        request.getInt64Format());
+        request.getInt64Format(),
+        selectionLength);
   }
 
   private static boolean parseBoolean(String name, String value) {

@@ -1,12 +1,17 @@
 package io.tidemark.server.http;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.client.GroupAdmin;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupRequest.Action;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.http.HttpRouter.Access;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -61,14 +66,18 @@ public final class GroupEndpoints {
   }
 
   private CompletableFuture<ApiResponse> sendHeartbeats(ApiRequest request) {
-    JsonBody body = request.parseBody(List.of("group", "member", "tables", "from"));
+    JsonBody body = request.parseBody(List.of("group", "member", "tables", "select", "from"));
     String group = getName(body, "group");
     String member = getName(body, "member");
     List<TableName> tables = body.hasField("tables") ? getTables(body) : null;
+    Selection selection = findSelection(request, body);
     return createAdmin(request, FAN_OUT_TIMEOUT)
         .sendHeartbeats(
             shard -> {
               GroupRequest heartbeat = GroupRequest.heartbeat(shard, group, member);
+              if (selection != null) {
+                return heartbeat.withSelection(selection);
+              }
               return tables == null ? heartbeat : heartbeat.withTables(tables);
             },
             findStart(body))
@@ -116,9 +125,13 @@ public final class GroupEndpoints {
   }
 
   private CompletableFuture<ApiResponse> setTables(ApiRequest request) {
-    JsonBody body = request.parseBody(List.of("group", "tables"));
-    return createAdmin(request, CHANGE_TIMEOUT)
-        .setTables(getName(body, "group"), getTables(body))
+    JsonBody body = request.parseBody(List.of("group", "tables", "select"));
+    String group = getName(body, "group");
+    Selection selection = findSelection(request, body);
+    GroupAdmin admin = createAdmin(request, CHANGE_TIMEOUT);
+    return (selection == null
+            ? admin.setTables(group, getTables(body))
+            : admin.setSelection(group, selection))
         .thenApply(ApiResponse::ofJson);
   }
 
@@ -130,6 +143,30 @@ public final class GroupEndpoints {
   private GroupAdmin createAdmin(ApiRequest request, Duration timeout) {
     shards.checkServing();
     return new GroupAdmin(shards.getClient(request), timeout);
+  }
+
+  /** Reads {@code select} from the body's text, because {@code body} omits nested values. */
+  private static @Nullable Selection findSelection(ApiRequest request, JsonBody body) {
+    if (!body.hasField("select")) {
+      return null;
+    }
+    if (body.hasField("tables")) {
+      throw ApiRequest.createInvalidError("give either 'tables' or 'select', not both");
+    }
+    try (JsonParser parser = Json.MAPPER.createParser(request.getBody())) {
+      parser.nextToken();
+      while (!"select".equals(parser.nextFieldName())) {
+        parser.nextToken();
+        parser.skipChildren();
+      }
+      parser.nextToken();
+      return Json.MAPPER
+          .reader()
+          .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .readValue(parser, Selection.class);
+    } catch (IOException e) {
+      throw ApiRequest.createInvalidError("field 'select' is not valid JSON: " + e.getMessage());
+    }
   }
 
   private static List<TableName> getTables(JsonBody body) {

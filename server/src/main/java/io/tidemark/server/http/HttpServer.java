@@ -57,6 +57,11 @@ public final class HttpServer implements AutoCloseable {
 
     var reads = new ReadEndpoints(backend.reads(), shards);
     router.addRoute(HttpMethod.POST, "/v1/read", Access.API_KEY, reads::handleRead);
+    router.addRoute(
+        HttpMethod.GET,
+        TableEndpoints.PATH_PREFIX + "*",
+        Access.API_KEY,
+        new TableEndpoints(shards)::describeTable);
     router.addRoute(HttpMethod.POST, "/v1/wait", Access.API_KEY, reads::handleWait);
     router.addRoute(
         HttpMethod.GET,

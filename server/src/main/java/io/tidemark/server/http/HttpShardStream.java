@@ -156,10 +156,11 @@ final class HttpShardStream implements RelaySubscription.Route, AutoCloseable {
     EventFormat jsonFormat = EventFormat.forJson(context.query().int64Format(), isKeysOnly);
     var request =
         new StreamRequest(
-            from,
-            Set.copyOf(context.query().subscription().getTables()),
-            context.request().getPrincipal(),
-            isLocalSnapshot ? EventFormat.forBinary(isKeysOnly) : jsonFormat);
+                from,
+                Set.copyOf(context.query().subscription().getTables()),
+                context.request().getPrincipal(),
+                isLocalSnapshot ? EventFormat.forBinary(isKeysOnly) : jsonFormat)
+            .withSelection(context.query().subscription().getSelection());
     return context.events().subscribe(request, context.onReadable());
   }
 
@@ -208,9 +209,10 @@ final class HttpShardStream implements RelaySubscription.Route, AutoCloseable {
     return source.poll(StreamOutput.TARGET_POLL_BYTES);
   }
 
-  /** The cursors of all shards must fit into a request, beside 4 KiB of other parameters. */
+  /** The cursors of all shards must fit into a request, beside the selection and 4 KiB. */
   private @Nullable SnapshotProgress limitCursor(@Nullable SnapshotProgress progress) {
-    int totalLength = BoundedRequestDecoder.MAX_HEAD_BYTES - (4 << 10);
+    int totalLength =
+        BoundedRequestDecoder.MAX_HEAD_BYTES - (4 << 10) - context.query().selectionLength();
     return progress == null
         ? null
         : ScanState.limitCursor(progress, totalLength / context.query().starts().size());

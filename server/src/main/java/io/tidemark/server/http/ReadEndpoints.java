@@ -57,12 +57,13 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
     request.checkParameterNames(List.of("int64"));
     Int64Format int64Format = request.getInt64Format();
     JsonBody body =
-        request.parseBody(List.of("token", "table", "keys", "where", "reads", "timeout_ms"));
+        request.parseBody(
+            List.of("token", "table", "keys", "where", "columns", "reads", "timeout_ms"));
     Token token = parseToken(body.getString("token"));
     boolean hasReads = body.hasField("reads");
-    if (hasReads && Stream.of("table", "keys", "where").anyMatch(body::hasField)) {
+    if (hasReads && Stream.of("table", "keys", "where", "columns").anyMatch(body::hasField)) {
       throw ApiRequest.createInvalidError(
-          "with 'reads', the fields 'table', 'keys' and 'where' belong in its elements");
+          "with 'reads', the fields 'table', 'keys', 'where' and 'columns' belong in its elements");
     }
     ReadRequestJson selections = ReadRequestJson.parseBody(request.getBody(), hasReads);
     Duration timeout = parseTimeout(body);
@@ -113,7 +114,14 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
       ApiRequest request, Token token, List<ReadRequest> requests, Duration timeout) {
     return routeRequest(
         token.shard(),
-        () -> reads.read(request.getPrincipal(), token, requests, Math.max(0, timeout.toMillis())),
+        () ->
+            reads
+                .read(
+                    request.getPrincipal(),
+                    token,
+                    ReadRequest.removeColumns(requests),
+                    Math.max(0, timeout.toMillis()))
+                .thenApply(result -> ReadRequest.projectResults(requests, result)),
         () -> shards.getClient(request).readAsync(token, requests, getForwardingTimeout(timeout)));
   }
 

@@ -205,6 +205,7 @@ public final class Node implements AutoCloseable {
                 groupStore,
                 consensus,
                 watermarks,
+                reads,
                 apiKeys::hasKeyName,
                 registry));
 

@@ -11,6 +11,7 @@ import io.tidemark.server.delivery.Failures;
 import io.tidemark.server.delivery.LogEventReader;
 import io.tidemark.server.limit.MemoryLease;
 import io.tidemark.server.watermark.Watermark;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class SnapshotReader implements EventReader {
       EncodedBatch rows,
       MemoryLease lease,
       ScanState startState,
-      ScanState endState,
+      List<SelectedRows.Segment> segments,
       boolean isLast) {}
 
   private final LogEventReader logReader;
@@ -38,6 +39,7 @@ final class SnapshotReader implements EventReader {
   private ScanState state;
   private CompletableFuture<EncodedChunk> nextChunk;
   private @Nullable EncodedChunk currentChunk;
+  private int segmentIndex;
   // Held until the next call, by which time the sink has retained what it still needs.
   private MemoryLease deliveredLease = MemoryLease.NONE;
   private boolean isFinished;
@@ -110,11 +112,13 @@ final class SnapshotReader implements EventReader {
     ScanState startState = chunk.startState();
     currentChunk = chunk;
     state = startState;
+    segmentIndex = 0;
     logReader.setLimitPosition(chunk.position());
     logReader.setFilter(
         (table, scope) ->
             subscriptionFilter.accepts(table, scope)
-                && (scope != EventScope.KEYLESS_ROW || startState.isComplete(table)));
+                && (scope != EventScope.KEYLESS_ROW || startState.isComplete(table)),
+        /* isInSnapshot= */ true);
     return chunk;
   }
 
@@ -130,13 +134,19 @@ final class SnapshotReader implements EventReader {
       delivery.setHasMore(true);
       return;
     }
-    delivery.addRange(chunk.rows(), 0, chunk.rows().getEventCount());
+    int startIndex = segmentIndex == 0 ? 0 : chunk.segments().get(segmentIndex - 1).endIndex();
+    SelectedRows.Segment segment = chunk.segments().get(segmentIndex++);
+    delivery.addRange(chunk.rows(), startIndex, segment.endIndex());
+    state = segment.endState();
+    if (segmentIndex < chunk.segments().size()) {
+      delivery.setHasMore(true);
+      return;
+    }
     deliveredLease = chunk.lease();
-    state = chunk.endState();
     currentChunk = null;
     if (chunk.isLast()) {
       logReader.setLimitPosition(Long.MAX_VALUE);
-      logReader.setFilter(subscriptionFilter);
+      logReader.setFilter(subscriptionFilter, /* isInSnapshot= */ false);
       finishSnapshot();
     }
   }

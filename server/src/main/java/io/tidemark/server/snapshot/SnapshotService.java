@@ -5,20 +5,16 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.TransactionInfo;
-import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.delivery.BatchEncoder;
 import io.tidemark.server.delivery.EncodedBatch;
 import io.tidemark.server.delivery.EventFilter;
-import io.tidemark.server.delivery.EventFormat;
 import io.tidemark.server.delivery.EventReader;
 import io.tidemark.server.delivery.EventScope;
 import io.tidemark.server.delivery.LogEventReader;
@@ -65,7 +61,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
   private static final class Scan {
     final SnapshotScanner scanner;
     final Token startToken;
-    final EventFormat format;
+    final StreamRequest request;
     final Predicate<TableName> tableFilter;
     int lastRowCount;
     long lastByteCount;
@@ -73,12 +69,12 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     Scan(
         SnapshotScanner scanner,
         Token startToken,
-        EventFormat format,
+        StreamRequest request,
         Predicate<TableName> tableFilter) {
       this.tableFilter = tableFilter;
       this.scanner = scanner;
       this.startToken = startToken;
-      this.format = format;
+      this.request = request;
     }
   }
 
@@ -134,7 +130,10 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     EventFilter filter = logReader.getFilter();
     Predicate<TableName> tableFilter = table -> filter.accepts(table, EventScope.TABLE);
     checkQuarantine(tableFilter, watermarks.quarantine().getReleaseCount());
-    long selectionHash = ScanState.hashSelection(request.tables());
+    long selectionHash =
+        request.selection() == null
+            ? ScanState.hashSelection(request.tables())
+            : ScanState.hashSelection(request.selection().toString());
     if (request.tables().isEmpty() && !request.principal().canReadAllTables()) {
       // The API key selects the tables. A scan of all tables has delivered those too.
       boolean isSubset = !state.hasOtherSelection(selectionHash);
@@ -149,7 +148,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
             state,
             startToken,
             settings.keylessRangeBytes());
-    var scan = new Scan(scanner, startToken, request.format(), tableFilter);
+    var scan = new Scan(scanner, startToken, request, tableFilter);
     addSnapshot(request.quotaKeyName());
     return new SnapshotReader(
         logReader,
@@ -274,12 +273,8 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
             log.getLineage().getHistoryId(chunk.position()),
             scan.startToken.shard(),
             chunk.position());
-    TransactionInfo transaction = TransactionInfo.forSnapshot(System.currentTimeMillis());
-    List<ChangeEvent> events = new ArrayList<>(chunk.rows().size());
-    for (Row row : chunk.rows()) {
-      events.add(ChangeEvent.forSnapshot(token, row, transaction));
-    }
-    EncodedBatch rows = BatchEncoder.encode(events, token, scan.format);
+    SelectedRows selected = SelectedRows.of(chunk, scan.request.selection(), token);
+    EncodedBatch rows = BatchEncoder.encode(selected.events(), token, scan.request.format());
     // max_snapshots bounds the smaller chunks.
     List<byte[]> countedArrays = rows.isLarge() ? rows.getArrays() : List.of();
     return new EncodedChunk(
@@ -287,7 +282,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
         rows,
         chunkAccount.leaseArrays(countedArrays),
         chunk.startState(),
-        chunk.getEndState(),
+        selected.segments(),
         chunk.nextState() == null);
   }
 }

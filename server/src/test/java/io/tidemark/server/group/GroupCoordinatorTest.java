@@ -35,7 +35,7 @@ class GroupCoordinatorTest {
   @Example
   void groupKeepsItsCreationPositionAndRecordsOnlyResetsOfItsOffset() {
     latestPosition = 7;
-    leader.resetGroup(GROUP, null, List.of("shop.orders"), null);
+    leader.resetGroup(GROUP, null, defineTables("shop.orders"), null);
     latestPosition = 9;
     assertThat(sendHeartbeat(PREFERRED).resetTimeMs()).isNull();
     leader.resetGroup(GROUP, createOffset(2).toString(), null, null);
@@ -183,8 +183,9 @@ class GroupCoordinatorTest {
             .getBytes(StandardCharsets.UTF_8));
     assertThat(sendHeartbeat("a"))
         .isEqualTo(
-            new GroupRecord(GROUP, null, "a", 1, null, List.of("shop.orders"), 0, null, null));
-    assertThatThrownBy(() -> leader.handleHeartbeat(GROUP, "b", "key", List.of("shop.*")))
+            new GroupRecord(
+                GROUP, null, "a", 1, null, List.of("shop.orders"), 0, null, null, null));
+    assertThatThrownBy(() -> leader.handleHeartbeat(GROUP, "b", "key", defineTables("shop.*")))
         .hasMessageContaining("adds [shop.*] and omits []");
     assertThat(leader.countMembers(GROUP)).isOne();
   }
@@ -229,8 +230,12 @@ class GroupCoordinatorTest {
   }
 
   private GroupRecord sendHeartbeat(String member) {
-    leader.handleHeartbeat(GROUP, member, "key", List.of("shop.orders")).join();
+    leader.handleHeartbeat(GROUP, member, "key", defineTables("shop.orders")).join();
     return leader.confirmOwner(GROUP, member);
+  }
+
+  private static GroupDefinition defineTables(String table) {
+    return new GroupDefinition(List.of(table), null);
   }
 
   private void commitOffset(String member, long epoch, long position) {

@@ -9,6 +9,7 @@ import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.HeldRow;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MessageCodec;
@@ -58,7 +59,10 @@ public interface Request<T> {
   record Group(GroupRequest request) implements Request<List<GroupStatus>> {
     @Override
     public void writeTo(Connection connection, int id, int timeoutMs) {
-      connection.sendMessage(new Message.Group(id, request));
+      // An older leader would ignore the field, and store the group as one of whole tables.
+      if (request.select() == null || connection.requireCapability(id, Capability.SELECTIONS)) {
+        connection.sendMessage(new Message.Group(id, request));
+      }
     }
 
     @Override
@@ -122,6 +126,10 @@ public interface Request<T> {
 
     @Override
     public void writeTo(Connection connection, int id, int timeoutMs) {
+      if (ReadRequest.hasColumns(requests)
+          && !connection.requireCapability(id, Capability.SELECTIONS)) {
+        return;
+      }
       int[] tableIds = connection.getTableIds().defineTables(requests);
       var versions = HeldRow.listVersions(connection.hasCompactReads() ? heldRows : List.of());
       MultiReadCodec.writeRequest(

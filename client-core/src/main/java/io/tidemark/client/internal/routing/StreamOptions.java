@@ -1,5 +1,6 @@
 package io.tidemark.client.internal.routing;
 
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import java.util.List;
@@ -13,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param bufferBytes the limit on received, unconsumed bytes per shard
  * @param effectListener receives the encoded cache effects, for a gateway
  * @param quotaKeyName the API key whose quota a snapshot uses, for a gateway
+ * @param selection the rows and columns of {@code tables}, or null for all of them
  */
 public record StreamOptions(
     List<TableName> tables,
     boolean keysOnly,
     int bufferBytes,
     @Nullable Consumer<Key> effectListener,
-    @Nullable String quotaKeyName) {}
+    @Nullable String quotaKeyName,
+    @Nullable Selection selection) {}

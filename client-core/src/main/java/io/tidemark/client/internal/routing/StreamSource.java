@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.transport.Connection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.Message;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +39,9 @@ final class StreamSource implements Connection.Exchange {
   void subscribe(int shard, StartPosition start, long initialCreditBytes) {
     lastActivityNs = clock.getTimeNs();
     creditBytes = initialCreditBytes;
+    if (options.selection() != null && !connection.requireCapability(id, Capability.SELECTIONS)) {
+      return;
+    }
     if (options.effectListener() != null) {
       connection.sendMessage(new Message.FollowEffects(id));
     }
@@ -46,7 +50,13 @@ final class StreamSource implements Connection.Exchange {
     }
     connection.sendMessage(
         new Message.Subscribe(
-            id, shard, start, options.tables(), options.keysOnly(), (int) creditBytes));
+            id,
+            shard,
+            start,
+            options.tables(),
+            options.keysOnly(),
+            (int) creditBytes,
+            options.selection()));
   }
 
   void cancel() {

@@ -31,8 +31,10 @@ import io.tidemark.protocol.wire.ResultBatchReader;
 import io.tidemark.protocol.wire.SchemaLookup;
 import io.tidemark.protocol.wire.Zstandard;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * One socket to one node. It matches responses to requests, and collects the frames written during
@@ -100,6 +102,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   private @Nullable ResultBatchReader resultBatch;
 
   private boolean isReading;
+  private boolean hasLoggedRefusal;
   private boolean closed;
 
   Connection(
@@ -133,6 +136,33 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   /** Returns what the server understands; final once it has reported its role. */
   public Capabilities getServerCapabilities() {
     return serverCapabilities;
+  }
+
+  /**
+   * Returns whether the server has {@code capability}. If not, the exchange {@code id} must send
+   * nothing, and fails with the retryable {@link ErrorCode#UNSUPPORTED} after this call.
+   */
+  public boolean requireCapability(int id, Capability capability) {
+    if (serverCapabilities.hasCapability(capability)) {
+      return true;
+    }
+    String message =
+        "server %s does not support %s; upgrade it"
+            .formatted(nodeId, capability.name().toLowerCase(Locale.ROOT));
+    if (!hasLoggedRefusal) {
+      hasLoggedRefusal = true;
+      LoggerFactory.getLogger(Connection.class).warn(message);
+    }
+    Exchange exchange = exchanges.findExchange(id);
+    Objects.requireNonNull(context)
+        .executor()
+        .execute(
+            () -> {
+              if (Objects.equals(exchanges.findExchange(id), exchange)) {
+                failExchange(id, TidemarkException.of(ErrorCode.UNSUPPORTED, message));
+              }
+            });
+    return false;
   }
 
   public boolean isClosed() {
@@ -171,6 +201,9 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   /** Sends a read by keys, for which the client keeps {@code heldRows}. */
   public void sendRead(
       int id, Token token, int timeoutMs, ReadRequest request, List<@Nullable HeldRow> heldRows) {
+    if (!request.columns().isEmpty() && !requireCapability(id, Capability.SELECTIONS)) {
+      return;
+    }
     int tableId = tableIds.defineTable(request);
     if (hasCompactReads) {
       readBatch.writeRead(prepareOutput(), id, token, timeoutMs, tableId, request.keys(), heldRows);

@@ -26,14 +26,19 @@ public final class TableIds {
     for (int index = 0; index < definitions.size(); index++) {
       Message.DefineTable definition = definitions.get(index);
       if (definition.isWhere() == request.isWhere()
-          && definition.keyColumns().equals(request.keyColumns())) {
+          && definition.keyColumns().equals(request.keyColumns())
+          && definition.columns().equals(request.columns())) {
         return definition.tableId();
       }
     }
     reserveIds(1);
     var definition =
         new Message.DefineTable(
-            definitionCount++, request.table(), request.keyColumns(), request.isWhere());
+            definitionCount++,
+            request.table(),
+            request.keyColumns(),
+            request.isWhere(),
+            request.columns());
     definitionsByTable.computeIfAbsent(request.table(), table -> new ArrayList<>()).add(definition);
     sender.accept(definition);
     return definition.tableId();

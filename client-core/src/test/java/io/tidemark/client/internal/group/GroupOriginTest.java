@@ -118,6 +118,7 @@ class GroupOriginTest {
             history,
             null,
             leaderTimeMs,
+            null,
             null);
     origin.recordStatus(status, 0, 20_000_000);
   }

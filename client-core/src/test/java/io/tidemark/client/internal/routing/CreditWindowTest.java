@@ -57,7 +57,8 @@ class CreditWindowTest {
   }
 
   private static CreditWindow createWindow(int maxBytes, PendingRequests requests) {
-    return new CreditWindow(new StreamOptions(List.of(), false, maxBytes, null, null), requests, 0);
+    return new CreditWindow(
+        new StreamOptions(List.of(), false, maxBytes, null, null, null), requests, 0);
   }
 
   /** Consumes at most one window every 10 ms for 20 s, and returns the final size. */
