@@ -25,7 +25,9 @@ class AddedShardTest(unittest.TestCase):
 
         transport = httpx.MockTransport(answer_request)
         router = Router([httpx.Client(base_url="http://shard0.invalid", transport=transport)])
-        member = GroupConsumer(router, {0: router}, "g", Selection(), lambda _: None, "latest", 1, None, 5)
+        member = GroupConsumer(
+            router, {0: router}, "g", Selection(), lambda _: None, "latest", 1, None, 5
+        )
         self.addCleanup(member._leave_group)
         status.update(owner=member._membership["member"], release_requested=False)
         member._renew_session()

@@ -60,7 +60,9 @@ class FaultTest(unittest.TestCase):
     def run_worker(self, stream_count: int) -> None:
         """Consume the shard until `stream_count` streams were opened, and then release it."""
         failures: list[BaseException] = []
-        context = WorkerContext(Selection(), lambda _: None, ThreadPoolExecutor(), None, failures.append)
+        context = WorkerContext(
+            Selection(), lambda _: None, ThreadPoolExecutor(), None, failures.append
+        )
         worker = ShardWorker(context, self.router, STATUS)
         with self.assertLogs("tidemark", "WARNING"):
             worker.start()
@@ -84,7 +86,9 @@ class FaultTest(unittest.TestCase):
 
         source = {"shard": 0, "db": "shop", "table": "orders"}
         self.extra_lines = [{"op": "t", "token": "t2", "source": source}]
-        context = WorkerContext(Selection(), reject_events, ThreadPoolExecutor(), 1, lambda _: None)
+        context = WorkerContext(
+            Selection(), reject_events, ThreadPoolExecutor(), 1, lambda _: None
+        )
         worker = ShardWorker(context, self.router, {**STATUS, "offset": "earliest"})
         worker.update_lease({**STATUS, "release_requested": False}, math.inf)
         with self.assertLogs("tidemark", "ERROR"):

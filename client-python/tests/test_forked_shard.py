@@ -31,7 +31,9 @@ class ForkedShardTest(unittest.TestCase):
 
         transport = httpx.MockTransport(answer_request)
         router = Router([httpx.Client(base_url="http://shard0.invalid", transport=transport)])
-        member = GroupConsumer(router, {0: router}, "g", Selection(), lambda _: None, "latest", 1, None, 5)
+        member = GroupConsumer(
+            router, {0: router}, "g", Selection(), lambda _: None, "latest", 1, None, 5
+        )
         self.addCleanup(member._leave_group)
         status["owner"] = member._membership["member"]
         member._renew_session()

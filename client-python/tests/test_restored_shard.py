@@ -19,7 +19,9 @@ class RestoredShardTest(unittest.TestCase):
         response = {"groups": [status], "unavailable_shards": [], "op": "heartbeat", "token": "t1"}
         transport = httpx.MockTransport(lambda _: httpx.Response(200, json=response))
         router = Router([httpx.Client(base_url="http://shard0.invalid", transport=transport)])
-        member = GroupConsumer(router, {0: router}, "g", Selection(), lambda _: None, "latest", 1, None, 5)
+        member = GroupConsumer(
+            router, {0: router}, "g", Selection(), lambda _: None, "latest", 1, None, 5
+        )
         self.addCleanup(member._leave_group)
         status["owner"] = member._membership["member"]
 

@@ -4,7 +4,7 @@ import inspect
 import threading
 import time
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 from ._errors import ShardFailedError, TidemarkError
@@ -43,7 +43,7 @@ class GroupConsumer:
         self._cluster_router = cluster_router
         self._routers = routers
         self._membership = {"group": group, "member": str(uuid.uuid4())}
-        self._heartbeat = {**self._membership, **selection.to_body(), "from": start}
+        self._heartbeat: JsonObject = {**self._membership, **selection.to_body(), "from": start}
         self._drain_timeout_s = drain_timeout_s
         executor = ThreadPoolExecutor(parallelism, "tidemark-handler")
         self._context = WorkerContext(
