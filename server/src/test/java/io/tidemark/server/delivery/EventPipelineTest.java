@@ -258,7 +258,7 @@ class EventPipelineTest {
     openGate();
     var request =
         new StreamRequest(
-            StartPosition.earliest(), Set.of(), ALL_TABLES, EventFormat.BINARY, true, "test");
+            StartPosition.earliest(), Set.of(), ALL_TABLES, EventFormat.BINARY, true, "test", null);
     try (ServerSubscription subscription = pipeline.subscribe(request, () -> {})) {
       assertThat(subscription.poll(1000).getEventCount()).isZero();
       assertThat(LargeTransaction.parseSummary(subscription.poll(1000).decodeEvents())).isNull();
