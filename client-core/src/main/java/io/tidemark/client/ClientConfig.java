@@ -25,10 +25,11 @@ import org.jspecify.annotations.Nullable;
  * @param caCertificate the PEM certificate that signs the nodes' certificates; null to use the
  *     JVM's trust store
  * @param shards the shards, in the order of their numbers; a client discovers later ones
- * @param gateways if not empty, events and reads use these instead of the nodes
+ * @param gateways if not empty, events and reads use these instead of the registered gateways
  * @param zone the client's zone, or null; see {@link #resolveZone}
  * @param fixedAddresses whether the listed shards keep these addresses even if the topology has
- *     others, as a client behind a tunnel or proxy needs
+ *     others, as a client behind a tunnel or proxy needs. Such a client uses no registered gateway
+ * @param direct whether events and reads use the nodes even if gateways have registered
  */
 public record ClientConfig(
     String apiKey,
@@ -38,7 +39,8 @@ public record ClientConfig(
     List<Shard> shards,
     List<Gateway> gateways,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fixedAddresses) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fixedAddresses,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean direct) {
   private static final String ZONE_VARIABLE = "TIDEMARK_ZONE";
 
   /** Validates the fields. A file may omit {@code gateways}. */
@@ -61,7 +63,7 @@ public record ClientConfig(
       @Nullable String caCertificate,
       List<Shard> shards,
       List<Gateway> gateways) {
-    this(apiKey, adminKey, mysql, caCertificate, shards, gateways, null, false);
+    this(apiKey, adminKey, mysql, caCertificate, shards, gateways, null, false, false);
   }
 
   /**
@@ -87,18 +89,30 @@ public record ClientConfig(
   /** Returns this configuration with another API key. */
   public ClientConfig withApiKey(String newApiKey) {
     return new ClientConfig(
-        newApiKey, adminKey, mysql, caCertificate, shards, gateways, zone, fixedAddresses);
+        newApiKey, adminKey, mysql, caCertificate, shards, gateways, zone, fixedAddresses, direct);
   }
 
-  /** Returns this configuration with other gateways; an empty list connects to the nodes. */
+  /** Returns this configuration with other gateways; an empty list uses the registered ones. */
   public ClientConfig withGateways(List<Gateway> newGateways) {
     return new ClientConfig(
-        apiKey, adminKey, mysql, caCertificate, shards, newGateways, zone, fixedAddresses);
+        apiKey, adminKey, mysql, caCertificate, shards, newGateways, zone, fixedAddresses, direct);
+  }
+
+  /** Returns this configuration for a client that uses no gateway. */
+  public ClientConfig withoutGateways() {
+    return new ClientConfig(
+        apiKey, adminKey, mysql, caCertificate, shards, List.of(), zone, fixedAddresses, true);
+  }
+
+  /** Returns this configuration with another {@link #zone}. */
+  public ClientConfig withZone(@Nullable String newZone) {
+    return new ClientConfig(
+        apiKey, adminKey, mysql, caCertificate, shards, gateways, newZone, fixedAddresses, direct);
   }
 
   /** Returns this configuration with {@link #fixedAddresses} set. */
   public ClientConfig withFixedAddresses() {
-    return new ClientConfig(apiKey, adminKey, mysql, caCertificate, shards, gateways, zone, true);
+    return new ClientConfig(apiKey, adminKey, mysql, caCertificate, shards, gateways, zone, true, direct);
   }
 
   /**
@@ -111,7 +125,7 @@ public record ClientConfig(
       shards.forEach(shard -> merged.set(shard.shard(), shard));
     }
     return new ClientConfig(
-        apiKey, adminKey, mysql, caCertificate, merged, gateways, zone, fixedAddresses);
+        apiKey, adminKey, mysql, caCertificate, merged, gateways, zone, fixedAddresses, direct);
   }
 
   /**
@@ -203,11 +217,7 @@ public record ClientConfig(
       checkPresent(id, "id");
       checkAddress(address, "address");
       checkAddress(mysqlAddress, "mysql_address");
-      checkPresent(httpUrl, "http_url");
-      String scheme = URI.create(httpUrl).getScheme();
-      if (!"http".equals(scheme) && !"https".equals(scheme)) {
-        throw new IllegalArgumentException("http_url '" + httpUrl + "' is not an HTTP(S) URL");
-      }
+      checkHttpUrl(httpUrl);
     }
 
     /** Returns whether the node's client listeners use TLS. */
@@ -222,6 +232,10 @@ public record ClientConfig(
     public Gateway {
       checkAddress(address, "address");
     }
+  }
+
+  boolean discoversGateways() {
+    return !direct && !fixedAddresses;
   }
 
   boolean usesTls() {
@@ -250,7 +264,15 @@ public record ClientConfig(
     }
   }
 
-  private static void checkAddress(String address, String field) {
+  static void checkHttpUrl(String httpUrl) {
+    checkPresent(httpUrl, "http_url");
+    String scheme = URI.create(httpUrl).getScheme();
+    if (!"http".equals(scheme) && !"https".equals(scheme)) {
+      throw new IllegalArgumentException("http_url '" + httpUrl + "' is not an HTTP(S) URL");
+    }
+  }
+
+  static void checkAddress(String address, String field) {
     checkPresent(address, field);
     Addresses.parseAddress(address, field);
   }
@@ -263,7 +285,7 @@ public record ClientConfig(
     return List.copyOf(elements);
   }
 
-  private static void checkPresent(@Nullable Object value, String field) {
+  static void checkPresent(@Nullable Object value, String field) {
     if (value == null) {
       throw new IllegalArgumentException("field '" + field + "' is missing");
     }

@@ -1,4 +1,5 @@
 package io.tidemark.client;
+import java.util.function.Function;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
@@ -55,10 +56,20 @@ final class ClientConfigParser {
 
   /** Parses the array of shards that a server has sent, or throws {@link IOException}. */
   static List<ClientConfig.Shard> parseShards(String json) throws IOException {
+    return parseArray(json, parser -> parser::readShard);
+  }
+
+  /** Parses the array of gateways that a server has sent, or throws {@link IOException}. */
+  static List<RegisteredGateway> parseGateways(String json) throws IOException {
+    return parseArray(json, parser -> parser::readRegisteredGateway);
+  }
+
+  private static <T> List<T> parseArray(
+      String json, Function<ClientConfigParser, ValueParser<T>> elementParser) throws IOException {
     try (JsonParser parser = new JsonFactory().createParser(json)) {
       parser.nextToken();
-      var shardParser = new ClientConfigParser(parser);
-      return shardParser.readObjects(shardParser::readShard);
+      var arrayParser = new ClientConfigParser(parser);
+      return arrayParser.readObjects(elementParser.apply(arrayParser));
     }
   }
 
@@ -82,6 +93,7 @@ final class ClientConfigParser {
     List<ClientConfig.Gateway> gateways = null;
     String zone = null;
     boolean fixedAddresses = false;
+    boolean isDirect = false;
     while (moveToNextField()) {
       switch (parser.currentName()) {
         case "api_key" -> apiKey = readText();
@@ -92,6 +104,7 @@ final class ClientConfigParser {
         case "gateways" -> gateways = readObjects(this::readGateway);
         case "zone" -> zone = readText();
         case "fixed_addresses" -> fixedAddresses = readBoolean();
+        case "direct" -> isDirect = readBoolean();
         default ->
             skipUnknownField(
                 "api_key",
@@ -101,11 +114,11 @@ final class ClientConfigParser {
                 "shards",
                 "gateways",
                 "zone",
-                "fixed_addresses");
+                "fixed_addresses", "direct");
       }
     }
     return new ClientConfig(
-        apiKey, adminKey, mysql, caCertificate, shards, gateways, zone, fixedAddresses);
+        apiKey, adminKey, mysql, caCertificate, shards, gateways, zone, fixedAddresses, isDirect);
   }
 
   private ClientConfig.MysqlAccount readMysqlAccount() throws IOException {
@@ -172,6 +185,29 @@ final class ClientConfigParser {
     return new ClientConfig.Gateway(address, usesTls);
   }
 
+  private RegisteredGateway readRegisteredGateway() throws IOException {
+    String id = null;
+    String address = null;
+    boolean usesTls = false;
+    String httpUrl = null;
+    String zone = null;
+    List<Integer> shards = null;
+    long instance = 0;
+    while (moveToNextField()) {
+      switch (parser.currentName()) {
+        case "id" -> id = readText();
+        case "address" -> address = readText();
+        case "tls" -> usesTls = readBoolean();
+        case "http_url" -> httpUrl = readText();
+        case "zone" -> zone = readText();
+        case "shards" -> shards = readArray(this::readInt);
+        case "instance" -> instance = parser.getLongValue();
+        default -> skipUnknownField();
+      }
+    }
+    return new RegisteredGateway(id, address, usesTls, httpUrl, zone, shards, instance);
+  }
+
   private void skipUnknownField(String... knownNames) throws IOException {
     String name = parser.currentName();
     for (String knownName : knownNames) {
@@ -202,10 +238,14 @@ final class ClientConfigParser {
   }
 
   private <T> List<T> readObjects(ValueParser<T> fieldParser) throws IOException {
+    return readArray(() -> readObject(fieldParser));
+  }
+
+  private <T> List<T> readArray(ValueParser<T> elementParser) throws IOException {
     checkType(parser.hasToken(JsonToken.START_ARRAY));
     List<T> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      elements.add(readObject(fieldParser));
+      elements.add(elementParser.readValue());
     }
     return elements;
   }

@@ -15,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param eventLoops I/O threads shared with other clients; null for a thread of this client's own
  * @param redundantStreams whether a live subscription through gateways follows two of them, and
  *     takes each event from the earlier one
- * @param replicaFallback whether the replicas serve while no gateway does. It keeps a consumer
+ * @param replicaFallback whether the replicas serve while none of the gateways in {@code client.json}
+ *     does; with registered gateways they always do. It keeps a consumer
  *     running through the loss of all gateways. It is off because all consumers would then load the
  *     replicas, which can slow commits; turn it on for critical consumers, or if the replicas can
  *     carry all. See journal/decisions/routing-by-delay.md
+ * @param localReplicaFirst whether the client starts on a replica of its zone, which saves traffic
+ *     between zones. It is off because consumers that are all in one zone would start on one
+ *     replica; gateways turn it on. See journal/decisions/gateway-pools.md
  */
 public record ClientOptions(
     String clientName,
@@ -27,7 +31,8 @@ public record ClientOptions(
     int maxPendingRequests,
     @Nullable EventLoops eventLoops,
     boolean redundantStreams,
-    boolean replicaFallback) {
+    boolean replicaFallback,
+ boolean localReplicaFirst) {
 
   /** A 30 s request timeout, a 100 ms hedge delay and 65,536 pending requests per shard. */
   public static final ClientOptions DEFAULTS =
@@ -55,7 +60,7 @@ public record ClientOptions(
       Duration hedgeDelay,
       int maxPendingRequests,
       @Nullable EventLoops eventLoops) {
-    this(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, true, false);
+    this(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, true, false, false);
   }
 
   /** Returns these options with another {@code clientName}. */
@@ -67,7 +72,8 @@ public record ClientOptions(
         maxPendingRequests,
         eventLoops,
         redundantStreams,
-        replicaFallback);
+        replicaFallback,
+ localReplicaFirst);
   }
 
   /** Returns these options with another {@code requestTimeout}. */
@@ -79,7 +85,8 @@ public record ClientOptions(
         maxPendingRequests,
         eventLoops,
         redundantStreams,
-        replicaFallback);
+        replicaFallback,
+ localReplicaFirst);
   }
 
   /** Returns these options with another {@code hedgeDelay}. */
@@ -91,7 +98,8 @@ public record ClientOptions(
         maxPendingRequests,
         eventLoops,
         redundantStreams,
-        replicaFallback);
+        replicaFallback,
+ localReplicaFirst);
   }
 
   /** Returns these options with another {@code maxPendingRequests}. */
@@ -103,7 +111,8 @@ public record ClientOptions(
         value,
         eventLoops,
         redundantStreams,
-        replicaFallback);
+        replicaFallback,
+ localReplicaFirst);
   }
 
   /** Returns these options with shared {@code eventLoops}. */
@@ -115,7 +124,8 @@ public record ClientOptions(
         maxPendingRequests,
         value,
         redundantStreams,
-        replicaFallback);
+        replicaFallback,
+ localReplicaFirst);
   }
 
   /** Returns these options with another {@code redundantStreams}. */
@@ -127,7 +137,8 @@ public record ClientOptions(
         maxPendingRequests,
         eventLoops,
         value,
-        replicaFallback);
+        replicaFallback,
+ localReplicaFirst);
   }
 
   /** Returns these options with another {@code replicaFallback}. */
@@ -139,6 +150,11 @@ public record ClientOptions(
         maxPendingRequests,
         eventLoops,
         redundantStreams,
-        value);
+ value, localReplicaFirst);
+  }
+
+  /** Returns these options with another {@code localReplicaFirst}. */
+  public ClientOptions withLocalReplicaFirst(boolean value) {
+    return new ClientOptions(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, redundantStreams, replicaFallback, value);
   }
 }

@@ -13,13 +13,14 @@ import java.util.List;
  * The part of the topology that servers send to clients. For servers; not part of the client's API.
  * Immutable and thread-safe.
  */
-public record ClientTopology(TopologyVersion version, List<ClientConfig.Shard> shards) {
+public record ClientTopology(TopologyVersion version, List<ClientConfig.Shard> shards, List<RegisteredGateway> gateways) {
   /** What a client knows before a server has sent a topology. */
-  public static final ClientTopology EMPTY = new ClientTopology(TopologyVersion.NONE, List.of());
+  public static final ClientTopology EMPTY = new ClientTopology(TopologyVersion.NONE, List.of(), List.of());
 
   /** Throws {@link IllegalArgumentException} unless the shards are in order from 0. */
   public ClientTopology {
     shards = List.copyOf(shards);
+    gateways = List.copyOf(gateways);
     ClientConfig.checkShardNumbers(shards);
   }
 
@@ -27,12 +28,14 @@ public record ClientTopology(TopologyVersion version, List<ClientConfig.Shard> s
   public Message.TopologyResult toMessage(int ownShard) {
     return new Message.TopologyResult(
         new Message.TopologyNotice(version, ownShard, sumGenerations(ownShard)),
-        new String(Json.toBytes(shards), UTF_8));
+        new String(Json.toBytes(shards), UTF_8),
+ new String(Json.toBytes(gateways), UTF_8));
   }
 
   static ClientTopology parse(Message.TopologyResult result) throws IOException {
     return new ClientTopology(
-        result.notice().version(), ClientConfigParser.parseShards(result.shardsJson()));
+        result.notice().version(), ClientConfigParser.parseShards(result.shardsJson()),
+ ClientConfigParser.parseGateways(result.gatewaysJson()));
   }
 
   /** Returns whether the sender of {@code notice} knows something that this topology lacks. */
@@ -44,8 +47,8 @@ public record ClientTopology(TopologyVersion version, List<ClientConfig.Shard> s
   /** Returns the later of both topologies, with the higher generation of each node. */
   public ClientTopology mergeWith(ClientTopology other) {
     return other.version.isAfter(version)
-        ? new ClientTopology(other.version, mergeShards(other.shards, shards))
-        : new ClientTopology(version, mergeShards(shards, other.shards));
+        ? new ClientTopology(other.version, mergeShards(other.shards, shards), other.gateways)
+        : new ClientTopology(version, mergeShards(shards, other.shards), gateways);
   }
 
   /**

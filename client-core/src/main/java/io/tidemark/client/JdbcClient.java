@@ -43,7 +43,7 @@ public final class JdbcClient implements AutoCloseable {
         new MysqlConnector(
             () -> toSettings(configs.get()), config.usesTls(), options.driverProperties());
     client =
-        new NetworkClient(() -> configs.get().withGateways(List.of()), options.clientOptions());
+        new NetworkClient(() -> configs.get().withoutGateways(), options.clientOptions());
   }
 
   /** Creates a client with default options. */

@@ -258,7 +258,7 @@ final class NetworkClient extends TidemarkClient {
   void watchPrimary(int shard, BiConsumer<@Nullable String, @Nullable TidemarkException> listener) {
     routes
         .getRoute(shard)
-        .nodeRouter()
+        .router()
         .watchPrimary(
             (primary, rejection) ->
                 listener.accept(
@@ -310,8 +310,7 @@ final class NetworkClient extends TidemarkClient {
       return submitAfterDiscovery(shard, request, timeout, hasToken);
     }
     ShardRoutes.Route route = routes.getRoute(shard);
-    Router router = request instanceof Request.Group ? route.nodeRouter() : route.router();
-    return router.submitRequest(shard, request, timeout, route.pendingRequests());
+    return route.router().submitRequest(shard, request, timeout, route.pendingRequests());
   }
 
   /** A token shows that its shard exists, even if the server does not know it yet. */

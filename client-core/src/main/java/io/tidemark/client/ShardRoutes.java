@@ -1,4 +1,6 @@
 package io.tidemark.client;
+import java.util.stream.IntStream;
+import io.tidemark.client.internal.routing.GatewayPools;
 
 import io.netty.channel.EventLoop;
 import io.tidemark.client.internal.routing.PendingRequests;
@@ -19,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A client's routers, which follow the topology: one for each shard's nodes, and one for the
- * gateways. Thread-safe, except for the methods that name the client's event loop.
+ * A client's routers, which follow the topology: one for each shard's nodes, and one for each
+ * pool of gateways. Thread-safe, except for the methods that name the client's event loop.
  */
 final class ShardRoutes {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardRoutes.class);
@@ -28,12 +30,11 @@ final class ShardRoutes {
   /**
    * The way to one shard.
    *
-   * @param router for events and reads: the gateways' router if there is one, or else {@code
-   *     nodeRouter}
+   * @param router of the shard's nodes; it passes events and reads to the shard's gateways
    * @param pendingRequests per shard, so that a stalled shard cannot exhaust a gateway connection's
    *     limit
    */
-  record Route(Router router, Router nodeRouter, PendingRequests pendingRequests) {}
+  record Route(Router router, PendingRequests pendingRequests) {}
 
   private final ClientConfig seeds;
   private final @Nullable String zone;
@@ -42,7 +43,8 @@ final class ShardRoutes {
   private final TickClock clock;
   private final ClientOptions options;
   private final TopologyWatcher watcher;
-  private final @Nullable Router gatewayRouter;
+  private final GatewayPools pools;
+  private final PoolSelection poolSelection;
   private final List<Router> routers = new ArrayList<>();
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final List<IntConsumer> shardListeners = new CopyOnWriteArrayList<>();
@@ -61,8 +63,11 @@ final class ShardRoutes {
     config = seeds;
     watcher = new TopologyWatcher(seeds, connector, clock, this::applyTopology);
     connector.setObserver(watcher);
-    gatewayRouter = seeds.gateways().isEmpty() ? null : addGatewayRouter();
+    pools = new GatewayPools(this::createPoolRouter, clock, zone);
+    poolSelection = new PoolSelection(seeds, options);
     seeds.shards().forEach(this::addRoute);
+    pools.setGateways(poolSelection::selectPool);
+    watcher.awaitFirstAnswer().thenRun(this::applyGateways);
   }
 
   int getShardCount() {
@@ -139,6 +144,7 @@ final class ShardRoutes {
   /** Call it on the event loop. */
   void onTick() {
     TaskGuard.forEachGuarded(routers, Router::onTick);
+    pools.onTick();
     watcher.onTick();
   }
 
@@ -146,6 +152,7 @@ final class ShardRoutes {
   void close() {
     isClosed = true;
     routers.forEach(Router::close);
+    pools.close();
     watcher.close();
   }
 
@@ -156,50 +163,41 @@ final class ShardRoutes {
     if (initialShardCount == 0) {
       initialShardCount = config.shards().size();
     }
+    int previousShardCount = routes.size();
     for (ClientConfig.Shard shard : config.shards()) {
       if (shard.shard() == routes.size()) {
         LOGGER.info("Discovered shard {}", shard.shard());
         addRoute(shard);
-        shardListeners.forEach(listener -> listener.accept(shard.shard()));
       } else if (!shard.equals(previous.shards().get(shard.shard()))) {
         LOGGER.info(
             "The nodes of shard {} are now at {}",
             shard.shard(),
             shard.nodes().stream().map(ClientConfig.Node::address).toList());
-        routes.get(shard.shard()).nodeRouter().setServers(listServers(shard), zone);
+        routes.get(shard.shard()).router().setServers(listServers(shard), zone);
       }
     }
+    applyGateways();
+    IntStream.range(previousShardCount, routes.size())
+        .forEach(shard -> shardListeners.forEach(listener -> listener.accept(shard)));
+  }
+
+  private void applyGateways() {
+    poolSelection.setRegisteredGateways(topology.gateways());
+    pools.setGateways(poolSelection::selectPool);
   }
 
   private void addRoute(ClientConfig.Shard shard) {
-    Router nodeRouter = addRouter(listServers(shard));
-    routes.add(
-        new Route(
-            gatewayRouter == null ? nodeRouter : gatewayRouter,
-            nodeRouter,
-            new PendingRequests(options.maxPendingRequests())));
-  }
-
-  private Router addGatewayRouter() {
-    Router router =
-        addRouter(
-            seeds.gateways().stream()
-                .map(
-                    each ->
-                        new Server(
-                            each.address(), each.address(), each.tls(), null, Server.Kind.GATEWAY))
-                .toList());
-    router.setRedundantStreams(options.redundantStreams());
-    if (options.replicaFallback()) {
-      router.setFallback(shard -> routes.get(shard).nodeRouter());
-    }
-    return router;
-  }
-
-  private Router addRouter(List<Server> servers) {
     Router router = new Router(connector, clock, options.hedgeDelay());
-    router.setServers(servers, zone);
+    router.setLocalReplicaFirst(options.localReplicaFirst());
+    router.setServers(listServers(shard), zone);
     routers.add(router);
+    pools.addShard(router);
+    routes.add(new Route(router, new PendingRequests(options.maxPendingRequests())));
+  }
+
+  private Router createPoolRouter() {
+    Router router = new Router(connector, clock, options.hedgeDelay());
+    router.setRedundantStreams(options.redundantStreams());
     return router;
   }
 

@@ -80,6 +80,7 @@ final class TopologyWatcher implements Connection.Observer {
   private final Set<Endpoint> routedEndpoints = new HashSet<>();
 
   private final Queue<Endpoint> probeCandidates = new ArrayDeque<>();
+  private final CompletableFuture<Void> firstAnswer = new CompletableFuture<>();
   private ClientTopology topology = ClientTopology.EMPTY;
   private @Nullable CompletableFuture<Void> discovery;
   private @Nullable CompletableFuture<Void> fetch;
@@ -106,6 +107,11 @@ final class TopologyWatcher implements Connection.Observer {
       startProbe();
     }
     return discovery;
+  }
+
+  /** Completes once a server has sent its topology, or shown that it has none. Opens no probe. */
+  CompletableFuture<Void> awaitFirstAnswer() {
+    return firstAnswer;
   }
 
   /** Completes once a topology that was announced has arrived, or after {@link #TIMEOUT_MS}. */
@@ -162,7 +168,7 @@ final class TopologyWatcher implements Connection.Observer {
     if (linksByConnection.keySet().removeIf(Connection::isClosed)
         && linksByConnection.values().stream().noneMatch(link -> link.hasAnswered)) {
       // A cluster that was restored as a whole counts its versions from 1 again.
-      topology = new ClientTopology(TopologyVersion.NONE, topology.shards());
+      topology = new ClientTopology(TopologyVersion.NONE, topology.shards(), topology.gateways());
     }
     if (linksByConnection.values().stream().anyMatch(link -> link.isServing && !link.isProbe)) {
       nextProbeTimeNs = nowNs + PROBE_INTERVAL_NS;
@@ -216,6 +222,9 @@ final class TopologyWatcher implements Connection.Observer {
   }
 
   private void completeWaits() {
+    if (!firstAnswer.isDone() && isCurrent()) {
+      firstAnswer.complete(null);
+    }
     if (discovery != null && !discovery.isDone() && isCurrent()) {
       discovery.complete(null);
     }

@@ -180,7 +180,7 @@ class TopologyDiscoveryTest {
   @Test
   void variableOverridesTheZoneOfTheFile() {
     var shards = createShards(List.of(first.getConfig()));
-    var config = new ClientConfig("key", null, null, null, shards, List.of(), "a", false);
+    var config = new ClientConfig("key", null, null, null, shards, List.of(), "a", false, false);
 
     assertThat(config.resolveZone(Map.of("TIDEMARK_ZONE", " "))).isEqualTo("a");
     assertThat(config.resolveZone(Map.of("TIDEMARK_ZONE", "eu-west-1b"))).isEqualTo("eu-west-1b");
@@ -196,7 +196,7 @@ class TopologyDiscoveryTest {
 
   private void publishTopology(long version, ClientConfig.Node... shardNodes) {
     var topology =
-        new ClientTopology(new TopologyVersion(version, 0), createShards(List.of(shardNodes)));
+        new ClientTopology(new TopologyVersion(version, 0), createShards(List.of(shardNodes)), List.of());
     nodes.forEach(node -> node.topology = topology.toMessage(node.id.charAt(1) - '0'));
   }
 

@@ -31,6 +31,12 @@ public record HostPort(String host, int port) {
     return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
   }
 
+  /** Returns whether {@code host} is a literal that stands for all local addresses. */
+  public static boolean isWildcard(String host) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    return literal != null && literal.isAnyLocalAddress();
+  }
+
   /** Throws {@link IllegalArgumentException} unless {@code port} is from 1 to 65535. */
   public static void checkPort(int port) {
     if (port < 1 || port > 65_535) {

@@ -1,4 +1,12 @@
 package io.tidemark.cli.operator;
+import io.tidemark.client.RegisteredGateway;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.Zones;
+import io.tidemark.server.gateway.GatewayOptions;
+import io.tidemark.server.gateway.ShardRanges;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -15,7 +23,7 @@ import picocli.CommandLine.Option;
 /** The {@code gateway} command. Not thread-safe. */
 @Command(
     name = "gateway",
-    description = "Serve consumers of all shards over one connection each, until SIGTERM.")
+    description = "Serve the events and reads of many shards to consumers, until SIGTERM.")
 public final class GatewayCommand extends BaseCommand {
   static final String IDENTITY_FILE_NAME = "gateway.pem";
 
@@ -41,21 +49,88 @@ public final class GatewayCommand extends BaseCommand {
           "The output of 'certificates issue-gateway'. Enables TLS; required off loopback.")
   private @Nullable Path certificateDirectory;
 
+  @Option(
+      names = "--shards",
+      paramLabel = "SHARDS",
+      description = "Serve these shards, such as 0-15,32 or 'all', and register in the topology.")
+  private @Nullable String shards;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "Register in this zone. With --shards, the default is the client's zone.")
+  private @Nullable String zone;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description =
+          "The host to register. Default: that of --listen, or for 0.0.0.0 the certificate's.")
+  private @Nullable String advertisedHost;
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "The name to register. Default: the registered HOST:PORT.")
+  private @Nullable String id;
+
   @Override
   protected void run() throws Exception {
+    boolean registers = shards != null || zone != null;
+    checkUsage(
+        registers || (advertisedHost == null && id == null),
+        "--advertise and --id apply to a gateway that registers, which needs --shards or --zone");
     NodeTls tls =
         certificateDirectory == null ? null : NodeTls.load(getFiles(certificateDirectory));
     try {
       HostPort address = HostPort.parse(listenAddress);
-      Gateway gateway = Gateway.start(clientConfig.loadReloadable(), address, tls);
-      if (httpPort != null) {
-        gateway.startMonitoring(new HostPort(address.host(), httpPort));
-      }
-      Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "gateway-shutdown"));
+      Supplier<ClientConfig> files = clientConfig.loadReloadable();
+      String ownZone = zone == null ? files.get().resolveZone() : Zones.checkName(zone);
+      RegisteredGateway entry = registers ? createEntry(address, ownZone) : null;
+      Gateway gateway =
+          Gateway.start(
+              () -> files.get().withZone(ownZone),
+              new GatewayOptions(address, httpPort, tls, entry));
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> stopGateway(gateway), "gateway-shutdown"));
     } catch (IllegalArgumentException e) {
       checkUsage(false, String.valueOf(e.getMessage()));
     }
     Thread.currentThread().join();
+  }
+
+  private RegisteredGateway createEntry(HostPort address, @Nullable String ownZone)
+      throws IOException {
+    String host = advertisedHost == null ? address.host() : advertisedHost;
+    if (advertisedHost == null && certificateDirectory != null && HostPort.isWildcard(host)) {
+      host = getFiles(certificateDirectory).readHost();
+    }
+    String advertisedAddress = new HostPort(host, address.port()).toString();
+    boolean usesTls = certificateDirectory != null;
+    return new RegisteredGateway(
+        id == null ? advertisedAddress : id,
+        advertisedAddress,
+        usesTls,
+        httpPort == null ? null : (usesTls ? "https://" : "http://") + new HostPort(host, httpPort),
+        ownZone,
+        parseShards(),
+        System.currentTimeMillis());
+  }
+
+  private List<Integer> parseShards() {
+    try {
+      return shards == null ? List.of() : ShardRanges.parse(shards);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("--shards: " + e.getMessage(), e);
+    }
+  }
+
+  private static void stopGateway(Gateway gateway) {
+    try (gateway) {
+      gateway.drainConsumers();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   static CertificateFiles getFiles(Path directory) {

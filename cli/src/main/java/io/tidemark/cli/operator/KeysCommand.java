@@ -83,7 +83,7 @@ public final class KeysCommand {
                     config.shards(),
                     config.gateways(),
                     null,
-                    config.fixedAddresses())
+                    config.fixedAddresses(), config.direct())
                 .toJson());
       }
     }

@@ -1,4 +1,6 @@
 package io.tidemark.cli.operator;
+import io.tidemark.client.RegisteredGateway;
+import io.tidemark.server.gateway.ShardRanges;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -49,8 +51,8 @@ public final class TopologyCommand extends BaseCommand {
       shard.observers().forEach(node -> addRow(table, shard, node, "observer"));
     }
     topology.spares().forEach(node -> addRow(table, null, node, "spare"));
-    for (Topology.Gateway gateway : topology.gateways()) {
-      table.addRow(null, null, gateway.id(), "gateway", gateway.zone(), null, gateway.address());
+    for (RegisteredGateway gateway : topology.gateways()) {
+      table.addRow(ShardRanges.format(gateway.shards()), null, gateway.id(), "gateway", gateway.zone(), null, gateway.address());
     }
     return "Version %d of cluster %s%n%s"
         .formatted(topology.version(), topology.clusterId(), table);

@@ -221,12 +221,13 @@ public sealed interface Message {
    * The part of the topology that clients need.
    *
    * @param shardsJson the array {@code shards} in the format of {@code client.json}
+   * @param gatewaysJson the array {@code gateways} of the topology
    */
-  record TopologyResult(TopologyNotice notice, String shardsJson) implements Message {
+  record TopologyResult(TopologyNotice notice, String shardsJson, String gatewaysJson) implements Message {
     /** The result of a server that has no topology. */
     public static final TopologyResult EMPTY =
         new TopologyResult(
-            new TopologyNotice(TopologyVersion.NONE, TopologyNotice.NO_SHARD, 0), "[]");
+            new TopologyNotice(TopologyVersion.NONE, TopologyNotice.NO_SHARD, 0), "[]", "[]");
   }
 
   /** Precedes the connection's first frame that refers to this schema's fingerprint. */

@@ -117,7 +117,7 @@ public final class MessageCodec {
       case FrameType.GET_TOPOLOGY -> new Message.GetTopology();
       case FrameType.TOPOLOGY_NOTICE -> readNotice(input);
       case FrameType.TOPOLOGY ->
-          new Message.TopologyResult(readNotice(input), new String(Fields.readBytes(input), UTF_8));
+          new Message.TopologyResult(readNotice(input), new String(Fields.readBytes(input), UTF_8), new String(Fields.readBytes(input), UTF_8));
       default -> throw Fields.createMalformedError("unexpected type " + type);
     };
   }
@@ -301,6 +301,7 @@ public final class MessageCodec {
     } else if (message instanceof Message.TopologyResult result) {
       writeNotice(output, result.notice());
       Fields.writeBytes(output, result.shardsJson().getBytes(UTF_8));
+      Fields.writeBytes(output, result.gatewaysJson().getBytes(UTF_8));
       return FrameType.TOPOLOGY;
     }
     throw new IllegalArgumentException("no encoding for " + message);

@@ -1,4 +1,8 @@
 package io.tidemark.server.admin;
+import io.tidemark.client.RegisteredGateway;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.server.topology.Topology;
 
 import io.tidemark.client.ClientConfig;
 import java.net.URI;
@@ -6,30 +10,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** One node in the format of Prometheus's HTTP service discovery. Immutable. */
+/** One node or gateway in the format of Prometheus's HTTP service discovery. Immutable. */
 public record PrometheusTarget(List<String> targets, Map<String, String> labels) {
-  /** The path at which every node lists all nodes. */
+  /** The path at which every node lists all nodes and gateways. */
   public static final String DISCOVERY_PATH = "/v1/topology/prometheus";
 
-  static List<PrometheusTarget> listTargets(List<ClientConfig.Shard> shards) {
-    return shards.stream()
-        .flatMap(shard -> shard.nodes().stream().map(node -> of(shard.shard(), node)))
-        .toList();
+  static List<PrometheusTarget> listTargets(Topology topology) {
+    List<PrometheusTarget> targets = new ArrayList<>();
+    for (ClientConfig.Shard shard : topology.listClientShards()) {
+      for (ClientConfig.Node node : shard.nodes()) {
+        var labels = Map.of("shard", Integer.toString(shard.shard()), "node", node.id());
+        targets.add(of(node.httpUrl(), node.zone(), labels));
+      }
+    }
+    for (RegisteredGateway gateway : topology.gateways()) {
+      if (gateway.httpUrl() != null) {
+        targets.add(of(gateway.httpUrl(), gateway.zone(), Map.of("gateway", gateway.id())));
+      }
+    }
+    return targets;
   }
 
-  private static PrometheusTarget of(int shard, ClientConfig.Node node) {
-    URI url = URI.create(node.httpUrl());
-    Map<String, String> labels =
-        new TreeMap<>(
-            Map.of(
-                "__scheme__",
-                url.getScheme(),
-                "shard",
-                Integer.toString(shard),
-                "node",
-                node.id()));
-    if (node.zone() != null) {
-      labels.put("zone", node.zone());
+  private static PrometheusTarget of(
+      String httpUrl, @Nullable String zone, Map<String, String> nameLabels) {
+    URI url = URI.create(httpUrl);
+    Map<String, String> labels = new TreeMap<>(nameLabels);
+    labels.put("__scheme__", url.getScheme());
+    if (zone != null) {
+      labels.put("zone", zone);
     }
     return new PrometheusTarget(List.of(url.getAuthority()), labels);
   }

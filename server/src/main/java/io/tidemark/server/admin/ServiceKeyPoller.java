@@ -1,4 +1,6 @@
 package io.tidemark.server.admin;
+import java.util.List;
+import io.tidemark.protocol.NodeRole;
 
 import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.task.GuardedScheduler;
@@ -26,25 +28,36 @@ public final class ServiceKeyPoller implements AutoCloseable {
 
   private final Supplier<ClientConfig> configs;
   private final ApiKeys apiKeys;
+  private final List<Integer> shards;
   private final Map<Integer, ServiceKeyList> keysByShard = new HashMap<>();
   private final Set<Integer> reachableShards = ConcurrentHashMap.newKeySet();
   private final GuardedScheduler executor = new GuardedScheduler("service-key-poller", 1);
   private volatile long expiryTimeNs = System.nanoTime();
   private volatile AdminClient client;
-  private int polledShardCount;
+  private final Set<Integer> polledShards = new HashSet<>();
 
-  private ServiceKeyPoller(Supplier<ClientConfig> configs, ApiKeys apiKeys) {
+  /** Asked first, because finding a primary takes a request to each node. */
+  private final Map<Integer, String> primaryIdsByShard = new ConcurrentHashMap<>();
+
+  private ServiceKeyPoller(Supplier<ClientConfig> configs, ApiKeys apiKeys, List<Integer> shards) {
+    this.shards = shards;
     this.configs = configs;
     this.client = new AdminClient(configs.get());
     this.apiKeys = apiKeys;
   }
 
-  /** Keeps {@code apiKeys} up to date from now on. {@code configs} must have the admin key. */
-  public static ServiceKeyPoller start(Supplier<ClientConfig> configs, ApiKeys apiKeys) {
-    ServiceKeyPoller poller = new ServiceKeyPoller(configs, apiKeys);
+  /**
+   * Keeps {@code apiKeys} up to date from now on.
+   *
+   * @param configs must have the admin key, or in its place the gateways' key
+   * @param shards the shards to poll; none for all
+   */
+  public static ServiceKeyPoller start(
+      Supplier<ClientConfig> configs, ApiKeys apiKeys, List<Integer> shards) {
+    ServiceKeyPoller poller = new ServiceKeyPoller(configs, apiKeys, shards);
     apiKeys.setCurrentCondition(() -> System.nanoTime() - poller.expiryTimeNs < 0);
     apiKeys.setCompleteCondition(
-        () -> poller.reachableShards.size() >= poller.client.getConfig().shards().size());
+        () -> poller.reachableShards.size() >= poller.listShards().size());
     poller.scheduleTask(poller::reloadConfig);
     return poller;
   }
@@ -56,12 +69,28 @@ public final class ServiceKeyPoller implements AutoCloseable {
   private void reloadConfig() {
     AdminClient previous = client;
     client = previous.withConfig(configs.get());
-    while (polledShardCount < client.getConfig().shards().size()) {
-      int shard = polledShardCount++;
-      // One thread per shard, so that an unresponsive shard delays no other.
-      executor.setCorePoolSize(polledShardCount + 1);
-      scheduleTask(() -> pollShard(shard));
+    for (int shard : listShards()) {
+      if (polledShards.add(shard)) {
+        // One thread per shard, so that an unresponsive shard delays no other.
+        executor.setCorePoolSize(polledShards.size() + 1);
+        scheduleTask(() -> pollShard(shard));
+      }
     }
+  }
+
+  private List<Integer> listShards() {
+    return shards.isEmpty()
+        ? client.getConfig().shards().stream().map(ClientConfig.Shard::shard).toList()
+        : shards;
+  }
+
+  private String findPrimaryId(int shard) throws InterruptedException {
+    String id = primaryIdsByShard.get(shard);
+    if (id == null || client.fetchStatus(id).role() != NodeRole.PRIMARY) {
+      id = client.getPrimary(shard).id();
+      primaryIdsByShard.put(shard, id);
+    }
+    return id;
   }
 
   private void pollShard(int shard) {
@@ -69,7 +98,7 @@ public final class ServiceKeyPoller implements AutoCloseable {
     try {
       applyKeys(
           shard,
-          new ServiceKeyClient(client).listKeys(client.getPrimary(shard).id()),
+          new ServiceKeyClient(client).listKeys(findPrimaryId(shard)),
           requestTimeNs);
       reachableShards.add(shard);
     } catch (IOException | RuntimeException e) {

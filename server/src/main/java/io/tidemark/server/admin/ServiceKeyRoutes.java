@@ -28,7 +28,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
 
   void addTo(HttpRouter router) {
     HttpRouter.Access access = HttpRouter.Access.ADMIN_KEY;
-    router.addRoute(HttpMethod.GET, KEYS_PATH, access, this::listKeys);
+    router.addRoute(HttpMethod.GET, KEYS_PATH, HttpRouter.Access.GATEWAY_KEY, this::listKeys);
     router.addRoute(HttpMethod.POST, KEYS_PATH, access, this::createKey);
     router.addRoute(HttpMethod.POST, REVOKE_PATH, access, this::revokeKey);
   }

@@ -1,4 +1,5 @@
 package io.tidemark.server.admin;
+import io.tidemark.server.topology.GatewayHeartbeat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -29,6 +30,7 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
   static final String TOPOLOGY_PATH = "/v1/topology";
   static final String CHANGE_PATH = "/v1/admin/topology";
   static final String GOSSIP_PATH = CHANGE_PATH + "/gossip";
+  static final String GATEWAYS_PATH = "/v1/admin/gateways";
   static final String VOTERS_PATH = "/v1/admin/voters";
 
   void addTo(HttpRouter router) {
@@ -38,7 +40,7 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
         PrometheusTarget.DISCOVERY_PATH,
         Access.API_KEY,
         request ->
-            ApiResponse.ofJson(PrometheusTarget.listTargets(cache.getTopology().listClientShards()))
+            ApiResponse.ofJson(PrometheusTarget.listTargets(cache.getTopology()))
                 .toFuture());
     router.addRoute(
         HttpMethod.POST,
@@ -57,6 +59,7 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
                 .replaceVoter(parseBody(request, TopologyNode.class))
                 .thenApply(ApiResponse::ofJson));
     router.addRoute(HttpMethod.POST, GOSSIP_PATH, Access.ADMIN_KEY, this::handleGossip);
+    router.addRoute(HttpMethod.POST, GATEWAYS_PATH, Access.GATEWAY_KEY, this::handleHeartbeat);
   }
 
   private CompletableFuture<ApiResponse> getTopology(ApiRequest request) {
@@ -78,6 +81,13 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
     GossipMessage message =
         ApiRequest.parseValue("body", () -> Json.fromBytes(request.getBody(), GossipMessage.class));
     return agent.handleGossip(message).thenApply(ApiResponse::ofJson);
+  }
+
+  private CompletableFuture<ApiResponse> handleHeartbeat(ApiRequest request) {
+    GatewayHeartbeat heartbeat =
+        ApiRequest.parseValue(
+            "body", () -> Json.fromBytes(request.getBody(), GatewayHeartbeat.class));
+    return agent.handleHeartbeat(heartbeat).thenApply(ApiResponse::ofJson);
   }
 
   /** Refuses an unknown field, because ignoring a misspelled one would erase its value. */

@@ -26,6 +26,7 @@ public final class BinaryServer implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, ConnectionGroup> groups = new HashMap<>();
+  private final ListenerResources resources;
   private final Channel serverChannel;
 
   private BinaryServer(
@@ -35,7 +36,7 @@ public final class BinaryServer implements AutoCloseable {
       MeterRegistry registry)
       throws IOException {
     eventLoops = NettyTransport.createEventLoopGroup(settings.threadCount(), "tidemark-binary");
-    ListenerResources resources = new ListenerResources(settings, context.memory(), registry);
+    resources = new ListenerResources(settings, context.memory(), registry);
     for (EventExecutor eventLoop : eventLoops) {
       groups.put(eventLoop, new ConnectionGroup(context, settings, resources, eventLoop));
     }
@@ -65,6 +66,11 @@ public final class BinaryServer implements AutoCloseable {
   /** Serves {@code shard} too, on open connections as well. */
   public void addShard(ServedShard shard) {
     groups.values().forEach(group -> group.executeTask(() -> group.addShard(shard)));
+  }
+
+  /** Returns the number of connections that have a subscription or have declared to be in use. */
+  public int countClients() {
+    return resources.load.measureLoad().clientCount();
   }
 
   public int getPort() {

@@ -1,4 +1,8 @@
 package io.tidemark.server.gateway;
+import io.tidemark.client.RegisteredGateway;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import io.tidemark.server.admin.GatewayRegistration;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,12 +43,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A stateless process that subscribes once to every shard and serves consumers of all shards over
+ * A stateless process that subscribes once to each of its shards and serves their consumers over
  * one connection each, with the nodes' listener, read gate and row cache. Thread-safe.
  */
 public final class Gateway implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final long TOPOLOGY_INTERVAL_MS = 200;
+
+  /** After this time, a gateway registers even if some of its shards are down. */
+  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long a stop waits for the home shard to remove the gateway from the topology. */
+  private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(3);
+
+  /** How long it then waits for the consumers to move. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -53,37 +66,49 @@ public final class Gateway implements AutoCloseable {
       new PacingController(
           ListenerSettings.DEFAULTS.toPacingSettings(), System::nanoTime, registry);
   private final ApiKeys apiKeys;
+  private final GatewayOptions options;
   private final @Nullable NodeTls tls;
+  private final long startTimeNs = System.nanoTime();
   private final ServingState servingState = new ServingState();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private volatile ClientTopology topology = ClientTopology.EMPTY;
   private volatile Message.TopologyResult clientTopology = Message.TopologyResult.EMPTY;
 
-  private Gateway(ApiKeys apiKeys, @Nullable NodeTls tls) {
+  private @Nullable GatewayRegistration registration;
+  private @Nullable BinaryServer server;
+  private boolean isRegistering;
+
+  private Gateway(ApiKeys apiKeys, GatewayOptions options) {
     this.apiKeys = apiKeys;
-    this.tls = tls;
+    this.options = options;
+    tls = options.tls();
     ProcessMetrics.register(registry);
     ProcessMetrics.registerTopologyVersion(registry, () -> clientTopology);
   }
 
-  /**
-   * Returns once the listener is bound. Each shard is served as soon as it is reachable.
-   *
-   * @param configs gives the current authorities, and the cluster's built-in API key and admin key
-   * @param tls may be null only for a loopback {@code address}
-   * @throws IllegalArgumentException if the admin key or a required certificate is missing
-   */
+  /** Starts a gateway of all shards that does not register. */
   public static Gateway start(
       Supplier<ClientConfig> configs, HostPort address, @Nullable NodeTls tls) throws IOException {
-    checkTls(address, tls);
+    return start(configs, new GatewayOptions(address, null, tls, null));
+  }
+
+  /**
+   * Returns once the listeners are bound. Each shard is served as soon as it is reachable.
+   *
+   * @param configs gives the current authorities, and the cluster's built-in API key and admin key
+   * @throws IllegalArgumentException if the admin key is missing, or the options do not suit the
+   *     cluster
+   */
+  public static Gateway start(Supplier<ClientConfig> configs, GatewayOptions options)
+      throws IOException {
     ClientConfig config = configs.get();
     if (config.adminKey() == null) {
       throw new IllegalArgumentException(
           "a gateway needs admin_key to load the services' API keys");
     }
-    Gateway gateway = new Gateway(new ApiKeys(config.apiKey(), config.adminKey()), tls);
+    Gateway gateway = new Gateway(new ApiKeys(config.apiKey(), config.adminKey()), options);
     try {
-      gateway.startComponents(configs, address);
+      gateway.startComponents(configs);
     } catch (IOException | RuntimeException e) {
       gateway.close();
       throw e;
@@ -91,9 +116,7 @@ public final class Gateway implements AutoCloseable {
     return gateway;
   }
 
-  /** Also serves {@code /metrics} and {@code /health/replica} on {@code address}. */
-  public synchronized void startMonitoring(HostPort address) throws IOException {
-    checkTls(address, tls);
+  private void startHttpListener(HostPort address) throws IOException {
     HttpListener listener =
         new HttpListener(apiKeys, List.of(), HttpSettings.DEFAULTS, pacing, memory, registry);
     closeActions.push(listener::close);
@@ -101,28 +124,27 @@ public final class Gateway implements AutoCloseable {
     listener.start(address, tls);
   }
 
-  private static void checkTls(HostPort address, @Nullable NodeTls tls) {
-    if (tls == null && !HostPort.isLoopback(address.host())) {
-      throw new IllegalArgumentException(address + " is not a loopback address, so it needs TLS");
-    }
-  }
-
-  private void startComponents(Supplier<ClientConfig> files, HostPort address) throws IOException {
+  private void startComponents(Supplier<ClientConfig> files) throws IOException {
+    HostPort address = options.address();
+    RegisteredGateway entry = options.registration();
     List<ClientConfig.Shard> initialShards = fetchShards(files.get());
+    if (entry != null) {
+      checkRegistration(entry, initialShards);
+    }
     Supplier<ClientConfig> configs =
         () ->
             files.get().withDiscoveredShards(initialShards).withDiscoveredShards(topology.shards());
-    closeActions.push(ServiceKeyPoller.start(configs, apiKeys)::close);
+    closeActions.push(ServiceKeyPoller.start(configs, apiKeys, options.getShards())::close);
     // The cache is correct only if the subscription omits no table, which the admin key ensures.
     String adminKey = requireNonNull(configs.get().adminKey());
     var shards =
         new GatewayShards(
-            () -> configs.get().withGateways(List.of()).withApiKey(adminKey), memory, registry);
+            () -> configs.get().withoutGateways().withApiKey(adminKey), options.getShards(), memory, registry);
     closeActions.push(shards::close);
     servingState.update(NodeRole.REPLICA, true);
     ListenerContext context =
         new ListenerContext(
-            "gateway " + address,
+            options.getServerId(),
             servingState,
             shards.startNewShards(),
             /* gainsShards= */ true,
@@ -132,12 +154,20 @@ public final class Gateway implements AutoCloseable {
             tls == null ? null : tls::newListenerHandler,
             () -> clientTopology);
     var socketAddress = new InetSocketAddress(address.host(), address.port());
-    var server = BinaryServer.start(socketAddress, context, ListenerSettings.DEFAULTS, registry);
-    closeActions.push(server::close);
+    var listener = BinaryServer.start(socketAddress, context, ListenerSettings.DEFAULTS, registry);
+    server = listener;
+    closeActions.push(listener::close);
+    if (options.httpPort() != null) {
+      startHttpListener(new HostPort(address.host(), options.httpPort()));
+    }
+    if (entry != null) {
+      registration = new GatewayRegistration(configs, entry, this::isListed);
+      closeActions.push(registration::close);
+    }
     var timer = new GuardedScheduler("topology", 1);
     closeActions.push(timer::shutdownNow);
     timer.scheduleWithFixedDelay(
-        () -> followTopology(shards, server), 0, TOPOLOGY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        () -> followTopology(shards, listener), 0, TOPOLOGY_INTERVAL_MS, TimeUnit.MILLISECONDS);
     if (tls != null) {
       FileReloader reloader = new FileReloader(tls, registry);
       closeActions.push(reloader::close);
@@ -146,15 +176,70 @@ public final class Gateway implements AutoCloseable {
     LOGGER.info("Serving {} shards on {}", context.shards().size(), address);
   }
 
-  private void followTopology(GatewayShards shards, BinaryServer server) {
+  private void followTopology(GatewayShards shards, BinaryServer listener) {
     for (ServedShard shard : shards.startNewShards()) {
-      server.addShard(shard);
+      listener.addShard(shard);
       LOGGER.info("Serving the added shard {}", shard.reader().getShard());
     }
     ClientTopology newTopology = shards.getTopology();
     if (!newTopology.equals(topology)) {
       topology = newTopology;
       clientTopology = newTopology.toMessage(Message.TopologyNotice.NO_SHARD);
+    }
+    if (registration != null && !isRegistering && isReady(shards)) {
+      isRegistering = true;
+      registration.start();
+    }
+  }
+
+  private boolean isReady(GatewayShards shards) {
+    return shards.listShards(/* isLive= */ false).isEmpty()
+        || (!shards.listShards(/* isLive= */ true).isEmpty()
+            && System.nanoTime() - startTimeNs >= READINESS_TIMEOUT.toNanos());
+  }
+
+  private boolean isListed() {
+    return topology.gateways().stream().anyMatch(each -> each.equals(options.registration()));
+  }
+
+  private static void checkRegistration(RegisteredGateway entry, List<ClientConfig.Shard> shards) {
+    entry.shards().stream()
+        .filter(shard -> shard >= shards.size())
+        .findFirst()
+        .ifPresent(
+            shard -> {
+              throw new IllegalArgumentException(
+                  "shard %d does not exist; the cluster has the shards 0 to %d"
+                      .formatted(shard, shards.size() - 1));
+            });
+    String nodeHost = HostPort.parse(shards.get(0).nodes().get(0).address()).host();
+    if (HostPort.isLoopback(HostPort.parse(entry.address()).host())
+        && !HostPort.isLoopback(nodeHost)) {
+      throw new IllegalArgumentException(
+          "consumers on other machines cannot reach the loopback address %s, so it cannot be registered"
+              .formatted(entry.address()));
+    }
+  }
+
+  /**
+   * Moves the consumers to other servers while it still answers them. Returns after at most {@link
+   * #REMOVAL_TIMEOUT} and {@link #DRAIN_TIMEOUT}.
+   */
+  public synchronized void drainConsumers() throws InterruptedException {
+    if (registration != null) {
+      registration.leaveTopology();
+      waitUntil(() -> !isListed(), REMOVAL_TIMEOUT);
+    }
+    // The role moves the clients that list this gateway, and all while the home shard is down.
+    servingState.update(NodeRole.RECOVERING, true);
+    waitUntil(() -> server == null || server.countClients() == 0, DRAIN_TIMEOUT);
+  }
+
+  private static void waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long endNs = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean() && System.nanoTime() - endNs < 0) {
+      Thread.sleep(20);
     }
   }
 

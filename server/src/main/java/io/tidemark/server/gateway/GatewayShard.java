@@ -258,14 +258,6 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
 
   @Override
   public ServerSubscription subscribe(StreamRequest request, Runnable onReadable) {
-    if (StreamRequest.isSnapshot(request.from())
-        && request.tables().isEmpty()
-        && !request.principal().canReadAllTables()) {
-      // The node would scan every table, and the cursors would reveal their names and keys.
-      throw TidemarkException.of(
-          ErrorCode.INVALID_REQUEST,
-          "a snapshot through a gateway must name its tables unless the API key allows all tables");
-    }
     Token latest = getLatestToken();
     StartPosition start =
         request.from() == StartPosition.Named.LATEST ? StartPosition.after(latest) : request.from();
@@ -276,10 +268,15 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
         start);
   }
 
+  /** Returns whether the upstream subscription has delivered a batch recently. */
+  boolean isLive() {
+    return historyId != 0 && System.nanoTime() - lastBatchTimeNs <= UPSTREAM_TIMEOUT_NS;
+  }
+
   /** Throws while the upstream is silent, so that subscribers move to another gateway. */
   private Token getLatestToken() {
     Token token = recentEvents.getEndToken();
-    if (token == null || System.nanoTime() - lastBatchTimeNs > UPSTREAM_TIMEOUT_NS) {
+    if (token == null || !isLive()) {
       throw TidemarkException.of(
           ErrorCode.UNAVAILABLE, "this gateway receives no events from shard " + shard);
     }

@@ -1,4 +1,5 @@
 package io.tidemark.server.gateway;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.client.ClientConfig;
@@ -51,14 +52,16 @@ final class GatewayShards implements AutoCloseable {
   private final List<NodeClient> liveClients;
   private final List<NodeClient> relayClients;
   private final List<NodeClient> readClients;
-  private int startedCount;
+  private final List<Integer> shardSet;
+  private final List<GatewayShard> startedShards = new CopyOnWriteArrayList<>();
 
-  /** Serves no shard before {@link #startNewShards}. */
-  GatewayShards(Supplier<ClientConfig> nodes, MemoryBudget memory, MeterRegistry registry) {
+  /** Serves no shard before {@link #startNewShards}. An empty {@code shardSet} has all shards. */
+  GatewayShards(Supplier<ClientConfig> nodes, List<Integer> shardSet, MemoryBudget memory, MeterRegistry registry) {
+    this.shardSet = shardSet;
     this.memory = memory;
     this.registry = registry;
     streamMetrics = StreamMetrics.register(registry);
-    long recentBytes = computeRecentBytes(nodes.get().shards().size());
+    long recentBytes = computeRecentBytes(countShards(nodes.get().shards().size()));
     liveClients =
         connectClients(nodes, length -> FrameAllocators.allocateLiveFrame(length, recentBytes));
     relayClients = connectClients(nodes, FrameAllocators.createForEvents(memory));
@@ -89,12 +92,25 @@ final class GatewayShards implements AutoCloseable {
         .map(TidemarkClient::discoverShards)
         .toList()
         .forEach(CompletableFuture::join);
-    int shardCount = clients.stream().mapToInt(TidemarkClient::getShardCount).min().orElseThrow();
+    int shardCount =
+        countShards(clients.stream().mapToInt(TidemarkClient::getShardCount).min().orElseThrow());
     List<ServedShard> shards = new ArrayList<>();
-    while (startedCount < shardCount) {
-      shards.add(startShard(startedCount++, shardCount));
+    for (int index = startedShards.size(); index < shardCount; index++) {
+      shards.add(startShard(index, shardCount));
     }
     return shards;
+  }
+
+  /** Returns the shards whose events this gateway is receiving, or is not. Thread-safe. */
+  List<Integer> listShards(boolean isLive) {
+    return startedShards.stream()
+        .filter(shard -> shard.isLive() == isLive)
+        .map(GatewayShard::shard)
+        .toList();
+  }
+
+  private int countShards(int clusterShardCount) {
+    return shardSet.isEmpty() ? clusterShardCount : shardSet.size();
   }
 
   @Override
@@ -106,8 +122,9 @@ final class GatewayShards implements AutoCloseable {
     }
   }
 
-  private ServedShard startShard(int number, int shardCount) {
-    int clientIndex = number % liveClients.size();
+  private ServedShard startShard(int index, int shardCount) {
+    int number = shardSet.isEmpty() ? index : shardSet.get(index);
+    int clientIndex = index % liveClients.size();
     var relays = new Relays(number, relayClients.get(clientIndex).client(), relayLimit, memory);
     var shard =
         new GatewayShard(
@@ -122,6 +139,7 @@ final class GatewayShards implements AutoCloseable {
             streamMetrics,
             registry);
     shard.subscribeUpstream(liveClients.get(clientIndex).client());
+    startedShards.add(shard);
     return shard.toServedShard();
   }
 
@@ -132,7 +150,7 @@ final class GatewayShards implements AutoCloseable {
   private List<NodeClient> connectClients(
       Supplier<ClientConfig> nodes, FrameAllocator frameAllocator) {
     return Stream.generate(() -> connectClient(nodes, frameAllocator))
-        .limit(Math.min(nodes.get().shards().size(), ListenerSettings.DEFAULTS.threadCount()))
+        .limit(Math.min(countShards(nodes.get().shards().size()), ListenerSettings.DEFAULTS.threadCount()))
         .toList();
   }
 
@@ -141,7 +159,7 @@ final class GatewayShards implements AutoCloseable {
     closeActions.push(eventLoops::close);
     TidemarkClient client =
         TidemarkClient.connect(
-            nodes, ClientOptions.DEFAULTS.withClientName("gateway").withEventLoops(eventLoops));
+            nodes, ClientOptions.DEFAULTS.withClientName("gateway").withEventLoops(eventLoops).withLocalReplicaFirst(true));
     closeActions.push(client::close);
     return new NodeClient(client, eventLoops.selectExecutor());
   }

@@ -34,7 +34,8 @@ record RequestAuthorizer(ApiKeys apiKeys) {
     if (principal == null) {
       throw TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key is unknown or revoked");
     }
-    if (access == Access.ADMIN_KEY && !principal.isAdmin()) {
+    if ((access == Access.ADMIN_KEY && !principal.isAdmin())
+ || (access == Access.GATEWAY_KEY && !principal.mayActAsGateway())) {
       throw TidemarkException.of(
           ErrorCode.PERMISSION_DENIED, "this request requires the admin key");
     }

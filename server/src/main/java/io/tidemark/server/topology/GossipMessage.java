@@ -1,4 +1,5 @@
 package io.tidemark.server.topology;
+import java.util.List;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.protocol.TopologyVersion;
@@ -13,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param voters the sender's shard as the sender knows it; for its peers, and for the home shard
  * @param isReport whether the sender leads its shard, and asks the home shard to copy {@code
  *     voters}
+ * @param heartbeats those that a follower of the home shard forwards to its leader
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record GossipMessage(
     TopologyVersion version,
     @Nullable String document,
     Topology.@Nullable Shard voters,
-    boolean isReport) {
+    boolean isReport,
+    @Nullable List<GatewayHeartbeat> heartbeats) {
   public GossipMessage {
     Topology.checkPresent(version, "version");
   }

@@ -1,4 +1,7 @@
 package io.tidemark.server.topology;
+import io.tidemark.client.RegisteredGateway;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
@@ -26,6 +29,9 @@ final class HomeLeader {
   /** With JSON escapes, a document of this size fits into a log command and an HTTP request. */
   private static final int MAX_DOCUMENT_LENGTH = 768 << 10;
 
+  /** Gateways that start together share a few versions, each of which every node stores. */
+  private static final long GATEWAY_CHANGE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
   private record Change(Topology proposed, CompletableFuture<Topology> result) {}
 
   private final TopologyCache cache;
@@ -38,6 +44,9 @@ final class HomeLeader {
   private long polledTerm = CommandLog.NO_TERM;
   private TopologyVersion logVersion = TopologyVersion.NONE;
   private boolean isBusy;
+  private @Nullable GatewayLeases leases;
+  private long leaseTerm = CommandLog.NO_TERM;
+  private long nextGatewayChangeNs;
 
   HomeLeader(TopologyCache cache, CommandLog log, TopologyGossip gossip, Executor executor) {
     this.cache = cache;
@@ -62,25 +71,43 @@ final class HomeLeader {
     reportsByShard.put(voters.shard(), voters);
   }
 
+  /** Returns whether this node leads the home shard, and has therefore used {@code heartbeat}. */
+  boolean recordHeartbeat(GatewayHeartbeat heartbeat) {
+    if (leases != null) {
+      leases.recordHeartbeat(heartbeat);
+    }
+    return leases != null;
+  }
+
   /**
    * Starts the next poll or commit, unless one is in progress.
    *
    * @param readVersion the log's version, as it was last offered to the cache
    */
-  void runStep(TopologyVersion readVersion) {
+  void runStep(TopologyVersion readVersion, long nowNs) {
     logVersion = readVersion;
     long term = cache.getShard() == Topology.HOME_SHARD ? log.getLeaderTerm() : CommandLog.NO_TERM;
     if (term == CommandLog.NO_TERM) {
+      leases = null;
       refuseChanges();
       return;
+    }
+    if (leases == null || leaseTerm != term) {
+      leases = new GatewayLeases(nowNs);
+      leaseTerm = term;
+      nextGatewayChangeNs = nowNs;
     }
     if (isBusy) {
       return;
     }
     TopologyDocument current = cache.getView().document();
     boolean isCommitted = current != null && current.version().equals(logVersion);
+    List<RegisteredGateway> listedGateways =
+        current == null ? List.of() : current.topology().gateways();
+    List<RegisteredGateway> gateways = leases.listLiveGateways(listedGateways, nowNs);
     if (current != null
         && isCommitted
+        && (gateways.equals(listedGateways) || nowNs - nextGatewayChangeNs < 0)
         && changes.isEmpty()
         && !hasUncopiedState(current.topology())) {
       return;
@@ -96,7 +123,8 @@ final class HomeLeader {
     } else if (!changes.isEmpty()) {
       commitChange(current.topology(), changes.remove());
     } else {
-      commitSuccessor(copyState(current.topology()));
+      nextGatewayChangeNs = nowNs + GATEWAY_CHANGE_INTERVAL_NS;
+      commitSuccessor(copyState(current.topology()).withGateways(gateways));
       reportsByShard.clear();
     }
   }

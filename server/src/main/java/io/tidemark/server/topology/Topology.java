@@ -1,4 +1,5 @@
 package io.tidemark.server.topology;
+import io.tidemark.client.RegisteredGateway;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.client.ClientConfig;
@@ -33,7 +34,7 @@ public record Topology(
     long version,
     List<Shard> shards,
     List<TopologyNode> spares,
-    List<Gateway> gateways,
+    List<RegisteredGateway> gateways,
     Map<String, Object> settings,
     Map<String, Object> mysqlOptions) {
   /** The shard whose log orders the changes. */
@@ -119,23 +120,6 @@ public record Topology(
     }
   }
 
-  /**
-   * One gateway. Immutable.
-   *
-   * @param shards the shards that it serves; empty for all
-   */
-  public record Gateway(
-      String id, String address, boolean tls, @Nullable String zone, List<Integer> shards) {
-    public Gateway {
-      checkPresent(id, "id");
-      HostPort.parse(checkPresent(address, "address"));
-      if (zone != null) {
-        Zones.checkName(zone);
-      }
-      shards = copyElements(shards, "shards");
-    }
-  }
-
   public Topology {
     checkPresent(clusterId, "cluster_id");
     shards = copyElements(shards, "shards");
@@ -207,6 +191,10 @@ public record Topology(
       newShards.add(shard);
     }
     return new Topology(clusterId, version, newShards, spares, gateways, settings, mysqlOptions);
+  }
+
+  Topology withGateways(List<RegisteredGateway> newGateways) {
+    return new Topology(clusterId, version, shards, spares, newGateways, settings, mysqlOptions);
   }
 
   public Topology withVersion(long newVersion) {

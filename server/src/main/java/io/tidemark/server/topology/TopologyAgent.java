@@ -1,4 +1,7 @@
 package io.tidemark.server.topology;
+import java.util.Map;
+import java.util.List;
+import java.util.LinkedHashMap;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
@@ -53,9 +56,11 @@ public final class TopologyAgent {
   private final Context context;
   private final TopologyGossip gossip;
   private final HomeLeader homeLeader;
+  private final Map<String, GatewayHeartbeat> unforwardedHeartbeats = new LinkedHashMap<>();
   private TopologyCache.View publishedView;
   private TopologyVersion readLogVersion = TopologyVersion.NONE;
   private long nextReportTimeNs;
+  private long nextForwardTimeNs;
   private boolean isStorageFailing;
   private boolean isSecondCopy;
 
@@ -64,6 +69,7 @@ public final class TopologyAgent {
     this.context = context;
     publishedView = cache.getView();
     nextReportTimeNs = context.clock().getAsLong();
+    nextForwardTimeNs = nextReportTimeNs;
     gossip = new TopologyGossip(cache, context.network(), context.executor(), context.random());
     homeLeader = new HomeLeader(cache, context.log(), gossip, context.executor());
   }
@@ -78,7 +84,12 @@ public final class TopologyAgent {
       nextReportTimeNs = nowNs + REPORT_INTERVAL.toNanos();
       reportVoters();
     }
-    homeLeader.runStep(readLogVersion);
+    if (!unforwardedHeartbeats.isEmpty() && nowNs - nextForwardTimeNs >= 0) {
+      nextForwardTimeNs = nowNs + REPORT_INTERVAL.toNanos();
+      gossip.forwardHeartbeats(List.copyOf(unforwardedHeartbeats.values()));
+      unforwardedHeartbeats.clear();
+    }
+    homeLeader.runStep(readLogVersion, nowNs);
   }
 
   /** Applies a changed {@code cluster.yaml}, which has the same node ids in this node's shard. */
@@ -98,7 +109,31 @@ public final class TopologyAgent {
           if (request.isReport() && request.voters() != null) {
             homeLeader.queueReport(request.voters());
           }
+          if (request.heartbeats() != null) {
+            request.heartbeats().forEach(homeLeader::recordHeartbeat);
+          }
           return CompletableFuture.completedFuture(response);
+        });
+  }
+
+  /**
+   * Accepts a gateway's heartbeat on any node of the home shard that has a leader, so that a
+   * gateway stays in the topology while it reaches one of them. The change follows later.
+   */
+  public CompletableFuture<GatewayHeartbeat> handleHeartbeat(GatewayHeartbeat heartbeat) {
+    return runRequest(
+        () -> {
+          if (cache.getShard() != Topology.HOME_SHARD || !context.log().acceptsCommands()) {
+            throw TidemarkException.of(
+                ErrorCode.UNAVAILABLE,
+                "node %s knows no leader of the home shard %d, or that shard is not upgraded"
+                    .formatted(cache.getNodeId(), Topology.HOME_SHARD));
+          }
+          TopologyRules.checkGateway(cache.getTopology(), heartbeat.gateway());
+          if (!homeLeader.recordHeartbeat(heartbeat)) {
+            unforwardedHeartbeats.put(heartbeat.gateway().id(), heartbeat);
+          }
+          return CompletableFuture.completedFuture(heartbeat);
         });
   }
 

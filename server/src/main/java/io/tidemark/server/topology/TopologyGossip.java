@@ -78,6 +78,13 @@ public final class TopologyGossip {
     listTargetsOf(Topology.HOME_SHARD).forEach(target -> exchangeWith(target, voters, true));
   }
 
+  /** Passes {@code heartbeats} to the home shard's other nodes. Only their leader uses them. */
+  void forwardHeartbeats(List<GatewayHeartbeat> heartbeats) {
+    var message = new GossipMessage(cache.getVersion(), null, null, false, heartbeats);
+    listTargetsOf(Topology.HOME_SHARD)
+        .forEach(target -> network.sendMessage(target.httpUrl(), message));
+  }
+
   /**
    * Completes once every known node has answered or failed, including the nodes that the answers
    * reveal. The cache then has the highest version of all reachable nodes.
@@ -135,7 +142,8 @@ public final class TopologyGossip {
         cache.getVersion(),
         document != null && document.version().isAfter(receiverVersion) ? document.json() : null,
         voters,
-        isReport);
+        isReport,
+        null);
   }
 
   private void applyMessage(GossipMessage message) {

@@ -1,4 +1,5 @@
 package io.tidemark.server.topology;
+import io.tidemark.client.RegisteredGateway;
 
 import io.tidemark.server.topology.Topology.Shard;
 import io.tidemark.server.topology.Topology.ShardState;
@@ -177,15 +178,19 @@ public final class TopologyRules {
 
   private static void checkGateways(Topology topology) {
     Set<String> ids = new HashSet<>();
-    for (Topology.Gateway gateway : topology.gateways()) {
+    for (RegisteredGateway gateway : topology.gateways()) {
       if (!ids.add(gateway.id())) {
         throw new IllegalArgumentException("duplicate gateway id '%s'".formatted(gateway.id()));
       }
-      for (int shard : gateway.shards()) {
-        if (shard < 0 || shard >= topology.shards().size()) {
-          throw new IllegalArgumentException(
-              "gateway %s lists shard %d, which does not exist".formatted(gateway.id(), shard));
-        }
+      checkGateway(topology, gateway);
+    }
+  }
+
+  static void checkGateway(Topology topology, RegisteredGateway gateway) {
+    for (int shard : gateway.shards()) {
+      if (shard < 0 || shard >= topology.shards().size()) {
+        throw new IllegalArgumentException(
+            "gateway %s lists shard %d, which does not exist".formatted(gateway.id(), shard));
       }
     }
   }

@@ -1,4 +1,5 @@
 package io.tidemark.server.topology;
+import io.tidemark.client.RegisteredGateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,13 +103,13 @@ class TopologyRulesTest {
         .hasMessageContaining(expectedMessage);
   }
 
-  private Topology withMachines(List<TopologyNode> spares, List<Topology.Gateway> gateways) {
+  private Topology withMachines(List<TopologyNode> spares, List<RegisteredGateway> gateways) {
     return new Topology(
         topology.clusterId(), 3, topology.shards(), spares, gateways, Map.of(), Map.of());
   }
 
-  private static Topology.Gateway createGateway(int shard) {
-    return new Topology.Gateway("gw1", "gw1.example.com:7400", true, "a", List.of(shard));
+  private static RegisteredGateway createGateway(int shard) {
+    return new RegisteredGateway("gw1", "gw1.example.com:7400", true, null, "a", List.of(shard), 1);
   }
 
   private static Shard replaceFirstNode(Shard shard, NodeSpec node) {

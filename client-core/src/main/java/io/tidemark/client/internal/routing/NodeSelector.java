@@ -93,6 +93,10 @@ public final class NodeSelector {
     return slowMask;
   }
 
+  int getLowerTierMask() {
+    return lowerTierMask;
+  }
+
   boolean isLagging(int node) {
     return hasNode(laggingMask, node);
   }
@@ -125,6 +129,16 @@ public final class NodeSelector {
   /** Sets whether {@code node} is used only if the other nodes fail or are slow. */
   void setLowerTier(int node, boolean isInLowerTier) {
     lowerTierMask = setBit(lowerTierMask, node, isInLowerTier);
+  }
+
+  /** Puts {@code node} before the equal nodes. It does not move the client. */
+  void preferNode(int node) {
+    for (int index = 1; index < preferenceOrder.length; index++) {
+      if (preferenceOrder[index] == node) {
+        preferenceOrder[index] = preferenceOrder[0];
+        preferenceOrder[0] = node;
+      }
+    }
   }
 
   void setUsesSecondNode(boolean value) {
@@ -239,7 +253,7 @@ public final class NodeSelector {
   }
 
   /** Returns the intersection of the masks, or {@code nodeMask} if that is empty. */
-  private static int narrowMask(int nodeMask, int preferredMask) {
+  static int narrowMask(int nodeMask, int preferredMask) {
     return (nodeMask & preferredMask) == 0 ? nodeMask : nodeMask & preferredMask;
   }
 

@@ -25,9 +25,6 @@ final class NodeSet {
   /** The least interval between two replacements of a gateway that cannot serve. */
   private static final long REPLACEMENT_INTERVAL_NS = SECONDS.toNanos(2);
 
-  /** The mean interval at which a standby gateway is exchanged, so that new ones get clients. */
-  private static final long ROTATION_INTERVAL_NS = SECONDS.toNanos(60);
-
   /** Slightly above the longest tick, so that probes do not measure the client's own delays. */
   private static final long MAX_PROBE_CLOCK_STEP_NS = MILLISECONDS.toNanos(12);
 
@@ -37,6 +34,7 @@ final class NodeSet {
   private final NodeSelector selector = new NodeSelector(random);
   private final TickClock probeClock = new TickClock(MAX_PROBE_CLOCK_STEP_NS, System.nanoTime());
   private final NodeHealth health;
+  private final GatewayRotation rotation;
   private final Connector connector;
   private final TickClock clock;
   private final Runnable onStateChange;
@@ -51,14 +49,13 @@ final class NodeSet {
 
   private long firstConnectWaitStartNs;
   private long nextReplacementNs;
-  private long lastRotationNs;
-  private long searchIntervalNs = REPLACEMENT_INTERVAL_NS;
-  private long nextRotationNs = drawRotationInterval();
+  private boolean isLocalReplicaFirst;
 
   NodeSet(Connector connector, TickClock clock, Runnable onStateChange) {
     this.connector = connector;
     this.clock = clock;
     this.onStateChange = onStateChange;
+    rotation = new GatewayRotation(pool, selector, random, clock.getTimeNs());
     health =
         new NodeHealth(
             selector,
@@ -95,6 +92,10 @@ final class NodeSet {
           TidemarkException.of(ErrorCode.UNAVAILABLE, "the server has left the topology"));
     }
     onStateChange.run();
+  }
+
+  void setLocalReplicaFirst(boolean value) {
+    isLocalReplicaFirst = value;
   }
 
   NodeSelector getSelector() {
@@ -224,6 +225,9 @@ final class NodeSet {
     boolean isGateway = member.server.kind() == Server.Kind.GATEWAY;
     selector.setLowerTier(node, isGateway && pool.isRemote(member));
     health.setRemoteReplica(node, !isGateway && pool.isRemote(member));
+    if (isLocalReplicaFirst && pool.isLocal(member)) {
+      selector.preferNode(node);
+    }
   }
 
   private void expireFirstConnects() {
@@ -254,44 +258,15 @@ final class NodeSet {
     if (silentMask != 0) {
       closeRandomLink(silentMask, "no response");
     } else if (hasTraffic && standbyMask != 0) {
-      rotateStandby(standbyMask, nowNs);
-    }
-  }
-
-  /** Without a good standby the client tries spares sooner, at an interval that doubles. */
-  private void rotateStandby(int standbyMask, long nowNs) {
-    int goodMask = selector.getHealthyMask() & ~selector.getSlowMask();
-    boolean isSearching = Integer.bitCount(goodMask) < 2;
-    if (nowNs < nextRotationNs && !(isSearching && nowNs - lastRotationNs >= searchIntervalNs)) {
-      return;
-    }
-    lastRotationNs = nowNs;
-    nextRotationNs = nowNs + drawRotationInterval();
-    searchIntervalNs =
-        isSearching
-            ? Math.min(ROTATION_INTERVAL_NS, 2 * searchIntervalNs)
-            : REPLACEMENT_INTERVAL_NS;
-    int badMask = standbyMask & ~goodMask;
-    int node = drawNode(badMask == 0 ? standbyMask : badMask);
-    if (isSearching || pool.hasEqualSpare(node, nowNs)) {
-      getLink(node).replaceConnection();
+      int node = rotation.selectNode(standbyMask, nowNs);
+      if (node != NodeSelector.NO_NODE) {
+        getLink(node).replaceConnection();
+      }
     }
   }
 
   private void closeRandomLink(int nodeMask, String reason) {
     nextReplacementNs = clock.getTimeNs() + REPLACEMENT_INTERVAL_NS;
-    getConnection(drawNode(nodeMask)).closeAsUnavailable(reason);
-  }
-
-  private int drawNode(int nodeMask) {
-    int remainingMask = nodeMask;
-    for (int count = random.nextInt(Integer.bitCount(nodeMask)); count > 0; count--) {
-      remainingMask &= remainingMask - 1;
-    }
-    return Integer.numberOfTrailingZeros(remainingMask);
-  }
-
-  private long drawRotationInterval() {
-    return random.nextLong(ROTATION_INTERVAL_NS / 2, ROTATION_INTERVAL_NS * 3 / 2);
+    getConnection(rotation.drawNode(nodeMask)).closeAsUnavailable(reason);
   }
 }

@@ -1,4 +1,5 @@
 package io.tidemark.client.internal.routing;
+import java.util.function.Predicate;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -95,11 +96,10 @@ final class RequestDispatcher {
     return oldestCallAgeNs;
   }
 
-  /** Restarts each unanswered call in the dispatcher of its shard, unless that is null. */
-  void transferCalls(IntFunction<@Nullable RequestDispatcher> dispatchers) {
+  /** Restarts the unanswered calls of {@code shard} that pass {@code filter} in {@code target}. */
+  void transferCalls(int shard, Predicate<Request<?>> filter, RequestDispatcher target) {
     for (Call<?> call : List.copyOf(calls)) {
-      RequestDispatcher target = dispatchers.apply(call.shard);
-      if (target != null) {
+      if (call.shard == shard && filter.test(call.request)) {
         call.transferTo(target);
       }
     }

@@ -15,7 +15,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the requests and streams of one {@link NodeSet}, which it connects on first use. The public
+ * Runs the requests and streams of one {@link NodeSet}, which it connects on first use. The router
+ * of a shard's nodes passes them to a pool's router as its {@link ShardRoute} decides. The public
  * methods are thread-safe, except {@link #onTick} and {@link #close}; those and all state are
  * confined to the client's event loop.
  */
@@ -32,7 +33,8 @@ public final class Router {
   final RequestDispatcher dispatcher;
   final List<ShardStream> streams = new ArrayList<>();
   private @Nullable PrimaryListener primaryListener;
-  private @Nullable ReplicaFallback fallback;
+  private @Nullable ShardRoute route;
+  private boolean failsOnRejection = true;
   private boolean started;
   private boolean closed;
 
@@ -66,9 +68,22 @@ public final class Router {
     runOnEventLoop(() -> nodes.getHealth().setRedundantStreams(value));
   }
 
-  /** Sets each shard's router of nodes, which serves while none of this router's gateways does. */
-  public void setFallback(IntFunction<Router> shardRouters) {
-    runOnEventLoop(() -> fallback = new ReplicaFallback(this, shardRouters, clock));
+  /** Sets whether the client starts on a replica of its zone, instead of on a random one. */
+  public void setLocalReplicaFirst(boolean value) {
+    runOnEventLoop(() -> nodes.setLocalReplicaFirst(value));
+  }
+
+  void setRoute(ShardRoute shardRoute) {
+    route = shardRoute;
+  }
+
+  /** Sets whether requests and streams fail when all servers reject this client. */
+  void setFailsOnRejection(boolean value) {
+    failsOnRejection = value;
+  }
+
+  boolean hasActiveServer() {
+    return nodes.getSelector().getActiveNode() != NodeSelector.NO_NODE;
   }
 
   public static TidemarkException createClosedError() {
@@ -129,9 +144,6 @@ public final class Router {
     if (!started || closed) {
       return;
     }
-    if (fallback != null) {
-      fallback.onTick();
-    }
     int activeMask = dispatcher.processCalls();
     for (ShardStream stream : streams) {
       stream.onTick();
@@ -143,7 +155,7 @@ public final class Router {
     }
     nodes.onTick(activeMask, !streams.isEmpty(), dispatcher.getOldestCallAgeNs());
     TidemarkException rejection = nodes.findRejection();
-    if (rejection != null) {
+    if (rejection != null && failsOnRejection) {
       failAll(rejection);
     }
   }
@@ -180,26 +192,33 @@ public final class Router {
       future.completeExceptionally(createClosedError());
       return;
     }
-    connectOnce();
-    Router target = fallback == null ? null : fallback.findRouter(shard);
-    (target == null ? dispatcher : target.dispatcher)
-        .startCall(shard, request, timeoutNs, future, pending);
+    Router target = route == null ? this : route.selectRouter(request);
+    target.connectOnce();
+    target.dispatcher.startCall(shard, request, timeoutNs, future, pending);
   }
 
   private void addStream(ShardStream stream) {
     if (closed) {
       stream.fail(createClosedError());
-      return;
+    } else if (route == null) {
+      adoptStream(stream);
+    } else {
+      route.addStream(stream);
     }
+  }
+
+  /** Continues {@code stream} on this router's servers. */
+  void adoptStream(ShardStream stream) {
     connectOnce();
+    stream.moveTo(nodes);
     streams.add(stream);
     stream.onTick();
   }
 
   private void removeStream(ShardStream stream) {
     streams.remove(stream);
-    if (fallback != null) {
-      fallback.removeStream(stream);
+    if (route != null) {
+      route.removeStream(stream);
     }
     stream.cancelSubscriptions();
   }

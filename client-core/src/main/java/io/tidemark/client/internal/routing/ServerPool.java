@@ -29,6 +29,9 @@ final class ServerPool {
     Server server;
     private long avoidanceEndNs;
 
+    /** Whether this added gateway is to get one of this client's connections. */
+    private boolean isSelected;
+
     private Member(Server server) {
       this.server = server;
     }
@@ -57,7 +60,15 @@ final class ServerPool {
       }
     }
     spares.removeIf(member -> !updateMember(member, addedServers));
-    addedServers.values().stream().map(Member::new).forEach(spares::add);
+    // An added gateway gets its share of the zone's connections without waiting for the rotation.
+    long localCount = servers.stream().filter(server -> !isRemote(server)).count();
+    boolean isFirstList = addedServers.size() == servers.size();
+    for (Server server : addedServers.values()) {
+      Member member = new Member(server);
+      member.isSelected =
+          !isFirstList && !isRemote(server) && random.nextLong(localCount) < LOCAL_GATEWAY_COUNT;
+      spares.add(member);
+    }
     Collections.shuffle(spares, random);
     return removedMask;
   }
@@ -81,8 +92,16 @@ final class ServerPool {
 
   /** Returns whether both the client and the server have a zone, and these differ. */
   boolean isRemote(Member member) {
-    String zone = member.server.zone();
-    return clientZone != null && zone != null && !zone.equals(clientZone);
+    return isRemote(member.server);
+  }
+
+  private boolean isRemote(Server server) {
+    return clientZone != null && server.zone() != null && !clientZone.equals(server.zone());
+  }
+
+  /** Returns whether the client has a zone, and the server is in it. */
+  boolean isLocal(Member member) {
+    return clientZone != null && clientZone.equals(member.server.zone());
   }
 
   boolean hasSpares() {
@@ -91,8 +110,22 @@ final class ServerPool {
 
   /** Returns whether a spare is as suitable for {@code node} as its current server. */
   boolean hasEqualSpare(int node, long nowNs) {
-    int currentRank = isInPreferredZone(getMember(node), node) ? 0 : 1;
-    return spares.stream().anyMatch(spare -> computeRank(spare, node, nowNs) <= currentRank);
+    return hasSpareBelow(computeZoneRank(getMember(node), node) + 1, node, nowNs);
+  }
+
+  /** Returns a node of {@code nodeMask} for which a spare is more suitable, or NO_NODE. */
+  int findNodeWithBetterSpare(int nodeMask, long nowNs) {
+    for (int mask = nodeMask; mask != 0; mask &= mask - 1) {
+      int node = Integer.numberOfTrailingZeros(mask);
+      if (hasSpareBelow(computeZoneRank(getMember(node), node), node, nowNs)) {
+        return node;
+      }
+    }
+    return NodeSelector.NO_NODE;
+  }
+
+  private boolean hasSpareBelow(int rank, int node, long nowNs) {
+    return spares.stream().anyMatch(spare -> computeRank(spare, node, nowNs) < rank);
   }
 
   /** Exchanges the server of {@code node}, whose connection has ended, for the best spare. */
@@ -126,6 +159,7 @@ final class ServerPool {
     Member best =
         Collections.min(spares, Comparator.comparingInt(spare -> computeRank(spare, node, nowNs)));
     spares.remove(best);
+    best.isSelected = false;
     return best;
   }
 
@@ -133,10 +167,11 @@ final class ServerPool {
     if (nowNs < member.avoidanceEndNs) {
       return 2;
     }
-    return isInPreferredZone(member, node) ? 0 : 1;
+    int zoneRank = computeZoneRank(member, node);
+    return zoneRank == 0 && member.isSelected ? -1 : zoneRank;
   }
 
-  private boolean isInPreferredZone(Member member, int node) {
-    return isRemote(member) == (node >= LOCAL_GATEWAY_COUNT);
+  private int computeZoneRank(Member member, int node) {
+    return isRemote(member) == (node >= LOCAL_GATEWAY_COUNT) ? 0 : 1;
   }
 }

@@ -1,0 +1,167 @@
+package io.tidemark.client.internal.routing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tidemark.client.internal.routing.GatewayPools.Mode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a pool of gateways or the nodes serve one shard, and moves its streams and
+ * requests between their routers. Confined to the client's event loop.
+ */
+final class ShardRoute {
+  /** How long the gateways must fail, while the client tries the spares, before the nodes serve. */
+  private static final long FALLBACK_DELAY_NS = SECONDS.toNanos(2);
+
+  // Clients leave the nodes at random times, so that the first gateway does not get all at once.
+  private static final long MIN_RETURN_DELAY_NS = SECONDS.toNanos(2);
+  private static final long MAX_RETURN_DELAY_NS = SECONDS.toNanos(10);
+
+  private static final long NO_FAILURE = Long.MAX_VALUE;
+
+  final Router nodeRouter;
+  private final int shard;
+  private final TickClock clock;
+  private final Consumer<ShardRoute> firstUseListener;
+  private final List<ShardStream> streams = new ArrayList<>();
+  private @Nullable Router pool;
+  private Mode mode = Mode.DISCOVERED;
+  private Router target;
+  private boolean isUsed;
+  private boolean hasPoolServed;
+  private long failureStartNs = NO_FAILURE;
+  private long returnNs;
+
+  ShardRoute(
+      int shard, Router nodeRouter, TickClock clock, Consumer<ShardRoute> firstUseListener) {
+    this.shard = shard;
+    this.nodeRouter = nodeRouter;
+    this.clock = clock;
+    this.firstUseListener = firstUseListener;
+    target = nodeRouter;
+  }
+
+  @Nullable Router getPool() {
+    return pool;
+  }
+
+  /** Sets the shard's gateways. A shard that the nodes are serving moves after a random delay. */
+  void setPool(@Nullable Router newPool, Mode newMode) {
+    mode = newMode;
+    if (newPool == pool) {
+      return;
+    }
+    pool = newPool;
+    hasPoolServed = false;
+    failureStartNs = NO_FAILURE;
+    if (newPool != null && isUsed && target == nodeRouter && mode.hasFallback) {
+      postponeReturn();
+    } else {
+      moveTo(newPool == null ? nodeRouter : newPool);
+    }
+  }
+
+  /** Returns the router for {@code request}. */
+  Router selectRouter(Request<?> request) {
+    return isForNodes(request) ? nodeRouter : useTarget();
+  }
+
+  void addStream(ShardStream stream) {
+    streams.add(stream);
+    useTarget().adoptStream(stream);
+  }
+
+  void removeStream(ShardStream stream) {
+    streams.remove(stream);
+    target.streams.remove(stream);
+  }
+
+  void onTick() {
+    Router gateways = pool;
+    if (gateways == null || !isUsed || !mode.hasFallback) {
+      return;
+    }
+    if (target == gateways) {
+      checkPool(gateways);
+      return;
+    }
+    gateways.connectOnce();
+    if (!gateways.hasActiveServer()) {
+      postponeReturn();
+    } else if (clock.getTimeNs() >= returnNs) {
+      moveTo(gateways);
+    }
+  }
+
+  private Router useTarget() {
+    if (!isUsed) {
+      isUsed = true;
+      firstUseListener.accept(this);
+    }
+    return target;
+  }
+
+  /** A gateway only forwards a wait, and a client that has discovered it can reach the nodes. */
+  private boolean isForNodes(Request<?> request) {
+    return request.requiresPrimary()
+        || (request instanceof Request.Wait && (mode == Mode.DISCOVERED || mode == Mode.UNKNOWN));
+  }
+
+  /** A failure ends only when a gateway accepts a stream, so that a failed return is brief. */
+  private void checkPool(Router gateways) {
+    boolean isServed = streams.isEmpty();
+    boolean isRefused = false;
+    for (ShardStream stream : streams) {
+      isServed |= stream.isServed();
+      isRefused |= stream.isRefused();
+    }
+    if (isServed && gateways.hasActiveServer()) {
+      hasPoolServed = true;
+      failureStartNs = NO_FAILURE;
+    } else if (isRefused || !gateways.nodes.getSelector().hasReplica(0)) {
+      failureStartNs = Math.min(failureStartNs, clock.getTimeNs());
+      boolean isImmediate = mode == Mode.DISCOVERED && !hasPoolServed;
+      if (isImmediate || clock.getTimeNs() - failureStartNs >= FALLBACK_DELAY_NS) {
+        fallBack();
+      }
+    }
+  }
+
+  /** Stays on the gateways while the nodes are unreachable from this client. */
+  private void fallBack() {
+    nodeRouter.connectOnce();
+    boolean isRejected = mode == Mode.DISCOVERED && nodeRouter.nodes.findRejection() != null;
+    if (nodeRouter.hasActiveServer() || isRejected) {
+      postponeReturn();
+      moveTo(nodeRouter);
+    }
+  }
+
+  private void postponeReturn() {
+    returnNs =
+        clock.getTimeNs()
+            + ThreadLocalRandom.current().nextLong(MIN_RETURN_DELAY_NS, MAX_RETURN_DELAY_NS);
+  }
+
+  private void moveTo(Router newTarget) {
+    Router previous = target;
+    target = newTarget;
+    if (previous == newTarget || !isUsed) {
+      return;
+    }
+    newTarget.connectOnce();
+    for (ShardStream stream : List.copyOf(streams)) {
+      previous.streams.remove(stream);
+      newTarget.adoptStream(stream);
+    }
+    // Serving nodes finish the requests that they have.
+    if (previous != nodeRouter || !nodeRouter.hasActiveServer()) {
+      previous.dispatcher.transferCalls(
+          shard, request -> previous != nodeRouter || !isForNodes(request), newTarget.dispatcher);
+    }
+  }
+}

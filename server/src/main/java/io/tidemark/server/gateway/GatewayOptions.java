@@ -1,0 +1,38 @@
+package io.tidemark.server.gateway;
+
+import io.tidemark.client.RegisteredGateway;
+import io.tidemark.protocol.HostPort;
+import io.tidemark.server.security.NodeTls;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link Gateway} serves, and where. Immutable.
+ *
+ * @param httpPort the port of the HTTP listener on the host of {@code address}, or null for none
+ * @param tls may be null only for a loopback {@code address}
+ * @param registration its entry in the topology, or null for a gateway of all shards that only the
+ *     clients that list it use
+ */
+public record GatewayOptions(
+    HostPort address,
+    @Nullable Integer httpPort,
+    @Nullable NodeTls tls,
+    @Nullable RegisteredGateway registration) {
+  /** Throws {@link IllegalArgumentException} if the address needs a certificate. */
+  public GatewayOptions {
+    if (tls == null && !HostPort.isLoopback(address.host())) {
+      throw new IllegalArgumentException(address + " is not a loopback address, so it needs TLS");
+    }
+  }
+
+  /** Returns the name that clients report as the source of a result. */
+  String getServerId() {
+    return "gateway " + (registration == null ? address : registration.id());
+  }
+
+  /** Returns the shards to serve; none for all, including those that are added later. */
+  List<Integer> getShards() {
+    return registration == null ? List.of() : registration.shards();
+  }
+}
