@@ -7,7 +7,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from layout import GATEWAY_PORT, NODE_DATA_DIRECTORY, create_layout, load_layout
+from layout import GATEWAY_PORT, NODE_DATA_DIRECTORY, POOLS_MARKER_NAME, create_layout, load_layout
 
 
 def create_bundle(arguments: argparse.Namespace) -> None:
@@ -26,7 +26,7 @@ def create_bundle(arguments: argparse.Namespace) -> None:
         ["gcc", "-O2", "-pthread", "-o", bundle / "fleet_model", model, "-lm"], check=True
     )
     counts = (arguments.shards, arguments.writers, arguments.consumers, arguments.gateways)
-    create_layout(arguments.host_prefix, *counts).save(bundle)
+    create_layout(arguments.host_prefix, *counts, arguments.shard_sets).save(bundle)
 
 
 def add_release(arguments: argparse.Namespace) -> None:
@@ -57,13 +57,17 @@ def add_release(arguments: argparse.Namespace) -> None:
             *("certificates", "issue-gateway", "--client-config", cluster / "client.json"),
             *("--host", host, "--output", cluster / "bundles" / host),
         )
+    has_pools = not (arguments.without_zones or arguments.without_pools)
     config = json.loads((cluster / "client.json").read_text())
+    (cluster / "client-direct.json").write_text(json.dumps(config | {"direct": True}))
     for zone in set(layout.zone_by_host.values()):
+        listed_hosts = [] if has_pools else layout.list_gateways(zone)
         config["gateways"] = [
-            {"address": f"{host}:{GATEWAY_PORT}", "tls": True}
-            for host in layout.list_gateways(zone)
+            {"address": f"{host}:{GATEWAY_PORT}", "tls": True} for host in listed_hosts
         ]
         (cluster / f"client-{zone}.json").write_text(json.dumps(config))
+    if has_pools:
+        (cluster / POOLS_MARKER_NAME).touch()
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -76,11 +80,15 @@ def parse_arguments() -> argparse.Namespace:
     create.add_argument("--host-prefix", required=True, help="hosts are this plus a number from 0")
     for role in ("shards", "writers", "consumers", "gateways"):
         create.add_argument(f"--{role}", type=int, required=True)
+    create.add_argument("--shard-sets", type=int, default=1, help="each has a pool in every zone")
     add = steps.add_parser("add-release", help=add_release.__doc__)
     add.set_defaults(function=add_release)
     add.add_argument("name")
     add.add_argument("release_dir", type=Path)
     add.add_argument("--without-zones", action="store_true", help="for a release that has none")
+    add.add_argument(
+        "--without-pools", action="store_true", help="consumers list gateways of all shards"
+    )
     return parser.parse_args()
 
 

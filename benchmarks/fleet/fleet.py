@@ -2,9 +2,9 @@
 """Runs one step of a fleet measurement. Run the same step on every machine; see README.md."""
 
 import argparse
+import json
 import lzma
 import mmap
-import os
 import shlex
 import signal
 import subprocess
@@ -14,7 +14,14 @@ from collections.abc import Callable
 from pathlib import Path
 
 from layout import NODE_DATA_DIRECTORY
-from machine import CLUSTER_DIRECTORY, LAUNCHER, Machine, list_server_processes, send_signal
+from machine import (
+    CLUSTER_DIRECTORY,
+    LAUNCHER,
+    Machine,
+    has_pools,
+    list_server_processes,
+    send_signal,
+)
 
 PRETOUCH_GIB = {"node": 8, "gateway": 6, "consumer": 4, "writer": 3, "coordinator": 4}
 MODEL_CLOCK_PORT = 7000
@@ -47,31 +54,37 @@ def start_cluster(machine: Machine, arguments: argparse.Namespace) -> None:
     machine.start_server()
 
 
+def count_gateways() -> int:
+    result = subprocess.run([LAUNCHER, "topology", "--json"], capture_output=True, text=True)
+    return 0 if result.returncode else len(json.loads(result.stdout)["gateways"])
+
+
 def wait_for_cluster(machine: Machine, arguments: argparse.Namespace) -> None:
-    """Waits until all nodes serve, and saves their status."""
+    """Waits until all nodes serve and all gateways have registered, and saves their status."""
     deadline = time.time() + arguments.timeout
     while machine.role == "coordinator":
         status = subprocess.run([LAUNCHER, "status"], capture_output=True, text=True).stdout
         (machine.output_directory / f"status-{arguments.name}.txt").write_text(status)
         roles = [set(line.split()[:4]) & {"primary", "replica"} for line in status.splitlines()]
-        if sum(map(bool, roles)) >= sum(map(len, machine.layout.shards)):
+        has_nodes = sum(map(bool, roles)) >= sum(map(len, machine.layout.shards))
+        if has_nodes and (not has_pools() or count_gateways() >= len(machine.layout.gateways)):
             return
         if time.time() > deadline:
-            sys.exit(f"not all nodes serve after --timeout {arguments.timeout} s:\n{status}")
+            sys.exit(f"not all servers serve after --timeout {arguments.timeout} s:\n{status}")
         time.sleep(1)
 
 
 def run_bench(machine: Machine, arguments: argparse.Namespace) -> None:
     """Runs `tidemark bench`. Nodes and gateways return at once."""
     layout, output = machine.layout, machine.output_directory / arguments.name
+    config_name = f"client-{machine.zone if arguments.gateways else 'direct'}.json"
     if machine.role == "coordinator":
         command = [str(LAUNCHER), "bench", "--json", "--listen", f"0.0.0.0:{arguments.port}"]
-        command += ["--client-config", os.environ["TIDEMARK_CLIENT_CONFIG"]]
+        command += ["--client-config", str(CLUSTER_DIRECTORY / config_name)]
         command += ["--workers", str(len(layout.writers) + len(layout.consumers))]
         with open(f"{output}.json", "w") as report, open(f"{output}.log", "w") as log:
             subprocess.run(command + shlex.split(arguments.options), stdout=report, stderr=log)
     elif machine.role in ("writer", "consumer"):
-        config_name = f"client-{machine.zone}.json" if arguments.gateways else "client.json"
         worker: list[str | Path] = [LAUNCHER, "bench-worker", "--role", machine.role]
         worker += ["--coordinator", f"{layout.coordinator}:{arguments.port}"]
         worker += ["--client-config", CLUSTER_DIRECTORY / config_name]
@@ -114,15 +127,16 @@ def list_model_arguments(machine: Machine, consumer_count: int, uses_gateways: b
         return [hosts[1 + (reader + shard) % 2] for shard, hosts in enumerate(layout.shards)]
 
     if machine.role == "gateway" and uses_gateways:
-        return ["gateway", *list_replicas(index)]
+        shards = layout.list_shards(layout.get_shard_set(machine.host))
+        return ["gateway", *(list_replicas(index)[shard] for shard in shards)]
     if machine.role != "consumer":
         return []
     if consumer_count == 0:  # The floor: one reader per shard.
         return ["consumer", *(hosts[1] for hosts in layout.shards[index::len(layout.consumers)])]
     consumers = range(index, consumer_count, len(layout.consumers))
     if uses_gateways:
-        pool = layout.list_gateways(machine.zone)
-        return ["consumer", *(pool[consumer // 3 % len(pool)] for consumer in consumers)]
+        pools = [layout.list_pool(machine.zone, each) for each in range(layout.shard_set_count)]
+        return ["consumer", *(pool[each // 3 % len(pool)] for each in consumers for pool in pools)]
     return ["consumer", *(host for consumer in consumers for host in list_replicas(consumer))]
 
 

@@ -7,6 +7,8 @@ from pathlib import Path
 
 ZONES = "abc"
 GATEWAY_PORT = 7400
+# Exists in the cluster directory of a release whose gateways register.
+POOLS_MARKER_NAME = "has-pools"
 # A symbolic link to each machine's data directory, because cluster.yaml names one path for all.
 NODE_DATA_DIRECTORY = Path("/tmp/tidemark-fleet/data")
 
@@ -21,9 +23,21 @@ class Layout:
     consumers: list[str]
     gateways: list[str]
     zone_by_host: dict[str, str]
+    shard_set_count: int
 
     def list_gateways(self, zone: str) -> list[str]:
         return [host for host in self.gateways if self.zone_by_host[host] == zone]
+
+    def get_shard_set(self, gateway: str) -> int:
+        """Each zone's gateways take the shard sets in turn."""
+        return self.gateways.index(gateway) // len(ZONES) % self.shard_set_count
+
+    def list_shards(self, shard_set: int) -> range:
+        count = len(self.shards)
+        return range(*(count * (shard_set + end) // self.shard_set_count for end in (0, 1)))
+
+    def list_pool(self, zone: str, shard_set: int) -> list[str]:
+        return [host for host in self.list_gateways(zone) if self.get_shard_set(host) == shard_set]
 
     def save(self, bundle: Path) -> None:
         (bundle / "layout.json").write_text(json.dumps(asdict(self)))
@@ -34,9 +48,18 @@ def load_layout(bundle: Path) -> Layout:
 
 
 def create_layout(
-    host_prefix: str, shard_count: int, writer_count: int, consumer_count: int, gateway_count: int
+    host_prefix: str,
+    shard_count: int,
+    writer_count: int,
+    consumer_count: int,
+    gateway_count: int,
+    shard_set_count: int,
 ) -> Layout:
     """Numbers the coordinator, each zone's nodes, the writers, the consumers and the gateways."""
+    if not 1 <= shard_set_count <= shard_count or 0 < gateway_count < len(ZONES) * shard_set_count:
+        raise ValueError(
+            f"{shard_set_count} shard sets need as many shards, and as many gateways in each zone"
+        )
     names = (f"{host_prefix}{number}" for number in itertools.count())
     counts = [1, *[shard_count] * len(ZONES), writer_count, consumer_count, gateway_count]
     coordinator, *nodes_by_zone, writers, consumers, gateways = (
@@ -49,4 +72,6 @@ def create_layout(
         [nodes_by_zone[(shard + copy) % len(ZONES)][shard] for copy in range(len(ZONES))]
         for shard in range(shard_count)
     ]
-    return Layout(coordinator[0], shards, writers, consumers, gateways, zone_by_host)
+    return Layout(
+        coordinator[0], shards, writers, consumers, gateways, zone_by_host, shard_set_count
+    )

@@ -7,7 +7,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from layout import GATEWAY_PORT, NODE_DATA_DIRECTORY, load_layout
+from layout import GATEWAY_PORT, NODE_DATA_DIRECTORY, POOLS_MARKER_NAME, load_layout
 
 STATE_DIRECTORY = NODE_DATA_DIRECTORY.parent
 RELEASE_DIRECTORY = STATE_DIRECTORY / "release"
@@ -66,9 +66,18 @@ class Machine:
             command = [LAUNCHER, "gateway", "--listen", f"0.0.0.0:{GATEWAY_PORT}"]
             command += ["--certificates", bundles / self.host]
             command += ["--http-port", str(GATEWAY_PORT + 1)]
+            if has_pools():
+                shards = self.layout.list_shards(self.layout.get_shard_set(self.host))
+                command += ["--shards", f"{shards[0]}-{shards[-1]}", "--zone", self.zone]
+                command += ["--id", self.host]
         else:
             return
         PID_FILE.write_text(str(self.spawn(command, "server.log").pid))
+
+
+def has_pools() -> bool:
+    """Returns whether the installed release's gateways register."""
+    return (CLUSTER_DIRECTORY / POOLS_MARKER_NAME).exists()
 
 
 def list_server_processes() -> list[int]:

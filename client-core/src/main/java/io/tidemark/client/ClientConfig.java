@@ -92,6 +92,12 @@ public record ClientConfig(
         newApiKey, adminKey, mysql, caCertificate, shards, gateways, zone, fixedAddresses, direct);
   }
 
+  /** Returns this configuration with another key for operator requests. */
+  public ClientConfig withAdminKey(@Nullable String newAdminKey) {
+    return new ClientConfig(
+        apiKey, newAdminKey, mysql, caCertificate, shards, gateways, zone, fixedAddresses, direct);
+  }
+
   /** Returns this configuration with other gateways; an empty list uses the registered ones. */
   public ClientConfig withGateways(List<Gateway> newGateways) {
     return new ClientConfig(
@@ -112,7 +118,8 @@ public record ClientConfig(
 
   /** Returns this configuration with {@link #fixedAddresses} set. */
   public ClientConfig withFixedAddresses() {
-    return new ClientConfig(apiKey, adminKey, mysql, caCertificate, shards, gateways, zone, true, direct);
+    return new ClientConfig(
+        apiKey, adminKey, mysql, caCertificate, shards, gateways, zone, true, direct);
   }
 
   /**

@@ -1,5 +1,4 @@
 package io.tidemark.client;
-import java.util.function.Function;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +114,8 @@ final class ClientConfigParser {
                 "shards",
                 "gateways",
                 "zone",
-                "fixed_addresses", "direct");
+                "fixed_addresses",
+                "direct");
       }
     }
     return new ClientConfig(

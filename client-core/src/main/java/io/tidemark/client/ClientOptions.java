@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param eventLoops I/O threads shared with other clients; null for a thread of this client's own
  * @param redundantStreams whether a live subscription through gateways follows two of them, and
  *     takes each event from the earlier one
- * @param replicaFallback whether the replicas serve while none of the gateways in {@code client.json}
- *     does; with registered gateways they always do. It keeps a consumer
- *     running through the loss of all gateways. It is off because all consumers would then load the
+ * @param replicaFallback whether the replicas serve while none of the gateways in {@code
+ *     client.json} does; with registered gateways they always do. It keeps a consumer running
+ *     through the loss of all gateways. It is off because all consumers would then load the
  *     replicas, which can slow commits; turn it on for critical consumers, or if the replicas can
  *     carry all. See journal/decisions/routing-by-delay.md
  * @param localReplicaFirst whether the client starts on a replica of its zone, which saves traffic
@@ -32,7 +32,7 @@ public record ClientOptions(
     @Nullable EventLoops eventLoops,
     boolean redundantStreams,
     boolean replicaFallback,
- boolean localReplicaFirst) {
+    boolean localReplicaFirst) {
 
   /** A 30 s request timeout, a 100 ms hedge delay and 65,536 pending requests per shard. */
   public static final ClientOptions DEFAULTS =
@@ -60,7 +60,8 @@ public record ClientOptions(
       Duration hedgeDelay,
       int maxPendingRequests,
       @Nullable EventLoops eventLoops) {
-    this(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, true, false, false);
+    this(
+        clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, true, false, false);
   }
 
   /** Returns these options with another {@code clientName}. */
@@ -73,7 +74,7 @@ public record ClientOptions(
         eventLoops,
         redundantStreams,
         replicaFallback,
- localReplicaFirst);
+        localReplicaFirst);
   }
 
   /** Returns these options with another {@code requestTimeout}. */
@@ -86,7 +87,7 @@ public record ClientOptions(
         eventLoops,
         redundantStreams,
         replicaFallback,
- localReplicaFirst);
+        localReplicaFirst);
   }
 
   /** Returns these options with another {@code hedgeDelay}. */
@@ -99,7 +100,7 @@ public record ClientOptions(
         eventLoops,
         redundantStreams,
         replicaFallback,
- localReplicaFirst);
+        localReplicaFirst);
   }
 
   /** Returns these options with another {@code maxPendingRequests}. */
@@ -112,7 +113,7 @@ public record ClientOptions(
         eventLoops,
         redundantStreams,
         replicaFallback,
- localReplicaFirst);
+        localReplicaFirst);
   }
 
   /** Returns these options with shared {@code eventLoops}. */
@@ -125,7 +126,7 @@ public record ClientOptions(
         value,
         redundantStreams,
         replicaFallback,
- localReplicaFirst);
+        localReplicaFirst);
   }
 
   /** Returns these options with another {@code redundantStreams}. */
@@ -138,7 +139,7 @@ public record ClientOptions(
         eventLoops,
         value,
         replicaFallback,
- localReplicaFirst);
+        localReplicaFirst);
   }
 
   /** Returns these options with another {@code replicaFallback}. */
@@ -150,11 +151,20 @@ public record ClientOptions(
         maxPendingRequests,
         eventLoops,
         redundantStreams,
- value, localReplicaFirst);
+        value,
+        localReplicaFirst);
   }
 
   /** Returns these options with another {@code localReplicaFirst}. */
   public ClientOptions withLocalReplicaFirst(boolean value) {
-    return new ClientOptions(clientName, requestTimeout, hedgeDelay, maxPendingRequests, eventLoops, redundantStreams, replicaFallback, value);
+    return new ClientOptions(
+        clientName,
+        requestTimeout,
+        hedgeDelay,
+        maxPendingRequests,
+        eventLoops,
+        redundantStreams,
+        replicaFallback,
+        value);
   }
 }

@@ -13,9 +13,11 @@ import java.util.List;
  * The part of the topology that servers send to clients. For servers; not part of the client's API.
  * Immutable and thread-safe.
  */
-public record ClientTopology(TopologyVersion version, List<ClientConfig.Shard> shards, List<RegisteredGateway> gateways) {
+public record ClientTopology(
+    TopologyVersion version, List<ClientConfig.Shard> shards, List<RegisteredGateway> gateways) {
   /** What a client knows before a server has sent a topology. */
-  public static final ClientTopology EMPTY = new ClientTopology(TopologyVersion.NONE, List.of(), List.of());
+  public static final ClientTopology EMPTY =
+      new ClientTopology(TopologyVersion.NONE, List.of(), List.of());
 
   /** Throws {@link IllegalArgumentException} unless the shards are in order from 0. */
   public ClientTopology {
@@ -29,13 +31,14 @@ public record ClientTopology(TopologyVersion version, List<ClientConfig.Shard> s
     return new Message.TopologyResult(
         new Message.TopologyNotice(version, ownShard, sumGenerations(ownShard)),
         new String(Json.toBytes(shards), UTF_8),
- new String(Json.toBytes(gateways), UTF_8));
+        new String(Json.toBytes(gateways), UTF_8));
   }
 
   static ClientTopology parse(Message.TopologyResult result) throws IOException {
     return new ClientTopology(
-        result.notice().version(), ClientConfigParser.parseShards(result.shardsJson()),
- ClientConfigParser.parseGateways(result.gatewaysJson()));
+        result.notice().version(),
+        ClientConfigParser.parseShards(result.shardsJson()),
+        ClientConfigParser.parseGateways(result.gatewaysJson()));
   }
 
   /** Returns whether the sender of {@code notice} knows something that this topology lacks. */

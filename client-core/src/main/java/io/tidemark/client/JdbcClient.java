@@ -13,7 +13,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -42,8 +41,7 @@ public final class JdbcClient implements AutoCloseable {
     connector =
         new MysqlConnector(
             () -> toSettings(configs.get()), config.usesTls(), options.driverProperties());
-    client =
-        new NetworkClient(() -> configs.get().withoutGateways(), options.clientOptions());
+    client = new NetworkClient(() -> configs.get().withoutGateways(), options.clientOptions());
   }
 
   /** Creates a client with default options. */

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.tidemark.client.internal.routing.Request;
-import io.tidemark.client.internal.routing.Router;
 import io.tidemark.client.internal.routing.StreamSink;
 import io.tidemark.client.internal.routing.TickClock;
 import io.tidemark.client.internal.transport.Connector;
@@ -99,6 +98,11 @@ final class NetworkClient extends TidemarkClient {
   @Override
   public ClientTopology getTopology() {
     return routes.getTopology();
+  }
+
+  @Override
+  public ClientTraffic getTraffic() {
+    return routes.getTraffic();
   }
 
   @Override

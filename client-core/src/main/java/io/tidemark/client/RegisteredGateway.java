@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.client.internal.transport.Addresses;
 import io.tidemark.protocol.Zones;
 import java.util.List;
 import java.util.Objects;

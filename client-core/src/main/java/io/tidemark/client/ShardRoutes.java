@@ -1,8 +1,7 @@
 package io.tidemark.client;
-import java.util.stream.IntStream;
-import io.tidemark.client.internal.routing.GatewayPools;
 
 import io.netty.channel.EventLoop;
+import io.tidemark.client.internal.routing.GatewayPools;
 import io.tidemark.client.internal.routing.PendingRequests;
 import io.tidemark.client.internal.routing.Router;
 import io.tidemark.client.internal.routing.Server;
@@ -16,13 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A client's routers, which follow the topology: one for each shard's nodes, and one for each
- * pool of gateways. Thread-safe, except for the methods that name the client's event loop.
+ * A client's routers, which follow the topology: one for each shard's nodes, and one for each pool
+ * of gateways. Thread-safe, except for the methods that name the client's event loop.
  */
 final class ShardRoutes {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardRoutes.class);
@@ -86,6 +86,12 @@ final class ShardRoutes {
 
   ClientTopology getTopology() {
     return topology;
+  }
+
+  ClientTraffic getTraffic() {
+    long crossZoneBytes = connector.countBytes(/* isCrossZone= */ true);
+    return new ClientTraffic(
+        crossZoneBytes + connector.countBytes(/* isCrossZone= */ false), crossZoneBytes);
   }
 
   /** Returns the route of {@code shard}, or throws a {@link TidemarkException}. */

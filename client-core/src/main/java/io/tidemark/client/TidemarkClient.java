@@ -106,6 +106,11 @@ public abstract sealed class TidemarkClient implements AutoCloseable
     return ClientTopology.EMPTY;
   }
 
+  /** Returns the bytes that this client has exchanged with nodes and gateways. */
+  public ClientTraffic getTraffic() {
+    return new ClientTraffic(0, 0);
+  }
+
   /**
    * Opens a subscription without waiting for it; see {@link Subscription#whenStarted}. Only for a
    * shard that the client does not know, it first waits for {@link #discoverShards}.

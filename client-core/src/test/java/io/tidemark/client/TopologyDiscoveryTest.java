@@ -196,7 +196,8 @@ class TopologyDiscoveryTest {
 
   private void publishTopology(long version, ClientConfig.Node... shardNodes) {
     var topology =
-        new ClientTopology(new TopologyVersion(version, 0), createShards(List.of(shardNodes)), List.of());
+        new ClientTopology(
+            new TopologyVersion(version, 0), createShards(List.of(shardNodes)), List.of());
     nodes.forEach(node -> node.topology = topology.toMessage(node.id.charAt(1) - '0'));
   }
 

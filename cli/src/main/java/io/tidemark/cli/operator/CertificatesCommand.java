@@ -1,5 +1,7 @@
 package io.tidemark.cli.operator;
 
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.GatewayFiles;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.TextTable;
 import io.tidemark.server.config.ClusterConfig;
@@ -99,14 +101,9 @@ public final class CertificatesCommand {
       } catch (IllegalArgumentException e) {
         checkUsage(false, "--host: " + e.getMessage());
       }
-      CertificateFiles output = GatewayCommand.getFiles(outputDirectory);
-      Path credentialsDirectory = loadConfig().credentialsDirectory();
-      openDirectory()
-          .runLocked(
-              () ->
-                  CertificateAuthority.load(credentialsDirectory)
-                      .issueGatewayCertificate(host, output));
-      printResult("Wrote " + output.identityFile() + " and " + output.authorityFile());
+      ClusterDirectory directory = openDirectory();
+      directory.runLocked(() -> new GatewayFiles(outputDirectory).write(directory, host));
+      printResult("Wrote the certificate, the key and gateway-client.json to " + outputDirectory);
     }
   }
 

@@ -1,20 +1,20 @@
 package io.tidemark.cli.operator;
-import io.tidemark.client.RegisteredGateway;
-import io.tidemark.client.ClientConfig;
-import io.tidemark.protocol.Zones;
-import io.tidemark.server.gateway.GatewayOptions;
-import io.tidemark.server.gateway.ShardRanges;
-import java.io.IOException;
-import java.util.List;
-import java.util.function.Supplier;
 
+import io.tidemark.cli.cluster.GatewayFiles;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.RegisteredGateway;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.protocol.Zones;
 import io.tidemark.server.gateway.Gateway;
-import io.tidemark.server.security.CertificateFiles;
+import io.tidemark.server.gateway.GatewayOptions;
+import io.tidemark.server.gateway.ShardRanges;
 import io.tidemark.server.security.NodeTls;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,8 +25,6 @@ import picocli.CommandLine.Option;
     name = "gateway",
     description = "Serve the events and reads of many shards to consumers, until SIGTERM.")
 public final class GatewayCommand extends BaseCommand {
-  static final String IDENTITY_FILE_NAME = "gateway.pem";
-
   @Mixin private ClientConfigOption clientConfig;
 
   @Option(
@@ -80,17 +78,19 @@ public final class GatewayCommand extends BaseCommand {
     checkUsage(
         registers || (advertisedHost == null && id == null),
         "--advertise and --id apply to a gateway that registers, which needs --shards or --zone");
-    NodeTls tls =
-        certificateDirectory == null ? null : NodeTls.load(getFiles(certificateDirectory));
+    GatewayFiles files =
+        certificateDirectory == null ? null : new GatewayFiles(certificateDirectory);
+    NodeTls tls = files == null ? null : NodeTls.load(files.getCertificateFiles());
     try {
       HostPort address = HostPort.parse(listenAddress);
-      Supplier<ClientConfig> files = clientConfig.loadReloadable();
-      String ownZone = zone == null ? files.get().resolveZone() : Zones.checkName(zone);
+      Supplier<ClientConfig> configs = clientConfig.loadReloadable();
+      String ownZone = zone == null ? configs.get().resolveZone() : Zones.checkName(zone);
       RegisteredGateway entry = registers ? createEntry(address, ownZone) : null;
       Gateway gateway =
           Gateway.start(
-              () -> files.get().withZone(ownZone),
-              new GatewayOptions(address, httpPort, tls, entry));
+              () -> configs.get().withZone(ownZone),
+              new GatewayOptions(
+                  address, httpPort, tls, files == null ? null : files.readKey(), entry));
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> stopGateway(gateway), "gateway-shutdown"));
     } catch (IllegalArgumentException e) {
@@ -103,7 +103,7 @@ public final class GatewayCommand extends BaseCommand {
       throws IOException {
     String host = advertisedHost == null ? address.host() : advertisedHost;
     if (advertisedHost == null && certificateDirectory != null && HostPort.isWildcard(host)) {
-      host = getFiles(certificateDirectory).readHost();
+      host = new GatewayFiles(certificateDirectory).getCertificateFiles().readHost();
     }
     String advertisedAddress = new HostPort(host, address.port()).toString();
     boolean usesTls = certificateDirectory != null;
@@ -131,10 +131,5 @@ public final class GatewayCommand extends BaseCommand {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  static CertificateFiles getFiles(Path directory) {
-    return new CertificateFiles(
-        CertificateFiles.getAuthorityFile(directory), directory.resolve(IDENTITY_FILE_NAME));
   }
 }

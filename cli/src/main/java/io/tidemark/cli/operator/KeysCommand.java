@@ -83,7 +83,8 @@ public final class KeysCommand {
                     config.shards(),
                     config.gateways(),
                     null,
-                    config.fixedAddresses(), config.direct())
+                    config.fixedAddresses(),
+                    config.direct())
                 .toJson());
       }
     }

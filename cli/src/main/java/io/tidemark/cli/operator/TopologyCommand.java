@@ -1,14 +1,14 @@
 package io.tidemark.cli.operator;
-import io.tidemark.client.RegisteredGateway;
-import io.tidemark.server.gateway.ShardRanges;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.TextTable;
+import io.tidemark.client.RegisteredGateway;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.TopologyClient;
+import io.tidemark.server.gateway.ShardRanges;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
@@ -52,7 +52,14 @@ public final class TopologyCommand extends BaseCommand {
     }
     topology.spares().forEach(node -> addRow(table, null, node, "spare"));
     for (RegisteredGateway gateway : topology.gateways()) {
-      table.addRow(ShardRanges.format(gateway.shards()), null, gateway.id(), "gateway", gateway.zone(), null, gateway.address());
+      table.addRow(
+          ShardRanges.format(gateway.shards()),
+          null,
+          gateway.id(),
+          "gateway",
+          gateway.zone(),
+          null,
+          gateway.address());
     }
     return "Version %d of cluster %s%n%s"
         .formatted(topology.version(), topology.clusterId(), table);

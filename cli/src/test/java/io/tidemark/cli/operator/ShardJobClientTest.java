@@ -57,7 +57,8 @@ class ShardJobClientTest {
       String address = "127.0.0.1:" + server.getAddress().getPort();
       var node = new ClientConfig.Node("a", address, "http://" + address, address);
       var shards = List.of(new ClientConfig.Shard(0, List.of(node)));
-      var config = new ClientConfig("key", "admin", null, null, shards, List.of(), null, true, false);
+      var config =
+          new ClientConfig("key", "admin", null, null, shards, List.of(), null, true, false);
       return new ShardJobClient(
               new AdminClient(config),
               0,

@@ -223,7 +223,8 @@ public sealed interface Message {
    * @param shardsJson the array {@code shards} in the format of {@code client.json}
    * @param gatewaysJson the array {@code gateways} of the topology
    */
-  record TopologyResult(TopologyNotice notice, String shardsJson, String gatewaysJson) implements Message {
+  record TopologyResult(TopologyNotice notice, String shardsJson, String gatewaysJson)
+      implements Message {
     /** The result of a server that has no topology. */
     public static final TopologyResult EMPTY =
         new TopologyResult(

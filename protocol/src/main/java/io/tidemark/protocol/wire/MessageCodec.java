@@ -117,7 +117,10 @@ public final class MessageCodec {
       case FrameType.GET_TOPOLOGY -> new Message.GetTopology();
       case FrameType.TOPOLOGY_NOTICE -> readNotice(input);
       case FrameType.TOPOLOGY ->
-          new Message.TopologyResult(readNotice(input), new String(Fields.readBytes(input), UTF_8), new String(Fields.readBytes(input), UTF_8));
+          new Message.TopologyResult(
+              readNotice(input),
+              new String(Fields.readBytes(input), UTF_8),
+              new String(Fields.readBytes(input), UTF_8));
       default -> throw Fields.createMalformedError("unexpected type " + type);
     };
   }

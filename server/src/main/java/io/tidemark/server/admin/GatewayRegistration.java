@@ -86,7 +86,7 @@ public final class GatewayRegistration implements AutoCloseable {
     client = client.withConfig(configs.get());
     List<ClientConfig.Node> nodes =
         client.getConfig().getNodes(Topology.HOME_SHARD).stream()
-            .filter(ClientConfig.Node::isVoter)
+            .filter(node -> !node.isObserver())
             .toList();
     for (int count = 0; count < nodes.size(); count++) {
       try {

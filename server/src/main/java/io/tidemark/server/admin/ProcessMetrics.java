@@ -8,7 +8,9 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.Message;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Registers the metrics that nodes and gateways have in common. Stateless. */
 public final class ProcessMetrics {
@@ -28,8 +30,23 @@ public final class ProcessMetrics {
             "tidemark.task.failures", TaskGuard.class, unused -> TaskGuard.getFailureCount())
         .description("Unexpected failures of background tasks, after which the process continued")
         .register(registry);
+    FunctionCounter.builder(
+            "tidemark.node.cpu",
+            ProcessMetrics.class,
+            unused -> readCpuSeconds(ProcessHandle.current().pid()))
+        .baseUnit("seconds")
+        .register(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
+  }
+
+  /** Returns the CPU time of the process {@code pid}, or 0 if there is none. */
+  public static double readCpuSeconds(@Nullable Long pid) {
+    return Optional.ofNullable(pid)
+        .flatMap(ProcessHandle::of)
+        .flatMap(process -> process.info().totalCpuDuration())
+        .map(duration -> duration.toNanos() / 1e9)
+        .orElse(0.0);
   }
 }

@@ -1,14 +1,14 @@
 package io.tidemark.server.admin;
-import io.tidemark.client.RegisteredGateway;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.server.topology.Topology;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.RegisteredGateway;
+import io.tidemark.server.topology.Topology;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One node or gateway in the format of Prometheus's HTTP service discovery. Immutable. */
 public record PrometheusTarget(List<String> targets, Map<String, String> labels) {

@@ -1,14 +1,14 @@
 package io.tidemark.server.admin;
-import java.util.List;
-import io.tidemark.protocol.NodeRole;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,8 +56,7 @@ public final class ServiceKeyPoller implements AutoCloseable {
       Supplier<ClientConfig> configs, ApiKeys apiKeys, List<Integer> shards) {
     ServiceKeyPoller poller = new ServiceKeyPoller(configs, apiKeys, shards);
     apiKeys.setCurrentCondition(() -> System.nanoTime() - poller.expiryTimeNs < 0);
-    apiKeys.setCompleteCondition(
-        () -> poller.reachableShards.size() >= poller.listShards().size());
+    apiKeys.setCompleteCondition(() -> poller.reachableShards.size() >= poller.listShards().size());
     poller.scheduleTask(poller::reloadConfig);
     return poller;
   }
@@ -96,10 +95,7 @@ public final class ServiceKeyPoller implements AutoCloseable {
   private void pollShard(int shard) {
     long requestTimeNs = System.nanoTime();
     try {
-      applyKeys(
-          shard,
-          new ServiceKeyClient(client).listKeys(findPrimaryId(shard)),
-          requestTimeNs);
+      applyKeys(shard, new ServiceKeyClient(client).listKeys(findPrimaryId(shard)), requestTimeNs);
       reachableShards.add(shard);
     } catch (IOException | RuntimeException e) {
       reachableShards.remove(shard);

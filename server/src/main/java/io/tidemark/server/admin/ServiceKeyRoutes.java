@@ -44,7 +44,11 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
     }
     ServiceKeyList list =
         digests.contains(store.getDigest()) ? ServiceKeyList.EMPTY : store.getKeyList();
-    return ApiResponse.ofJson(list).toFuture();
+    // The accounts have the hashes of MySQL passwords, which a gateway does not need.
+    boolean showsAccounts = request.getPrincipal().isAdmin();
+    return ApiResponse.ofJson(
+            showsAccounts ? list : new ServiceKeyList(list.keys(), list.revokedHashes()))
+        .toFuture();
   }
 
   private CompletableFuture<ApiResponse> createKey(ApiRequest request) {

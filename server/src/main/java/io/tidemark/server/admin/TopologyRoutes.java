@@ -1,5 +1,4 @@
 package io.tidemark.server.admin;
-import io.tidemark.server.topology.GatewayHeartbeat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,6 +13,7 @@ import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.topology.GatewayHeartbeat;
 import io.tidemark.server.topology.GossipMessage;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyAgent;
@@ -40,8 +40,7 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
         PrometheusTarget.DISCOVERY_PATH,
         Access.API_KEY,
         request ->
-            ApiResponse.ofJson(PrometheusTarget.listTargets(cache.getTopology()))
-                .toFuture());
+            ApiResponse.ofJson(PrometheusTarget.listTargets(cache.getTopology())).toFuture());
     router.addRoute(
         HttpMethod.POST,
         CHANGE_PATH,

@@ -104,7 +104,10 @@ final class TopologyService implements AutoCloseable {
     TopologyDocument document = view.document();
     if (document != null) {
       clientTopology =
-          new ClientTopology(document.version(), cache.getTopology().listClientShards(), document.topology().gateways())
+          new ClientTopology(
+                  document.version(),
+                  cache.getTopology().listClientShards(),
+                  document.topology().gateways())
               .toMessage(shard);
     }
   }

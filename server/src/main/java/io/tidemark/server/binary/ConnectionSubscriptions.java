@@ -143,7 +143,7 @@ final class ConnectionSubscriptions {
   }
 
   void setQuotaKey(Message.QuotaKey message) {
-    quotaKey = principal.isAdmin() ? message : null;
+    quotaKey = principal.mayActAsGateway() ? message : null;
   }
 
   void addCredit(int id, int creditBytes) {

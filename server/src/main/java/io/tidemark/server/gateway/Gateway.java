@@ -1,8 +1,4 @@
 package io.tidemark.server.gateway;
-import io.tidemark.client.RegisteredGateway;
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import io.tidemark.server.admin.GatewayRegistration;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,11 +6,13 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientTopology;
+import io.tidemark.client.RegisteredGateway;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.admin.FileReloader;
+import io.tidemark.server.admin.GatewayRegistration;
 import io.tidemark.server.admin.ProcessMetrics;
 import io.tidemark.server.admin.ServiceKeyPoller;
 import io.tidemark.server.admin.TopologyClient;
@@ -33,10 +31,12 @@ import io.tidemark.server.watermark.ServingState;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,26 +89,27 @@ public final class Gateway implements AutoCloseable {
   /** Starts a gateway of all shards that does not register. */
   public static Gateway start(
       Supplier<ClientConfig> configs, HostPort address, @Nullable NodeTls tls) throws IOException {
-    return start(configs, new GatewayOptions(address, null, tls, null));
+    return start(configs, new GatewayOptions(address, null, tls, null, null));
   }
 
   /**
    * Returns once the listeners are bound. Each shard is served as soon as it is reachable.
    *
-   * @param configs gives the current authorities, and the cluster's built-in API key and admin key
-   * @throws IllegalArgumentException if the admin key is missing, or the options do not suit the
-   *     cluster
+   * @param configs gives the current authorities, and the cluster's built-in API key
+   * @throws IllegalArgumentException if there is no key for the nodes, or the options do not suit
+   *     the cluster
    */
   public static Gateway start(Supplier<ClientConfig> configs, GatewayOptions options)
       throws IOException {
     ClientConfig config = configs.get();
-    if (config.adminKey() == null) {
+    String nodeKey = config.adminKey() == null ? options.gatewayKey() : config.adminKey();
+    if (nodeKey == null) {
       throw new IllegalArgumentException(
-          "a gateway needs admin_key to load the services' API keys");
+          "a gateway needs admin_key, or --certificates with the key file of 'certificates issue-gateway', to load the services' API keys");
     }
     Gateway gateway = new Gateway(new ApiKeys(config.apiKey(), config.adminKey()), options);
     try {
-      gateway.startComponents(configs);
+      gateway.startComponents(() -> configs.get().withAdminKey(nodeKey));
     } catch (IOException | RuntimeException e) {
       gateway.close();
       throw e;
@@ -135,11 +136,14 @@ public final class Gateway implements AutoCloseable {
         () ->
             files.get().withDiscoveredShards(initialShards).withDiscoveredShards(topology.shards());
     closeActions.push(ServiceKeyPoller.start(configs, apiKeys, options.getShards())::close);
-    // The cache is correct only if the subscription omits no table, which the admin key ensures.
-    String adminKey = requireNonNull(configs.get().adminKey());
+    // The cache is correct only if the subscription omits no table, which this key ensures.
+    String nodeKey = requireNonNull(configs.get().adminKey());
     var shards =
         new GatewayShards(
-            () -> configs.get().withoutGateways().withApiKey(adminKey), options.getShards(), memory, registry);
+            () -> configs.get().withoutGateways().withApiKey(nodeKey),
+            options.getShards(),
+            memory,
+            registry);
     closeActions.push(shards::close);
     servingState.update(NodeRole.REPLICA, true);
     ListenerContext context =

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param httpPort the port of the HTTP listener on the host of {@code address}, or null for none
  * @param tls may be null only for a loopback {@code address}
+ * @param gatewayKey the key for the nodes if the configuration has no admin key, or null
  * @param registration its entry in the topology, or null for a gateway of all shards that only the
  *     clients that list it use
  */
@@ -18,12 +19,18 @@ public record GatewayOptions(
     HostPort address,
     @Nullable Integer httpPort,
     @Nullable NodeTls tls,
+    @Nullable String gatewayKey,
     @Nullable RegisteredGateway registration) {
   /** Throws {@link IllegalArgumentException} if the address needs a certificate. */
   public GatewayOptions {
     if (tls == null && !HostPort.isLoopback(address.host())) {
       throw new IllegalArgumentException(address + " is not a loopback address, so it needs TLS");
     }
+  }
+
+  @Override
+  public String toString() {
+    return getServerId();
   }
 
   /** Returns the name that clients report as the source of a result. */

@@ -1,5 +1,4 @@
 package io.tidemark.server.gateway;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.client.ClientConfig;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +56,11 @@ final class GatewayShards implements AutoCloseable {
   private final List<GatewayShard> startedShards = new CopyOnWriteArrayList<>();
 
   /** Serves no shard before {@link #startNewShards}. An empty {@code shardSet} has all shards. */
-  GatewayShards(Supplier<ClientConfig> nodes, List<Integer> shardSet, MemoryBudget memory, MeterRegistry registry) {
+  GatewayShards(
+      Supplier<ClientConfig> nodes,
+      List<Integer> shardSet,
+      MemoryBudget memory,
+      MeterRegistry registry) {
     this.shardSet = shardSet;
     this.memory = memory;
     this.registry = registry;
@@ -150,7 +154,9 @@ final class GatewayShards implements AutoCloseable {
   private List<NodeClient> connectClients(
       Supplier<ClientConfig> nodes, FrameAllocator frameAllocator) {
     return Stream.generate(() -> connectClient(nodes, frameAllocator))
-        .limit(Math.min(countShards(nodes.get().shards().size()), ListenerSettings.DEFAULTS.threadCount()))
+        .limit(
+            Math.min(
+                countShards(nodes.get().shards().size()), ListenerSettings.DEFAULTS.threadCount()))
         .toList();
   }
 
@@ -159,7 +165,11 @@ final class GatewayShards implements AutoCloseable {
     closeActions.push(eventLoops::close);
     TidemarkClient client =
         TidemarkClient.connect(
-            nodes, ClientOptions.DEFAULTS.withClientName("gateway").withEventLoops(eventLoops).withLocalReplicaFirst(true));
+            nodes,
+            ClientOptions.DEFAULTS
+                .withClientName("gateway")
+                .withEventLoops(eventLoops)
+                .withLocalReplicaFirst(true));
     closeActions.push(client::close);
     return new NodeClient(client, eventLoops.selectExecutor());
   }

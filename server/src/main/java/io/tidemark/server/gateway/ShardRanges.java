@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 /** Converts between a gateway's shards and text such as {@code 0-15,32}. Stateless. */
 public final class ShardRanges {
   private static final String ALL = "all";
-  private static final Pattern RANGE = Pattern.compile("\\s*(\\d{1,5})\\s*(?:-\\s*(\\d{1,5})\\s*)?");
+  private static final Pattern RANGE =
+      Pattern.compile("\\s*(\\d{1,5})\\s*(?:-\\s*(\\d{1,5})\\s*)?");
 
   private ShardRanges() {}
 

@@ -35,7 +35,7 @@ record RequestAuthorizer(ApiKeys apiKeys) {
       throw TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key is unknown or revoked");
     }
     if ((access == Access.ADMIN_KEY && !principal.isAdmin())
- || (access == Access.GATEWAY_KEY && !principal.mayActAsGateway())) {
+        || (access == Access.GATEWAY_KEY && !principal.mayActAsGateway())) {
       throw TidemarkException.of(
           ErrorCode.PERMISSION_DENIED, "this request requires the admin key");
     }

@@ -14,8 +14,6 @@ import io.tidemark.server.watermark.Watermarks;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Registers the metrics that describe a node as a whole. Stateless. */
 final class NodeMetrics {
@@ -71,11 +69,9 @@ final class NodeMetrics {
         .description("1 while only a clone can make this copy equal to the primary")
         .register(registry);
     FunctionCounter.builder(
-            "tidemark.node.cpu", node, unused -> readCpuSeconds(ProcessHandle.current().pid()))
-        .baseUnit("seconds")
-        .register(registry);
-    FunctionCounter.builder(
-            "tidemark.mysql.cpu", node, source -> readCpuSeconds(source.mysql().getPid()))
+            "tidemark.mysql.cpu",
+            node,
+            source -> ProcessMetrics.readCpuSeconds(source.mysql().getPid()))
         .baseUnit("seconds")
         .register(registry);
     ProcessMetrics.register(registry);
@@ -83,13 +79,5 @@ final class NodeMetrics {
     JvmGcMetrics gcMetrics = new JvmGcMetrics();
     gcMetrics.bindTo(registry);
     return gcMetrics;
-  }
-
-  private static double readCpuSeconds(@Nullable Long pid) {
-    return Optional.ofNullable(pid)
-        .flatMap(ProcessHandle::of)
-        .flatMap(process -> process.info().totalCpuDuration())
-        .map(duration -> duration.toNanos() / 1e9)
-        .orElse(0.0);
   }
 }

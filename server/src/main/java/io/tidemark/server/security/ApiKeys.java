@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Authenticates API keys: the cluster's two built-in keys and the services' revocable ones.
+ * Authenticates API keys: the cluster's built-in keys and the services' revocable ones.
  * Thread-safe.
  *
  * <p>Keys are looked up by their SHA-256 hash, so the time of a lookup reveals nothing about them.
@@ -41,9 +41,15 @@ public final class ApiKeys {
     this(credentials.apiKey(), credentials.adminKey());
   }
 
-  public ApiKeys(String apiKey, String adminKey) {
+  /** {@code adminKey} is null in a gateway that has only the gateways' key. */
+  public ApiKeys(String apiKey, @Nullable String adminKey) {
     List<String> allTables = List.of(Principal.ALL_TABLES);
-    builtInPrincipals.put(hashKey(adminKey), new Principal(ADMIN_KEY_NAME, allTables, true));
+    if (adminKey != null) {
+      builtInPrincipals.put(hashKey(adminKey), new Principal(ADMIN_KEY_NAME, allTables, true));
+      builtInPrincipals.put(
+          hashKey(deriveGatewayKey(adminKey)),
+          new Principal(Principal.GATEWAY_NAME, allTables, false));
+    }
     builtInPrincipals.put(hashKey(apiKey), new Principal(DEFAULT_KEY_NAME, allTables, false));
   }
 
@@ -113,6 +119,14 @@ public final class ApiKeys {
   /** Returns whether {@code name} belongs to one of the two keys in the secrets file. */
   static boolean isBuiltIn(String name) {
     return name.equals(DEFAULT_KEY_NAME) || name.equals(ADMIN_KEY_NAME);
+  }
+
+  /**
+   * Returns the gateways' key, which reads all tables but allows no operator request. Nodes derive
+   * it, so it needs no storage, and it changes with the admin key.
+   */
+  public static String deriveGatewayKey(String adminKey) {
+    return hashKey("gateway key " + adminKey);
   }
 
   /** Returns the SHA-256 hash of {@code key} in hexadecimal. Random keys need no salt. */

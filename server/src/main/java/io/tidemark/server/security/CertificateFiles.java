@@ -52,6 +52,16 @@ public record CertificateFiles(Path authorityFile, Path identityFile) {
     }
   }
 
+  /** Reads the host for which the certificate was issued. */
+  public String readHost() throws IOException {
+    try {
+      return PeerIdentity.findHost(readCertificate())
+          .orElseThrow(() -> new IOException(identityFile + ": the certificate names no host"));
+    } catch (GeneralSecurityException e) {
+      throw new IOException(identityFile + ": " + e.getMessage(), e);
+    }
+  }
+
   /** Reads when the node's certificate, or one on its path to a trusted authority, expires. */
   public Instant readExpiryTime() throws IOException {
     return computeExpiryTime(

@@ -4,8 +4,8 @@ import io.tidemark.server.config.NodeSpec;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
-import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The node id and generation that a node certificate states in its DNS names. Immutable.
@@ -41,14 +41,26 @@ record PeerIdentity(String nodeId, int generation) {
     return generation + GENERATION_SUFFIX;
   }
 
+  /** Returns the first name in {@code certificate} that is not part of an identity. */
+  static Optional<String> findHost(X509Certificate certificate) throws CertificateException {
+    return listNames(certificate)
+        .filter(name -> !name.endsWith(NODE_SUFFIX) && !name.endsWith(GENERATION_SUFFIX))
+        .findFirst();
+  }
+
   private static Optional<String> findLabel(X509Certificate certificate, String suffix)
       throws CertificateException {
-    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-    for (List<?> entry : names == null ? List.<List<?>>of() : names) {
-      if (entry.get(1) instanceof String name && name.endsWith(suffix)) {
-        return Optional.of(name.substring(0, name.length() - suffix.length()));
-      }
-    }
-    return Optional.empty();
+    return listNames(certificate)
+        .filter(name -> name.endsWith(suffix))
+        .map(name -> name.substring(0, name.length() - suffix.length()))
+        .findFirst();
+  }
+
+  private static Stream<String> listNames(X509Certificate certificate) throws CertificateException {
+    return Stream.ofNullable(certificate.getSubjectAlternativeNames())
+        .flatMap(Collection::stream)
+        .map(entry -> entry.get(1))
+        .filter(String.class::isInstance)
+        .map(String.class::cast);
   }
 }

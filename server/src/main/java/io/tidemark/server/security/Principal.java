@@ -21,6 +21,9 @@ public final class Principal {
   /** The table pattern that matches every table. */
   public static final String ALL_TABLES = "*";
 
+  /** The name of the gateways' key. No service key can have it. */
+  static final String GATEWAY_NAME = "(gateway)";
+
   private final String name;
   private final boolean isAdmin;
   private final boolean canReadAllTables;
@@ -61,6 +64,11 @@ public final class Principal {
   /** Returns whether operator requests are allowed. */
   public boolean isAdmin() {
     return isAdmin;
+  }
+
+  /** Returns whether the key may list the service keys, register and pass on a key's quota. */
+  public boolean mayActAsGateway() {
+    return isAdmin || name.equals(GATEWAY_NAME);
   }
 
   public boolean canReadAllTables() {

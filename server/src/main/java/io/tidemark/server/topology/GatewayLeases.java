@@ -58,7 +58,8 @@ final class GatewayLeases {
     }
     leasesById
         .values()
-        .removeIf(lease -> isSilent(lease, LEASE_TIME) && !listedIds.contains(lease.gateway().id()));
+        .removeIf(
+            lease -> isSilent(lease, LEASE_TIME) && !listedIds.contains(lease.gateway().id()));
     return leasesById.values().stream()
         .filter(lease -> !lease.isLeaving() && !isSilent(lease, LEASE_TIME))
         .map(Lease::gateway)
@@ -85,7 +86,7 @@ final class GatewayLeases {
   }
 
   private boolean isSilent(Lease lease, Duration duration) {
-    return clock.hasElapsed(lease.renewalNs(), duration.toNanos());
+    return clock.getTimeNs() - lease.renewalNs() >= duration.toNanos();
   }
 
   private Lease createLease(RegisteredGateway gateway, boolean isLeaving) {

@@ -1,8 +1,8 @@
 package io.tidemark.server.topology;
-import java.util.List;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.protocol.TopologyVersion;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,18 +1,18 @@
 package io.tidemark.server.topology;
-import io.tidemark.client.RegisteredGateway;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
 
+import io.tidemark.client.RegisteredGateway;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.TopologyVersion;
 import io.tidemark.server.topology.Topology.Shard;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,10 +1,8 @@
 package io.tidemark.server.topology;
-import io.tidemark.client.RegisteredGateway;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.client.ClientConfig;
-import io.tidemark.protocol.HostPort;
-import io.tidemark.protocol.Zones;
+import io.tidemark.client.RegisteredGateway;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeSpec;

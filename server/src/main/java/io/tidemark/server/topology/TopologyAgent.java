@@ -1,7 +1,4 @@
 package io.tidemark.server.topology;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
@@ -11,6 +8,9 @@ import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.topology.Topology.Shard;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

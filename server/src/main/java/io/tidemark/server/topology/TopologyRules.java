@@ -1,6 +1,6 @@
 package io.tidemark.server.topology;
-import io.tidemark.client.RegisteredGateway;
 
+import io.tidemark.client.RegisteredGateway;
 import io.tidemark.server.topology.Topology.Shard;
 import io.tidemark.server.topology.Topology.ShardState;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.tidemark.server.topology;
-import io.tidemark.client.RegisteredGateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.RegisteredGateway;
 import io.tidemark.server.admin.TopologyClient;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;

@@ -30,6 +30,7 @@ public record BenchReport(
     double hitRate,
     double bytesPerReadBack,
     double packetsPerReadBack,
+    double crossZoneShare,
     Counts counts,
     Map<String, Double> coresByRole,
     List<String> violations,
@@ -89,7 +90,7 @@ public record BenchReport(
         read-back     %s (%,.0f/s)
         %sworst shard   read-back p99 %.2f ms
         cache hits    %.2f%% of the nodes' reads
-        network       %.0f bytes and %.2f packets per read-back, on the consumers' machines
+        network       %.0f bytes and %.2f packets per read-back, on the consumers' machines; %.1f%% cross zones
         server cores  %.2f %s; %.2f cores of CPU steal
         writes        %,d acknowledged, %,d unknown, %,d unsent, %,d retries
         events        %,d delivered, %,d undelivered, %,d incomplete streams, %,d failed reads
@@ -108,6 +109,7 @@ public record BenchReport(
             hitRate * 100,
             bytesPerReadBack,
             packetsPerReadBack,
+            crossZoneShare * 100,
             serverCores,
             coresByRole,
             stealCores,

@@ -2,6 +2,7 @@ package io.tidemark.testkit.load;
 
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
+import io.tidemark.client.ClientTraffic;
 import io.tidemark.client.EventLoops;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
@@ -105,6 +106,13 @@ final class ConsumerPool implements AutoCloseable {
   /** Waits for the end markers, closes the clients and adds their results to {@code result}. */
   void finishConsumers(WorkerResult result) throws IOException, InterruptedException {
     awaitAll(shardConsumers.stream().map(ShardConsumer::whenFinished).toList(), DRAIN_TIMEOUT);
+    for (TidemarkClient client : clients) {
+      ClientTraffic traffic = client.getTraffic();
+      result.measurements().addCount(Measurements.Counter.BYTE, traffic.totalBytes());
+      result
+          .measurements()
+          .addCount(Measurements.Counter.CROSS_ZONE_BYTE, traffic.crossZoneBytes());
+    }
     close();
     shardConsumers.forEach(consumer -> consumer.reportResult(result));
   }

@@ -76,6 +76,7 @@ public final class LoadRun implements AutoCloseable {
     List<Token> startTokens =
         Tasks.mapInParallel(
             shards, shard -> database.createTables(shard, settings.listInitialRowCounts()));
+    metrics.setGateways(database.listGateways());
     // A node's first scrape loads classes, which must not fall into the measured time.
     metrics.takeSamples();
     Tasks.runInParallel(

@@ -43,6 +43,10 @@ public record Measurements(
     EVENT,
     /** A resumed consumer received an event before it had caught up. */
     BACKLOG_EVENT,
+    /** A consumer's Java client sent or received a byte. */
+    BYTE,
+    /** Such a byte came from another zone, or went there. */
+    CROSS_ZONE_BYTE,
     /** A read ended with an error, after the client's own retries. */
     FAILED_READ,
     /** A consumer did not reach the end of a shard's stream with every read decided. */

@@ -78,6 +78,9 @@ final class ReportBuilder {
         computeHitRate(usage),
         computePerReadBack(MachineUsage::bytesPerS),
         computePerReadBack(MachineUsage::packetsPerS),
+        roundValue(
+            (double) measurements.getCount(Counter.CROSS_ZONE_BYTE)
+                / Math.max(1, measurements.getCount(Counter.BYTE))),
         buildCounts(settings, copyCount, usage),
         roundValues(coresByRole),
         examples,

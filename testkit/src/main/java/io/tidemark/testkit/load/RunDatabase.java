@@ -4,6 +4,7 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.JdbcClient;
 import io.tidemark.client.JdbcOptions;
+import io.tidemark.client.RegisteredGateway;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
@@ -63,6 +64,12 @@ final class RunDatabase implements AutoCloseable {
 
   BenchSchema getSchema() {
     return schema;
+  }
+
+  /** Returns the registered gateways, or none if this run's configuration is direct. */
+  List<RegisteredGateway> listGateways() {
+    client.discoverShards().join();
+    return config.direct() ? List.of() : client.getTopology().gateways();
   }
 
   /** Loads the tables, waits for every copy and returns the token after which the run starts. */

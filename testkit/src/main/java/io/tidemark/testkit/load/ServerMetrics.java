@@ -1,11 +1,13 @@
 package io.tidemark.testkit.load;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.RegisteredGateway;
 import io.tidemark.testkit.cluster.NodeHttp;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,25 +17,30 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Samples the counters in the nodes' {@code /metrics}. Thread-safe. */
+/** Samples the counters in the nodes' and registered gateways' {@code /metrics}. Thread-safe. */
 final class ServerMetrics {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerMetrics.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Pattern COUNTER_LINE =
       Pattern.compile("^(tidemark_\\w+_total(?:\\{.*})?) ([-+.0-9eE]+)$", Pattern.MULTILINE);
+  private static final String PROCESS_CPU_COUNTER = "tidemark_node_cpu_seconds_total";
   private static final Map<String, String> CPU_COUNTERS =
-      Map.of(
-          "node", "tidemark_node_cpu_seconds_total", "mysql", "tidemark_mysql_cpu_seconds_total");
+      Map.of("node", PROCESS_CPU_COUNTER, "mysql", "tidemark_mysql_cpu_seconds_total");
+
+  /** The start of a gateway's id in read results. */
+  private static final String GATEWAY_PREFIX = "gateway ";
 
   record Sample(String nodeId, boolean isPrimary, long timeNs, Map<String, Double> counters) {}
 
   /**
    * The activity between two samples, summed over the nodes that answered both times.
    *
-   * @param coresByRole the keys are primary_node, primary_mysql, replica_node and replica_mysql
+   * @param coresByRole the keys are primary_node, primary_mysql, replica_node, replica_mysql and
+   *     gateway
    * @param ratesPerSecond the counters that changed
    * @param primaryIds the nodes that were a primary both times
    */
@@ -46,13 +53,34 @@ final class ServerMetrics {
   private final NodeHttp http;
   private final List<ClientConfig.Node> nodes;
 
+  private volatile List<ClientConfig.Node> gateways = List.of();
+
   ServerMetrics(NodeHttp http, List<ClientConfig.Node> nodes) {
     this.http = http;
     this.nodes = nodes;
   }
 
+  /** Also samples those of {@code registeredGateways} that have an HTTP listener. */
+  void setGateways(List<RegisteredGateway> registeredGateways) {
+    List<ClientConfig.Node> targets = new ArrayList<>();
+    for (RegisteredGateway gateway : registeredGateways) {
+      String httpUrl = gateway.httpUrl();
+      if (httpUrl == null) {
+        LOGGER.warn("Gateway {} has no --http-port, so server_cores omits it", gateway.id());
+      } else {
+        String address = gateway.address();
+        targets.add(
+            new ClientConfig.Node(GATEWAY_PREFIX + gateway.id(), address, httpUrl, address));
+      }
+    }
+    gateways = targets;
+  }
+
   List<Sample> takeSamples() throws IOException, InterruptedException {
-    return Tasks.mapInParallel(nodes, this::takeSample).stream().flatMap(Optional::stream).toList();
+    List<ClientConfig.Node> servers = Stream.concat(nodes.stream(), gateways.stream()).toList();
+    return Tasks.mapInParallel(servers, this::takeSample).stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   static Usage computeUsage(List<Sample> startSamples, List<Sample> endSamples) {
@@ -68,7 +96,10 @@ final class ServerMetrics {
       if (start != null && start.isPrimary() && end.isPrimary()) {
         primaryIds.add(end.nodeId());
       }
-      if (rates.keySet().containsAll(CPU_COUNTERS.values())) {
+      if (end.nodeId().startsWith(GATEWAY_PREFIX)) {
+        rates.forEach((name, rate) -> totalRates.merge(name, rate, Double::sum));
+        coresByRole.merge("gateway", rates.getOrDefault(PROCESS_CPU_COUNTER, 0.0), Double::sum);
+      } else if (rates.keySet().containsAll(CPU_COUNTERS.values())) {
         nodeCount++;
         rates.forEach((name, rate) -> totalRates.merge(name, rate, Double::sum));
         CPU_COUNTERS.forEach(

@@ -213,7 +213,8 @@ final class NodeSet {
     health.resetNode(node);
     applyZone(node);
     var endpoint = new Connector.Endpoint(member.server.address(), member.server.usesTls());
-    Connection connection = connector.openConnection(endpoint, node, listener);
+    Connection connection =
+        connector.openConnection(endpoint, node, listener, pool.isRemote(member));
     if (member.server.kind() == Server.Kind.NODE) {
       connection.setExpectedNodeId(member.server.id());
     }

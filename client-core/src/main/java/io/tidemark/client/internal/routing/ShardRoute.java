@@ -36,8 +36,7 @@ final class ShardRoute {
   private long failureStartNs = NO_FAILURE;
   private long returnNs;
 
-  ShardRoute(
-      int shard, Router nodeRouter, TickClock clock, Consumer<ShardRoute> firstUseListener) {
+  ShardRoute(int shard, Router nodeRouter, TickClock clock, Consumer<ShardRoute> firstUseListener) {
     this.shard = shard;
     this.nodeRouter = nodeRouter;
     this.clock = clock;

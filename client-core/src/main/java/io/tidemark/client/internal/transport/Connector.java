@@ -33,6 +33,8 @@ public final class Connector {
   private final EventLoop eventLoop;
   private final Message.Hello hello;
   private final Supplier<@Nullable String> authorities;
+  private final ByteCounter crossZoneCounter = new ByteCounter();
+  private final ByteCounter otherCounter = new ByteCounter();
   private Connection.@Nullable Observer observer;
   private @Nullable SslContext sslContext;
   private @Nullable String trustedAuthorities;
@@ -62,12 +64,24 @@ public final class Connector {
     observer = newObserver;
   }
 
+  /** Returns the bytes of the connections that cross zones, or of the others. Thread-safe. */
+  public long countBytes(boolean isCrossZone) {
+    return (isCrossZone ? crossZoneCounter : otherCounter).getByteCount();
+  }
+
   public EventLoop getEventLoop() {
     return eventLoop;
   }
 
   /** Starts a connection. {@code listener} learns the outcome after this method has returned. */
   public Connection openConnection(Endpoint endpoint, int node, Connection.Listener listener) {
+    return openConnection(endpoint, node, listener, /* isCrossZone= */ false);
+  }
+
+  /** Also states whether the connection's bytes count as crossing zones. */
+  public Connection openConnection(
+      Endpoint endpoint, int node, Connection.Listener listener, boolean isCrossZone) {
+    ByteCounter counter = isCrossZone ? crossZoneCounter : otherCounter;
     FrameAssembler assembler = new FrameAssembler(frameAllocator);
     Connection connection = new Connection(node, endpoint.address(), hello, assembler, listener);
     if (observer != null) {
@@ -80,7 +94,8 @@ public final class Connector {
     Executor executor = isIpAddress && !endpoint.usesTls() ? Runnable::run : RESOLVER;
     executor.execute(
         () -> {
-          Runnable task = prepareConnect(connection, assembler, unresolved, endpoint.usesTls());
+          Runnable task =
+              prepareConnect(connection, assembler, counter, unresolved, endpoint.usesTls());
           if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(task);
           }
@@ -90,11 +105,15 @@ public final class Connector {
 
   /** Runs the blocking steps on any thread, and returns the task for the event loop. */
   private Runnable prepareConnect(
-      Connection connection, FrameAssembler assembler, HostPort unresolved, boolean usesTls) {
+      Connection connection,
+      FrameAssembler assembler,
+      ByteCounter counter,
+      HostPort unresolved,
+      boolean usesTls) {
     try {
       InetSocketAddress address = unresolved.resolve();
       SslContext context = usesTls ? loadSslContext() : null;
-      return () -> connectSocket(connection, assembler, address, context);
+      return () -> connectSocket(connection, assembler, counter, address, context);
     } catch (RuntimeException e) {
       return () -> connection.closeAsUnavailable(e.toString());
     }
@@ -112,6 +131,7 @@ public final class Connector {
   private void connectSocket(
       Connection connection,
       FrameAssembler assembler,
+      ByteCounter counter,
       InetSocketAddress address,
       @Nullable SslContext context) {
     if (address.isUnresolved()) {
@@ -134,6 +154,7 @@ public final class Connector {
               channel.close();
               return;
             }
+            channel.pipeline().addLast(counter);
             if (context != null) {
               String host = address.getHostString();
               var handler = context.newHandler(channel.alloc(), host, address.getPort());
