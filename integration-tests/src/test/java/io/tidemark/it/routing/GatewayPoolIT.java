@@ -205,7 +205,15 @@ class GatewayPoolIT {
 
   @Test
   void gatewayKeyAllowsNoOperatorRequestAndShowsNoAccount() throws Exception {
-    cluster.runCommand("accounts", "create", "reporting", "--database=shop").assertSuccess();
+    cluster
+        .runCommand(
+            "accounts",
+            "create",
+            "reporting",
+            "--role=reader",
+            "--output",
+            directory.resolve("account.json"))
+        .assertSuccess();
     var files = new GatewayFiles(directory);
     ClientConfig config = ClientConfig.load(files.getClientConfigFile());
     assertThat(config.adminKey()).isNull();
