@@ -22,6 +22,7 @@ from machine import (
     list_server_processes,
     send_signal,
 )
+from profiling import profile_machine
 
 PRETOUCH_GIB = {"node": 8, "gateway": 6, "consumer": 4, "writer": 3, "coordinator": 4}
 MODEL_CLOCK_PORT = 7000
@@ -115,6 +116,14 @@ def run_slowdown(machine: Machine, arguments: argparse.Namespace) -> None:
             time.sleep((100 - arguments.stopped_ms) / 1000)
 
 
+def run_profile(machine: Machine, arguments: argparse.Namespace) -> None:
+    """From --at for --duration, profiles the threads of --hosts, and saves their metrics."""
+    if machine.host in arguments.hosts.split(","):
+        sleep_until(arguments.at)
+        report = profile_machine(machine, arguments.duration)
+        (machine.output_directory / f"{arguments.name}.profile.log").write_text(report)
+
+
 def list_model_arguments(machine: Machine, consumer_count: int, uses_gateways: bool) -> list[str]:
     """Returns the machine's role in the model, and one upstream host for each connection."""
     layout, index = machine.layout, machine.index
@@ -175,6 +184,7 @@ STEPS: dict[str, tuple[Step, dict[str, type]]] = {
         run_slowdown,
         {"--hosts": str, "--stopped-ms": int, "--at": int, "--duration": int},
     ),
+    "profile": (run_profile, {"name": str, "--hosts": str, "--at": int, "--duration": int}),
     "model": (
         run_model,
         {"name": str, "port": int, "--at": int, "--consumers": int}

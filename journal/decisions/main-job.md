@@ -81,3 +81,7 @@ The same layout and load in a second cluster, whose hosts were much noisier. One
 - **Through gateways the p99 was five times the floor's,** and a fifth of the old build's. Following two gateways took a quarter more of the consumers' CPU, and gateways had 1.1 against 0.8 cores.
 - A read-back took 228 bytes directly and 392 through two gateways, with headers. A primary answered none in the new build, and 60,000 in the old one's direct run.
 - Replicas asked four times for the primary role, from machines that ran 20 to 52% of the time. One request came while the machines were starting. Such a machine then serves consumers as a replica.
+
+### Alternating runs and profiles
+
+**Question.** Is the direct path slower than e2265c8d's, or were the hosts? Which threads and methods take a consumer's and a gateway's time on separate machines, and what delays commits under `mixed`?
