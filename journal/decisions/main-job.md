@@ -85,3 +85,19 @@ The same layout and load in a second cluster, whose hosts were much noisier. One
 ### Alternating runs and profiles
 
 **Question.** Is the direct path slower than e2265c8d's, or were the hosts? Which threads and methods take a consumer's and a gateway's time on separate machines, and what delays commits under `mixed`?
+
+The same layout and load in a third cluster, whose floor was 11 / 49. Replicas answered directly. In this order:
+
+| Run | Commit | Read-back | The median second's p99 | Cores withheld from the median seed; other node |
+| --- | --- | --- | --- | --- |
+| 8d554c12 | 8.4 / 25 | 24 / 287 | 147 | 0.2; 0.6 |
+| 8d554c12 | 14 / 67 | 46 / 309 | 225 | 2.6; 0.9 |
+| e2265c8d | 26 / 1,130 | 64 / 1,163 | 520 | 1.4; 0.9 |
+| 8d554c12 | No result: `bench` did not load its tables again after a handover | | | |
+| e2265c8d | 17 / 909 | 45 / 950 | 354 | 0.4; 0.4 |
+
+- **The direct path did not regress.** e2265c8d had the growing commit backlog in both of its runs. The cause was older: flow control reserved a tenth of the rate whenever one replica lagged ([flow-control.md](flow-control.md)).
+- **Through gateways** 8d554c12 had 24 / 463. Compression took a fifth of the Java time of gateways and consumers. The gateways' pacing interval was 10 to 48 ms, because it stretched for delay that withheld cores caused.
+- **The handover fired eight times in six minutes** on four shards, and one shard's primary went round all three machines. One handover raised a second's commit p99 to 1.5 s. After another, a primary answered 3.8 million reads.
+- **A replica with half of its cores withheld hardly applied.** Its backlog grew by 0.9 s each second while its MySQL used three times the usual CPU. I first took the wait that it caused in `bench` for a slow consumer.
+- **`mixed` still collapsed,** at 54 s for the median read-back and a commit p99 of 5.7 s. Replicas spent 3 cores in Java on replays, garbage collection and delivery, their appliers fell behind, and flow control then limited commits.

@@ -37,6 +37,7 @@ final class RunDatabase implements AutoCloseable {
   private static final Duration MARKER_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_LOAD_ATTEMPT_COUNT = 4;
   private static final ClientOptions COPY_OPTIONS =
       ClientOptions.DEFAULTS.withRequestTimeout(COPY_TIMEOUT);
   private static final JdbcOptions JDBC_OPTIONS =
@@ -75,10 +76,7 @@ final class RunDatabase implements AutoCloseable {
   /** Loads the tables, waits for every copy and returns the token after which the run starts. */
   Token createTables(int shard, Map<String, Integer> initialRowCounts)
       throws SQLException, IOException, InterruptedException {
-    try (Connection connection = jdbc.getPrimaryDataSource(shard).getConnection()) {
-      createdShards.add(shard);
-      schema.createTables(connection, initialRowCounts);
-    }
+    loadTables(shard, initialRowCounts);
     Token token = writeMarker(shard, BenchSchema.START_MARKER_ID);
     for (ClientConfig.Node node : config.getNodes(shard)) {
       try (TidemarkClient nodeClient =
@@ -90,6 +88,25 @@ final class RunDatabase implements AutoCloseable {
       }
     }
     return token;
+  }
+
+  /** Starts again from an empty database if the primary changes during the load. */
+  private void loadTables(int shard, Map<String, Integer> initialRowCounts) throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      Connection connection = jdbc.getPrimaryDataSource(shard).getConnection();
+      try (connection) {
+        if (!createdShards.add(shard)) {
+          schema.dropTables(connection);
+        }
+        schema.createTables(connection, initialRowCounts);
+        return;
+      } catch (SQLException e) {
+        if (attempt == MAX_LOAD_ATTEMPT_COUNT) {
+          throw e;
+        }
+        LOGGER.warn("Loading shard {} again after attempt {}: {}", shard, attempt, e.toString());
+      }
+    }
   }
 
   /** Commits a marker, through a failover if necessary, and returns its event's token. */
