@@ -27,17 +27,26 @@ final class ReadInterfaces implements AutoCloseable {
   /** A node that answers for shard 0, and one that forwards to it. */
   static final List<String> HTTP_NODES = List.of("s0-b", "s1-b");
 
-  final TestCluster cluster = TestCluster.start(2);
+  final TestCluster cluster;
   final List<ClientConfig> configs;
   final List<TidemarkClient> clients;
   private final Process gateway;
 
   ReadInterfaces() throws Exception {
+    this(TestCluster.builder().shardCount(2), null);
+  }
+
+  /** Starts the cluster of {@code builder}; {@code gatewayJavaOptions} can be null. */
+  ReadInterfaces(TestCluster.Builder builder, String gatewayJavaOptions) throws Exception {
+    cluster = builder.start();
     String address = "127.0.0.1:" + TestPorts.reservePort();
-    gateway =
+    ProcessBuilder gatewayBuilder =
         Gateways.createProcessBuilder(
-                cluster, address, cluster.getDirectory().resolve("gateway.log"))
-            .start();
+            cluster, address, cluster.getDirectory().resolve("gateway.log"));
+    if (gatewayJavaOptions != null) {
+      gatewayBuilder.environment().put("TIDEMARK_NODE_JAVA_OPTS", gatewayJavaOptions);
+    }
+    gateway = gatewayBuilder.start();
     ClientConfig direct = cluster.getClientConfig();
     configs =
         List.of(direct, direct.withGateways(List.of(new ClientConfig.Gateway(address, false))));

@@ -354,7 +354,7 @@ final class ConnectionReads {
       reader.admitRead(keyCount);
       EncodedRows rows =
           run.getHistoryId() == currentHistoryId
-              ? batch.tryRead(run.getPosition(), run.getFirstKeyIndex(), keyCount)
+              ? batch.tryRead(run.getPosition(), run.getFirstKeyIndex(), keyCount, run)
               : null;
       if (rows != null) {
         List<String> columns = definition.columns();

@@ -3,7 +3,7 @@ package io.tidemark.server.binary;
 import io.tidemark.protocol.wire.HeldRow;
 import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.server.cache.EncodedRows;
+import io.tidemark.server.cache.CacheLookup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,11 +14,8 @@ import org.jspecify.annotations.Nullable;
  * the request's history, so it counts only if that history is the current one.
  */
 @FunctionalInterface
-interface HeldRows {
+interface HeldRows extends CacheLookup.HeldRowCheck {
   HeldRows NONE = (rows, rowIndex) -> false;
-
-  /** Returns whether the client holds the event that wrote this row, with the same columns. */
-  boolean isUnchanged(EncodedRows rows, int rowIndex);
 
   /** Returns one instance for each request of {@code read}. */
   static List<HeldRows> listByRequest(MultiReadCodec.MultiRead read, long currentHistoryId) {

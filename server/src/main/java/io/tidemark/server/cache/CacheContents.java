@@ -32,6 +32,7 @@ final class CacheContents {
     } else if (table != null) {
       if (effect instanceof Cascade cascade
           && store.getVersions().tryRecordCascade(table, cascade.values(), sequence)) {
+        table.cascadeSequence = sequence;
         whereIndex.applyCascade(table, cascade, sequence);
       } else {
         store.defineTable(table.schema, table.policy, sequence);
@@ -50,6 +51,7 @@ final class CacheContents {
     if (put.after() != null) {
       store.getVersions().recordKey(table, put.key(), sequence);
     }
+    store.recordChange(table, put.key(), sequence);
     if (put.isExact()) {
       store.putRow(table, put.key(), put.after(), sequence);
     } else {

@@ -15,6 +15,9 @@ public final class CacheFill {
   /** Is equal for two fills only if there is no DDL between their start positions. */
   public final long schemaEpoch;
 
+  /** False for a replay's query, whose result evicts only others of its kind. */
+  final boolean isLive;
+
   final long serverEpoch;
 
   /** The number of requested clears at its start, or -1 if its table was quarantined. */
@@ -23,12 +26,14 @@ public final class CacheFill {
   CacheFill(
       TableName table,
       List<Key> keys,
+      boolean isLive,
       long startPosition,
       long schemaEpoch,
       long serverEpoch,
       long clearEpoch) {
     this.table = table;
     this.keys = keys;
+    this.isLive = isLive;
     this.startPosition = startPosition;
     this.schemaEpoch = schemaEpoch;
     this.serverEpoch = serverEpoch;

@@ -22,7 +22,13 @@ public final class CacheLookup implements EncodedRows {
     int keyOffset;
     int keyLength;
     long hash;
+
+    /** The record's number. After a miss it is the entry of the {@link LastChangeIndex}. */
     long sequence;
+
+    /** After a miss: whether that entry, if it is this key's, has the current row. */
+    boolean isLastChangeCurrent;
+
     boolean isHit;
     byte @Nullable [] segment;
     int rowOffset;
@@ -33,6 +39,14 @@ public final class CacheLookup implements EncodedRows {
       keyOffset = offset;
       keyLength = length;
     }
+  }
+
+  /** Decides which rows the client of a read already has. */
+  public interface HeldRowCheck {
+    HeldRowCheck NO_ROWS = (rows, rowIndex) -> false;
+
+    /** Returns whether the client holds the event that wrote this row, with the same columns. */
+    boolean isUnchanged(EncodedRows rows, int rowIndex);
   }
 
   private static final byte[] NO_BYTES = {};
@@ -100,11 +114,19 @@ public final class CacheLookup implements EncodedRows {
 
   /** Selects a range of keys, unless one is a miss or the state precedes {@code minPosition}. */
   public boolean trySelect(int firstKeyIndex, int rowCount, long minPosition) {
+    return trySelect(firstKeyIndex, rowCount, minPosition, HeldRowCheck.NO_ROWS);
+  }
+
+  /**
+   * Like {@link #trySelect(int, int, long)}, but accepts an evicted row that the client holds. Such
+   * a row has no bytes, so the answer must say that it is unchanged.
+   */
+  public boolean trySelect(int firstKeyIndex, int rowCount, long minPosition, HeldRowCheck held) {
     firstSelectedIndex = firstKeyIndex;
     selectedCount = rowCount;
     boolean isHit = schema != null && position >= minPosition;
     for (int rowIndex = 0; isHit && rowIndex < rowCount; rowIndex++) {
-      isHit = probes[firstKeyIndex + rowIndex].isHit;
+      isHit = probes[firstKeyIndex + rowIndex].isHit || held.isUnchanged(this, rowIndex);
     }
     return isHit;
   }
@@ -126,7 +148,7 @@ public final class CacheLookup implements EncodedRows {
   public boolean isWrittenBy(
       int rowIndex, long schemaFingerprint, long eventPosition, int eventIndex) {
     Probe probe = probes[firstSelectedIndex + rowIndex];
-    return probe.segment != null
+    return (probe.isHit ? probe.segment != null : probe.isLastChangeCurrent)
         && Sequence.isEffect(probe.sequence, eventPosition, eventIndex)
         && schema().getFingerprint() == schemaFingerprint;
   }
@@ -153,7 +175,12 @@ public final class CacheLookup implements EncodedRows {
 
   @Override
   public byte @Nullable [] getArray(int rowIndex) {
-    return probes[firstSelectedIndex + rowIndex].segment;
+    Probe probe = probes[firstSelectedIndex + rowIndex];
+    if (!probe.isHit) {
+      throw new IllegalStateException(
+          "row " + rowIndex + " is evicted, and only the client has it");
+    }
+    return probe.segment;
   }
 
   @Override

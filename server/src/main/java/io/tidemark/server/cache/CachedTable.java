@@ -27,6 +27,9 @@ final class CachedTable {
   /** Records of absent rows are invalid up to this number. */
   long absenceSequence;
 
+  /** The number of the last cascade, which can have changed any row whose values are unknown. */
+  long cascadeSequence;
+
   CachedTable(long id, TableSchema schema, CachePolicy policy, long startSequence) {
     this.id = id;
     this.schema = schema;

@@ -77,7 +77,7 @@ public interface EncodedRows {
   /** Throws {@code REQUEST_TOO_LARGE} if several rows together exceed {@code maxBytes}. */
   default void checkSize(long maxBytes) {
     if (countBytes() > maxBytes
-        && IntStream.range(0, getRowCount()).filter(index -> getArray(index) != null).count() > 1) {
+        && IntStream.range(0, getRowCount()).filter(index -> getLength(index) > 0).count() > 1) {
       throw TidemarkException.of(
           ErrorCode.REQUEST_TOO_LARGE,
           "result of %d bytes exceeds max_result_bytes=%d; read fewer keys"

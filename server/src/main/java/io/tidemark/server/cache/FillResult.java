@@ -65,7 +65,8 @@ record FillResult(CacheFill fill, @Nullable Key whereValues, RowSet rows, long l
                   .toList();
       putUnchangedRows(contents.store, table, keys, laterEffects);
       if (whereValues != null && isNormalized(whereValues)) {
-        contents.whereIndex.admitEntry(table, whereValues, keys, laterEffects, sequence);
+        contents.whereIndex.admitEntry(
+            table, whereValues, keys, laterEffects, sequence, fill.isLive);
       }
     }
   }
@@ -106,7 +107,10 @@ record FillResult(CacheFill fill, @Nullable Key whereValues, RowSet rows, long l
       if (!changedKeys.contains(key)
           && table.schema.matchesPrimaryKey(key.getColumnNames())
           && key.equals(row == null ? table.schema.normalizeKey(key) : row.getKey())) {
-        store.putLoadedRow(table, key, row, Sequence.endOf(lowerBound));
+        // A row that the cache or the log has supplied keeps the number of its effect.
+        long[] sequences = rows.sequences();
+        long sequence = sequences == null ? Sequence.endOf(lowerBound) : sequences[index];
+        store.putLoadedRow(table, key, row, sequence, fill.isLive);
       }
     }
   }

@@ -17,7 +17,7 @@ final class RecordRing {
   private static final int MAX_SEGMENTS_PER_RECORD = 64;
 
   /** The ring holds at least this many records of the maximum size. */
-  private static final int MIN_LARGE_RECORD_COUNT = 8;
+  private static final int MIN_LARGE_RECORD_COUNT = 7;
 
   private record Segment(long number, byte[] bytes) {}
 
@@ -25,16 +25,21 @@ final class RecordRing {
   private final int segmentShift;
   private final int maxSegmentCount;
   private final AtomicReferenceArray<@Nullable Segment> segments;
+  private final long firstAddress;
   private long nextAddress;
   private volatile long sizeBytes;
 
-  RecordRing(long capacityBytes) {
+  /**
+   * Creates a ring whose addresses exceed {@code baseAddress}, a multiple of any segment's size.
+   */
+  RecordRing(long capacityBytes, long baseAddress) {
     long targetBytes = Math.min(MAX_SEGMENT_BYTES, capacityBytes / MIN_SEGMENT_COUNT);
     segmentBytes = Integer.highestOneBit((int) Math.max(MIN_SEGMENT_BYTES, targetBytes));
     segmentShift = Integer.numberOfTrailingZeros(segmentBytes);
     maxSegmentCount = Math.toIntExact(Math.max(1, capacityBytes / segmentBytes));
     segments = new AtomicReferenceArray<>(2 * Integer.highestOneBit(maxSegmentCount));
-    nextAddress = segmentBytes;
+    firstAddress = baseAddress + segmentBytes;
+    nextAddress = firstAddress;
   }
 
   int getMaxRecordBytes() {
@@ -65,7 +70,9 @@ final class RecordRing {
       segments.set(
           getSlot(firstNumber),
           new Segment(firstNumber, new byte[Math.max(segmentBytes, byteCount)]));
-      sizeBytes = Math.min(lastNumber, maxSegmentCount) * segmentBytes;
+      sizeBytes =
+          Math.min(lastNumber - (firstAddress >>> segmentShift) + 1, maxSegmentCount)
+              * segmentBytes;
       if (byteCount > segmentBytes) {
         nextAddress = (lastNumber + 1) << segmentShift;
       }

@@ -40,6 +40,7 @@ public final class RowCache implements VisibilityObserver {
   private static final int MAX_CATCH_UP_COUNT = 2_048;
 
   private static final int POSITION_BITS = 48;
+  private static final int CAPACITY_BYTES_PER_INDEXED_CHANGE = 32;
 
   private final long maxResultBytes;
   private final DecodedTransactionSource transactions;
@@ -72,6 +73,11 @@ public final class RowCache implements VisibilityObserver {
     this.contents = new CacheContents(capacityBytes);
   }
 
+  /** Returns for how many keys a cache remembers the last change, in 8 further bytes each. */
+  public static long countIndexedChanges(long capacityBytes) {
+    return capacityBytes / CAPACITY_BYTES_PER_INDEXED_CHANGE;
+  }
+
   /** Makes the thread of {@code executor} the owner. Until then, updates run in the caller. */
   public void setOwner(Executor executor) {
     owner = executor;
@@ -100,6 +106,33 @@ public final class RowCache implements VisibilityObserver {
             position < minPosition || isClearPending()
                 ? null
                 : contents.whereIndex.findRows(table, values, position));
+  }
+
+  /**
+   * Returns for each key 0 if it is cached, and otherwise a position after which no logged image
+   * has changed it. Returns null if that is unknown for any key.
+   */
+  public long @Nullable [] findLastChanges(TableName table, List<Key> keys) {
+    CacheLookup lookup = CacheLookup.of(keys);
+    lookUpKeys(table, lookup);
+    return EvictedRows.listPositions(lookup);
+  }
+
+  /**
+   * Like {@link #findRows}, but takes evicted rows from the transactions at the positions of {@link
+   * #findLastChanges}. {@code lastChanges} must not block.
+   */
+  public @Nullable RowSet restoreRows(
+      TableName table, List<Key> keys, long minPosition, DecodedTransactionSource lastChanges) {
+    CacheLookup lookup = CacheLookup.of(keys);
+    return this.<@Nullable RowSet>readAtomically(
+        () -> {
+          CachedTable cached = contents.store.findTable(table);
+          lookUpKeysUnlocked(table, lookup);
+          return cached == null || lookup.schema == null || lookup.position < minPosition
+              ? null
+              : EvictedRows.restoreRows(contents.store, cached, lookup, keys, lastChanges);
+        });
   }
 
   /** Looks up all keys of {@code lookup} in one state. */
@@ -156,6 +189,11 @@ public final class RowCache implements VisibilityObserver {
 
   /** Describes a query, which must start after this call. A {@code where} query has no keys. */
   public CacheFill beginFill(TableName table, List<Key> keys) {
+    return beginFill(table, keys, /* isLive= */ true);
+  }
+
+  /** Like {@link #beginFill(TableName, List)}; a replay's rows evict no row of a live read. */
+  public CacheFill beginFill(TableName table, List<Key> keys, boolean isLive) {
     // The epochs change after the position or the mark that they protect, so they are read first.
     long fillServerEpoch = serverEpoch.get();
     long fillClearEpoch = requestedClearEpoch.get();
@@ -164,6 +202,7 @@ public final class RowCache implements VisibilityObserver {
     return new CacheFill(
         table,
         keys,
+        isLive,
         startPosition,
         schemaEpoch,
         fillServerEpoch,
@@ -247,7 +286,10 @@ public final class RowCache implements VisibilityObserver {
 
   private void offerResult(FillResult result) {
     long byteCount = result.estimateBytes();
-    if (resultBytes.addAndGet(byteCount) <= maxResultBytes && results.offer(result)) {
+    int shareDivisor = result.fill().isLive ? 1 : 2;
+    if (resultBytes.addAndGet(byteCount) <= maxResultBytes / shareDivisor
+        && results.size() < MAX_RESULT_COUNT / shareDivisor
+        && results.offer(result)) {
       scheduleUpdate();
     } else {
       resultBytes.addAndGet(-byteCount);

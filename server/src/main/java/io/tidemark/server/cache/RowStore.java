@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * touches one index bucket and one record and writes nothing, and no object per row remains for the
  * garbage collector; journal/decisions/row-cache.md compares this with Caffeine.
  *
+ * <p>The results of replays' reads have a ring of their own and the lowest rank in the index, so
+ * they evict no other record.
+ *
  * <p>One thread may write while any number read. A record is immutable once the index refers to it,
  * and the cache's lock makes a group of writes atomic.
  */
@@ -51,10 +54,17 @@ final class RowStore {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
 
+  /** The live ring's addresses start here, above the replay ring's. */
+  private static final long LIVE_BASE_ADDRESS = 1L << 54;
+
+  private static final int REPLAY_SHARE_DIVISOR = 8;
+
   private final Map<TableName, CachedTable> tables = new ConcurrentHashMap<>();
   private final int bucketCount;
   private final AtomicLongArray index;
-  private final RecordRing records;
+  private final RecordRing liveRecords;
+  private final RecordRing replayRecords;
+  private final LastChangeIndex lastChanges;
   private final DependencyVersions versions;
   private long nextId;
 
@@ -62,7 +72,10 @@ final class RowStore {
     bucketCount = (int) Math.min(MAX_BUCKET_COUNT, 1 + capacityBytes / CAPACITY_BYTES_PER_BUCKET);
     index = new AtomicLongArray(bucketCount * BUCKET_SIZE);
     versions = new DependencyVersions(bucketCount);
-    records = new RecordRing(capacityBytes - getIndexBytes());
+    long ringBytes = capacityBytes - getIndexBytes();
+    replayRecords = new RecordRing(ringBytes / REPLAY_SHARE_DIVISOR, 0);
+    liveRecords = new RecordRing(ringBytes - ringBytes / REPLAY_SHARE_DIVISOR, LIVE_BASE_ADDRESS);
+    lastChanges = new LastChangeIndex(RowCache.countIndexedChanges(capacityBytes));
   }
 
   /** Replaces the results in {@code lookup} with the current state of its keys. */
@@ -88,7 +101,36 @@ final class RowStore {
       probe.isHit =
           tryReadRecord(table.id, probe)
               && (probe.segment != null || probe.sequence > table.absenceSequence);
+      if (!probe.isHit) {
+        findLastChange(table, probe);
+      }
     }
+  }
+
+  private void findLastChange(CachedTable table, Probe probe) {
+    long sequence = lastChanges.findLastChange(probe.hash);
+    // An earlier entry is that of another definition, and effects after it can be unrecorded.
+    boolean isRecorded = Sequence.getPosition(sequence) > Sequence.getPosition(table.startSequence);
+    probe.segment = null;
+    probe.rowLength = 0;
+    probe.sequence = isRecorded ? sequence : LastChangeIndex.NO_SEQUENCE;
+    probe.isLastChangeCurrent =
+        isRecorded && table.policy.hasExactImages() && sequence > table.cascadeSequence;
+  }
+
+  /** Notes that the effect with {@code sequence} has written or deleted {@code key}. */
+  void recordChange(CachedTable table, Key key, long sequence) {
+    lastChanges.recordChange(createProbe(table.id, key).hash, sequence);
+  }
+
+  /** Returns whether a record with these arguments of {@link #putRow} would still be valid. */
+  boolean isCurrent(CachedTable table, Key key, @Nullable Row row, long sequence) {
+    for (int slot : versions.listSlots(table, key, row)) {
+      if (!versions.isCurrent(slot, sequence)) {
+        return false;
+      }
+    }
+    return row != null || sequence > table.absenceSequence;
   }
 
   /** Returns the valid record of {@code key} among those with {@code id}, or null on a miss. */
@@ -123,28 +165,38 @@ final class RowStore {
 
   /** Stores {@code row}, or the absence of {@code key}, as of {@code sequence}. */
   void putRow(CachedTable table, Key key, @Nullable Row row, long sequence) {
-    putRecord(table.id, key, row, sequence, versions.listSlots(table, key, row));
+    putRecord(
+        table.id, key, row, sequence, versions.listSlots(table, key, row), /* isLive= */ true);
   }
 
   /**
    * Like {@link #putRow}, for a query's result. An equal, valid record keeps its sequence, so that
    * a related read that misses another row does not end the "unchanged" results of this one.
    */
-  void putLoadedRow(CachedTable table, Key key, @Nullable Row row, long sequence) {
+  void putLoadedRow(CachedTable table, Key key, @Nullable Row row, long sequence, boolean isLive) {
     Probe cached = row == null ? null : findRecord(table.id, key);
     byte[] segment = cached == null ? null : cached.segment;
+    long storedSequence = sequence;
     if (cached != null
         && segment != null
         && Row.wrap(table.schema, segment, cached.rowOffset, cached.rowLength).equals(row)) {
-      putRow(table, key, row, cached.sequence);
-    } else {
-      putRow(table, key, row, sequence);
+      if (!isLive) {
+        return;
+      }
+      storedSequence = cached.sequence;
     }
+    putRecord(table.id, key, row, storedSequence, versions.listSlots(table, key, row), isLive);
   }
 
   /** Replaces the record of {@code key}, or removes it if the new one is too large. */
   void putRecord(
-      long id, Key key, @Nullable EncodedValues value, long sequence, int[] dependencies) {
+      long id,
+      Key key,
+      @Nullable EncodedValues value,
+      long sequence,
+      int[] dependencies,
+      boolean isLive) {
+    RecordRing records = isLive ? liveRecords : replayRecords;
     long recordBytes =
         (long) HEADER_BYTES
             + key.getLength()
@@ -156,6 +208,11 @@ final class RowStore {
     }
     Probe probe = createProbe(id, key);
     int slot = selectSlot(id, probe);
+    if (!isLive
+        && getRank(index.get(slot)) >= LIVE_BASE_ADDRESS
+        && findMatchingSegment(index.get(slot), id, probe) == null) {
+      return;
+    }
     long address = records.allocateRecord((int) recordBytes);
     byte[] segment = requireNonNull(records.findSegment(address));
     int offset = records.getOffset(address);
@@ -179,7 +236,7 @@ final class RowStore {
   }
 
   long getSizeBytes() {
-    return getIndexBytes() + records.getSizeBytes();
+    return getIndexBytes() + liveRecords.getSizeBytes() + replayRecords.getSizeBytes();
   }
 
   private long getIndexBytes() {
@@ -226,8 +283,8 @@ final class RowStore {
     for (int slot = firstSlot; slot < firstSlot + BUCKET_SIZE; slot++) {
       long entry = index.getPlain(slot);
       if (hasTag(entry, probe.hash)) {
-        probe.segment = records.findSegment(entry >>> TAG_BITS);
-        probe.rowOffset = records.getOffset(entry >>> TAG_BITS);
+        probe.segment = findSegment(entry);
+        probe.rowOffset = getOffset(entry);
         return;
       }
     }
@@ -239,7 +296,7 @@ final class RowStore {
       long entry = index.get(slot);
       byte[] segment = findMatchingSegment(entry, id, probe);
       if (segment != null) {
-        int offset = records.getOffset(entry >>> TAG_BITS);
+        int offset = getOffset(entry);
         int length = (int) INT.get(segment, offset + ROW_LENGTH_OFFSET);
         probe.segment = length == ABSENT_ROW_LENGTH ? null : segment;
         probe.rowOffset = offset + HEADER_BYTES + probe.keyLength;
@@ -257,20 +314,42 @@ final class RowStore {
     return false;
   }
 
-  /** Returns the key's slot if it has one, and otherwise the oldest slot of its bucket. */
+  /**
+   * Returns the key's slot if it has one, and otherwise the one of the lowest rank in its bucket.
+   */
   private int selectSlot(long id, Probe probe) {
     int firstSlot = getFirstSlot(probe.hash);
     int oldestSlot = firstSlot;
+    long lowestRank = Long.MAX_VALUE;
     for (int slot = firstSlot; slot < firstSlot + BUCKET_SIZE; slot++) {
       long entry = index.get(slot);
       if (findMatchingSegment(entry, id, probe) != null) {
         return slot;
       }
-      if (entry < index.get(oldestSlot)) {
+      long rank = getRank(entry);
+      if (rank < lowestRank) {
+        lowestRank = rank;
         oldestSlot = slot;
       }
     }
     return oldestSlot;
+  }
+
+  /** Orders evicted records first, then those of replays, and each ring's by age. */
+  private long getRank(long entry) {
+    return findSegment(entry) == null ? 0 : entry >>> TAG_BITS;
+  }
+
+  private byte @Nullable [] findSegment(long entry) {
+    return selectRing(entry).findSegment(entry >>> TAG_BITS);
+  }
+
+  private int getOffset(long entry) {
+    return selectRing(entry).getOffset(entry >>> TAG_BITS);
+  }
+
+  private RecordRing selectRing(long entry) {
+    return entry >>> TAG_BITS >= LIVE_BASE_ADDRESS ? liveRecords : replayRecords;
   }
 
   /** Returns the segment of the entry's record if that is a record of {@code key}. */
@@ -278,8 +357,8 @@ final class RowStore {
     if (!hasTag(entry, probe.hash)) {
       return null;
     }
-    byte[] segment = records.findSegment(entry >>> TAG_BITS);
-    int offset = records.getOffset(entry >>> TAG_BITS);
+    byte[] segment = findSegment(entry);
+    int offset = getOffset(entry);
     boolean isMatch =
         segment != null
             && (long) LONG.get(segment, offset) == id

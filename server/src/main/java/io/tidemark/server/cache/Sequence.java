@@ -22,6 +22,14 @@ final class Sequence {
         && effectIndex < END_INDEX - 1;
   }
 
+  static long getPosition(long sequence) {
+    return sequence >> INDEX_BITS;
+  }
+
+  static int getEffectIndex(long sequence) {
+    return (int) sequence & END_INDEX;
+  }
+
   /** Returns a number above those of all effects through {@code position}. */
   static long endOf(long position) {
     return (position << INDEX_BITS) | END_INDEX;

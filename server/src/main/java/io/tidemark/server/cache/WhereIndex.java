@@ -81,7 +81,8 @@ final class WhereIndex {
       Key values,
       List<Key> keys,
       List<CacheEffect> laterEffects,
-      long sequence) {
+      long sequence,
+      boolean isLive) {
     Key collationKey = table.toCollationKey(values);
     if (collationKey == null || keys.size() > MAX_KEYS_PER_ENTRY) {
       return;
@@ -101,7 +102,8 @@ final class WhereIndex {
         table.whereIds.computeIfAbsent(columns, unused -> store.allocateId()),
         collationKey,
         currentKeys,
-        sequence);
+        sequence,
+        isLive);
   }
 
   /** Moves the row of {@code put} between the existing entries. */
@@ -125,7 +127,7 @@ final class WhereIndex {
   void applyCascade(CachedTable table, Cascade cascade, long sequence) {
     Long id = table.whereIds.get(cascade.values().getColumnNames());
     if (id != null && cascade.action() != Cascade.Action.UNCERTAIN) {
-      putEntry(id, cascade.values(), List.of(), sequence);
+      putEntry(id, cascade.values(), List.of(), sequence, /* isLive= */ true);
     }
     table.whereIds.keySet().removeIf(columns -> mayAddRows(table, cascade, columns));
   }
@@ -158,7 +160,7 @@ final class WhereIndex {
     if (!tryUpdateKeys(table, keys, key, isMember)) {
       store.removeRecord(id, values);
     } else if (keys.size() != previousCount) {
-      putEntry(id, values, keys, sequence);
+      putEntry(id, values, keys, sequence, /* isLive= */ true);
     }
   }
 
@@ -188,10 +190,10 @@ final class WhereIndex {
     return row == null ? null : table.toCollationKey(row.selectColumns(columns));
   }
 
-  private void putEntry(long id, Key values, List<Key> keys, long sequence) {
+  private void putEntry(long id, Key values, List<Key> keys, long sequence, boolean isLive) {
     RowWriter writer = new RowWriter();
     keys.forEach(key -> writer.writeBytes(key.getArray(), key.getOffset(), key.getLength()));
-    store.putRecord(id, values, writer.toKey(), sequence, DependencyVersions.NO_SLOTS);
+    store.putRecord(id, values, writer.toKey(), sequence, DependencyVersions.NO_SLOTS, isLive);
   }
 
   private static ValueReader openKeys(Probe entry) {

@@ -170,6 +170,11 @@ final class AppliedLog implements CommittedLog {
   }
 
   @Override
+  public TransactionLookup createLookup(long positionCount) {
+    return new IndexedTransactionLookup(this, tail, entryReader, positionCount);
+  }
+
+  @Override
   public ReplayCursor openCursor(long afterPosition) {
     if (afterPosition < getFirstPosition() - 1) {
       throw entryReader.createExpiredError(afterPosition + 1);

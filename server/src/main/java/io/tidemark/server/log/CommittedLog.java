@@ -92,6 +92,11 @@ public interface CommittedLog {
    */
   LogCursor openCursor(long afterPosition);
 
+  /** Returns a lookup of the last {@code positionCount} positions, each of which takes 12 bytes. */
+  default TransactionLookup createLookup(long positionCount) {
+    return () -> position -> openCursor(position - 1).poll();
+  }
+
   /** Returns the XA prepares that the committed log has not resolved, in log order. */
   List<LoggedTransaction> listPreparedTransactions();
 

@@ -1,6 +1,7 @@
 package io.tidemark.server.log;
 
 import io.tidemark.server.log.store.CorruptLogException;
+import io.tidemark.server.log.store.EntryExtent;
 import io.tidemark.server.log.store.SegmentStore;
 import io.tidemark.server.log.store.StoredEntry;
 import java.io.BufferedInputStream;
@@ -81,6 +82,21 @@ final class EntryReader {
       }
     }
     return null;
+  }
+
+  /** Like {@link SegmentStore#locateEntries}. Only entries before the tail are committed. */
+  void locateEntries(long fromIndex, Consumer<EntryExtent> listener) throws IOException {
+    SegmentStore currentStore = store;
+    long endIndex = tail.getFirstIndex();
+    if (currentStore != null) {
+      currentStore.locateEntries(
+          fromIndex,
+          extent -> {
+            if (extent.index() < endIndex) {
+              listener.accept(extent);
+            }
+          });
+    }
   }
 
   /** Returns the first index of the segment after that of {@code index}, or 0 if there is none. */

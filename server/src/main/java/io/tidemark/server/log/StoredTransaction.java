@@ -50,6 +50,10 @@ final class StoredTransaction implements LoggedTransaction {
     chunkIndexes = payload == null ? new ConcurrentSkipListMap<>() : null;
   }
 
+  TransactionLocation getLocation() {
+    return location;
+  }
+
   @Override
   public long getPosition() {
     return location.position();

@@ -64,6 +64,9 @@ public abstract class GatedRequest implements ReadGate.Waiter {
     /** Whether an overlay has failed, so that one read view of MySQL must answer. */
     boolean isFallback;
 
+    /** Whether a {@link ReplayLoader} has left it unanswered. */
+    boolean needsQuery;
+
     /** Whether MySQL may have another definition than the cache, which then converts no value. */
     boolean keepsValues;
 

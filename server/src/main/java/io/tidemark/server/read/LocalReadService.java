@@ -12,6 +12,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.FairLimit;
@@ -72,6 +73,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
   private final ExecutorService overlayExecutor =
       new GuardedScheduler("tidemark-overlay", OVERLAY_THREAD_COUNT);
   private final ExecutorService verifierExecutor = new GuardedScheduler("tidemark-absence", 1);
+  private final ExecutorService replayExecutor;
   private final ReadDispatcher dispatcher;
 
   /** Creates the read path. MySQL need not be running. */
@@ -102,6 +104,12 @@ public final class LocalReadService implements ReadService, AutoCloseable {
             memory.getLargeRows());
     reader =
         new ShardReader(copy, transactions, loader, overlay, settings, System::nanoTime, registry);
+    int replayThreadCount = Math.max(1, settings.queryConcurrency() / 2);
+    replayExecutor = new GuardedScheduler("tidemark-logged-rows", replayThreadCount);
+    reader.readReplaysFromLog(
+        copy.log().createLookup(RowCache.countIndexedChanges(settings.cacheBytes())),
+        replayExecutor,
+        replayThreadCount);
     dispatcher =
         new ReadDispatcher(reader, executor, new FairLimit(settings.maxWaitingBytes()), memory);
   }
@@ -175,6 +183,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
     executor.shutdown();
     overlayExecutor.shutdown();
     verifierExecutor.shutdown();
+    replayExecutor.shutdown();
     loader.close();
   }
 

@@ -81,7 +81,9 @@ final class QueryBatch {
             .map(
                 request ->
                     cache.beginFill(
-                        request.table(), request.isWhere() ? List.of() : request.keys()))
+                        request.table(),
+                        request.isWhere() ? List.of() : request.keys(),
+                        mode.isLive()))
             .toList();
     return loader.loadRows(merged.getRequests(), start.startPosition, start.schemaEpoch);
   }

@@ -31,11 +31,17 @@ public final class ReadBatch implements AutoCloseable {
    * valid until the next call.
    */
   public @Nullable EncodedRows tryRead(long position, int firstKeyIndex, int keyCount) {
+    return tryRead(position, firstKeyIndex, keyCount, CacheLookup.HeldRowCheck.NO_ROWS);
+  }
+
+  /** Also accepts evicted rows for which {@code held} is true. The result lacks their bytes. */
+  public @Nullable EncodedRows tryRead(
+      long position, int firstKeyIndex, int keyCount, CacheLookup.HeldRowCheck held) {
     if (!isLookupDone) {
       reader.cache.lookUpKeys(table, lookup);
       isLookupDone = true;
     }
-    if (!lookup.trySelect(firstKeyIndex, keyCount, position)
+    if (!lookup.trySelect(firstKeyIndex, keyCount, position, held)
         || reader.hasUnverifiedAbsence(position, lookup.getKeyColumns(), lookup)) {
       return null;
     }

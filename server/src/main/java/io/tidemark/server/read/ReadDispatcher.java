@@ -56,6 +56,9 @@ public final class ReadDispatcher implements AutoCloseable {
     /** Whether the load is that of {@link ShardReader#verifyAbsences}. */
     boolean isVerification;
 
+    /** Whether the load is that of a {@link ReplayLoader}, which can end without an outcome. */
+    boolean isReplayLoad;
+
     Miss(GatedRequest.Read read, QueryMode mode) {
       this.read = read;
       this.mode = mode;
@@ -277,6 +280,10 @@ public final class ReadDispatcher implements AutoCloseable {
       List<ReadRequest> requests,
       List<TableSchema> appliedSchemas,
       long visiblePosition) {
+    boolean isLive = reader.planner.isLive(requests, read.getPosition());
+    if (!isLive && tryStartReplayLoad(read, requests, appliedSchemas)) {
+      return;
+    }
     boolean mayOverlay =
         !read.isFallback
             && read.timeoutMs > 0
@@ -286,20 +293,39 @@ public final class ReadDispatcher implements AutoCloseable {
       awaitVisible(read);
       return;
     }
-    var mode =
-        new QueryMode(
-            mayOverlay,
-            reader.planner.isLive(requests, read.getPosition()),
-            reader.quarantineGate.checkQuery(requests));
+    var mode = new QueryMode(mayOverlay, isLive, reader.quarantineGate.checkQuery(requests));
     Miss miss = new Miss(read, mode);
     miss.appliedSchemas = appliedSchemas;
     miss.registration =
         reader.scheduler.submitQuery(read.principal, requests, read.getPosition(), mode, miss);
     pendingMisses.add(miss);
-    if (!read.isFallback) {
+    if (!read.isFallback && !read.needsQuery) {
       reader.recordMiss(ReadRequest.countKeys(requests));
     }
     scheduleDeadlineCheck();
+  }
+
+  private boolean tryStartReplayLoad(
+      GatedRequest.Read read, List<ReadRequest> requests, List<TableSchema> appliedSchemas) {
+    ReplayScheduler replays = reader.replays;
+    if (replays == null
+        || read.needsQuery
+        || read.isFallback
+        || reader.quarantineGate.hasMark(requests)) {
+      return false;
+    }
+    Miss miss =
+        new Miss(read, new QueryMode(false, false, reader.quarantineGate.checkQuery(requests)));
+    miss.appliedSchemas = appliedSchemas;
+    miss.isReplayLoad = true;
+    miss.registration = replays.trySubmitRead(read.principal, requests, read.getPosition(), miss);
+    if (miss.registration == null) {
+      return false;
+    }
+    pendingMisses.add(miss);
+    reader.recordMiss(ReadRequest.countKeys(requests));
+    scheduleDeadlineCheck();
+    return true;
   }
 
   /** Repeats a read without an overlay, because another one could be unresolved again. */
@@ -310,6 +336,15 @@ public final class ReadDispatcher implements AutoCloseable {
   }
 
   private void answerMiss(Miss miss, GatedRequest.Read read) {
+    if (miss.isReplayLoad) {
+      if ((miss.rows == null && miss.error == null)
+          || reader.quarantineGate.hasMark(read.requests)) {
+        read.needsQuery = true;
+        serveRead(read, visible.get());
+        return;
+      }
+      reader.metrics.recordReplayLoad();
+    }
     boolean isUnresolved = miss.error != null && miss.error.getCode() == ErrorCode.NOT_VISIBLE_YET;
     if (miss.mode.mayOverlay() && (isUnresolved || reader.quarantineGate.hasMark(read.requests))) {
       startFallback(read);

@@ -23,6 +23,7 @@ final class ReadMetrics {
   private final Counter hits;
   private final Counter misses;
   private final Counter fallbacks;
+  private final Counter replayLoads;
   private final Timer latency;
   private final Map<ErrorCode, Counter> failures = new EnumMap<>(ErrorCode.class);
 
@@ -35,6 +36,7 @@ final class ReadMetrics {
     hits = registry.counter("tidemark.reads", "result", "hit");
     misses = registry.counter("tidemark.reads", "result", "miss");
     fallbacks = registry.counter("tidemark.read.fallbacks");
+    replayLoads = registry.counter("tidemark.read.replay.loads");
     latency =
         Timer.builder("tidemark.read.latency")
             .description("Time from receiving a read to its result, for a sample of reads")
@@ -76,6 +78,10 @@ final class ReadMetrics {
 
   void recordMiss() {
     misses.increment();
+  }
+
+  void recordReplayLoad() {
+    replayLoads.increment();
   }
 
   void recordFallback() {

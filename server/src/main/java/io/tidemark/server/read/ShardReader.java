@@ -17,6 +17,7 @@ import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.RateLimiter;
+import io.tidemark.server.log.TransactionLookup;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermarks;
 import java.util.ArrayList;
@@ -44,6 +45,10 @@ public final class ShardReader {
   final QueryScheduler scheduler;
   final ReadMetrics metrics;
   final QuarantineGate quarantineGate;
+
+  /** Set before the reader is shared. Without it, queries answer the misses of replays. */
+  @Nullable ReplayScheduler replays;
+
   private final ShardCopy copy;
   private final RowLoader loader;
   private final RateLimiter primaryLimiter;
@@ -84,6 +89,17 @@ public final class ShardReader {
       watermarks.addObserver(overlay);
       cache.addListener(() -> overlay.advanceIndex(cache.getPosition()));
     }
+  }
+
+  /** Answers the misses of replays from {@code log}, on up to {@code threadCount} threads. */
+  void readReplaysFromLog(TransactionLookup log, Executor executor, int threadCount) {
+    replays = new ReplayScheduler(new LoggedRowLoader(cache, log, executor), threadCount);
+  }
+
+  /** Sends the misses of replays to {@code node}. Call it before the reader is shared. */
+  public void forwardReplays(NodeReader node) {
+    replays =
+        new ReplayScheduler(new ForwardingReplayLoader(cache, node), settings.queryConcurrency());
   }
 
   /** Throws {@code UNAVAILABLE} unless the copy serves reads. */

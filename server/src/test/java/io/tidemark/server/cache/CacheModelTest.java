@@ -16,6 +16,7 @@ import io.tidemark.server.change.CacheEffect.Cascade;
 import io.tidemark.server.change.CacheEffect.InvalidateTable;
 import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
+import io.tidemark.server.read.TestShard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,6 +60,7 @@ class CacheModelTest {
     int appliedPosition;
     int keyHitCount;
     int whereHitCount;
+    int restoredCount;
 
     Schedule(long seed, boolean isText, boolean hasExactImages) {
       random = new Random(seed);
@@ -84,7 +86,7 @@ class CacheModelTest {
     }
 
     void runStep() {
-      switch (random.nextInt(12)) {
+      switch (random.nextInt(14)) {
         case 0 -> commitTransaction();
         case 1 -> appliedPosition = random.nextInt(appliedPosition, states.size());
         case 2 -> cache.prepareVisible(appliedPosition);
@@ -92,6 +94,7 @@ class CacheModelTest {
         case 4, 5 -> Optional.ofNullable(ownerTasks.poll()).ifPresent(Runnable::run);
         case 6, 7 -> completeQueries();
         case 8, 9 -> readKey();
+        case 10, 11 -> readEvictedKey();
         default -> readWhere();
       }
     }
@@ -107,6 +110,13 @@ class CacheModelTest {
         } else {
           effects.add(kind < 8 ? runCascade(state) : changeRow(state));
         }
+      }
+      if (random.nextInt(8) == 0) {
+        // Evicts every row of the smaller cache.
+        Row filler = Row.of(TestShard.SCHEMA, 1, "x".repeat(180));
+        effects.addAll(
+            Collections.nCopies(
+                25, new PutRow(TestShard.SCHEMA, TestShard.POLICY, Key.of(1), null, filler)));
       }
       transactions.put((long) states.size(), new DecodedTransaction(states.size(), effects));
       states.add(state);
@@ -153,13 +163,52 @@ class CacheModelTest {
       if (cached == null) {
         queries.add(
             new Query(
-                cache.beginFill(TABLE, keys),
+                cache.beginFill(TABLE, keys, random.nextBoolean()),
                 null,
                 Collections.singletonList(states.get(appliedPosition).get(foldValue(id)))));
       } else {
         assertThat(cached.rows()[0])
             .isEqualTo(states.get((int) cached.position()).get(foldValue(id)));
         keyHitCount++;
+      }
+    }
+
+    /** Reads from the log, and as a client that holds any one of the key's events. */
+    void readEvictedKey() {
+      Object id = drawValue();
+      List<Key> keys = List.of(Key.of(id));
+      Row expected = states.get((int) cache.getPosition()).get(foldValue(id));
+      CacheLookup lookup = CacheLookup.of(keys);
+      cache.lookUpKeys(TABLE, lookup);
+      if (lookup.trySelect(0, 1, 0)) {
+        return;
+      }
+      for (DecodedTransaction transaction : transactions.values()) {
+        for (int index = 0; index < Math.min(3, transaction.effects().size()); index++) {
+          int eventIndex = index;
+          if (transaction.effects().get(index) instanceof PutRow put
+              && put.table().equals(TABLE)
+              && put.key().equals(keys.get(0))
+              && put.after() != null
+              && lookup.trySelect(
+                  0,
+                  1,
+                  0,
+                  (rows, rowIndex) ->
+                      rows.isWrittenBy(
+                          rowIndex, schema.getFingerprint(), transaction.position(), eventIndex))) {
+            assertThat(put.after()).isEqualTo(expected);
+          }
+        }
+      }
+      CacheFill fill = cache.beginFill(TABLE, keys, /* isLive= */ false);
+      RowSet restored = cache.restoreRows(TABLE, keys, 0, transactions::get);
+      if (restored != null) {
+        assertThat(restored.rows()[0]).isEqualTo(expected);
+        restoredCount++;
+        if (random.nextBoolean()) {
+          cache.completeFill(fill, restored, restored.position());
+        }
       }
     }
 
@@ -172,7 +221,7 @@ class CacheModelTest {
       if (cached == null) {
         queries.add(
             new Query(
-                cache.beginFill(TABLE, List.of()),
+                cache.beginFill(TABLE, List.of(), random.nextBoolean()),
                 values,
                 selectRows(states.get(appliedPosition), values)));
       } else {
@@ -215,11 +264,14 @@ class CacheModelTest {
       @ForAll long seed, @ForAll boolean isText, @ForAll boolean hasExactImages) {
     long failureCount = TaskGuard.getFailureCount();
     Schedule schedule = new Schedule(seed, isText, hasExactImages);
-    for (int step = 0; step < 3_000; step++) {
+    for (int step = 0; step < 4_000; step++) {
       schedule.runStep();
     }
     assertThat(schedule.keyHitCount).isGreaterThan(20);
     assertThat(schedule.whereHitCount).isGreaterThan(10);
+    if (hasExactImages && schedule.cache.getSizeBytes() <= 6_000) {
+      assertThat(schedule.restoredCount).isPositive();
+    }
     assertThat(TaskGuard.getFailureCount()).isEqualTo(failureCount);
   }
 

@@ -134,8 +134,12 @@ final class Segment {
     endOffset += recordBytes;
   }
 
-  /** Returns the intact entries from {@code fromIndex} to the end of its block, possibly none. */
-  List<StoredEntry> readBlock(long fromIndex) throws IOException {
+  /**
+   * Returns the intact entries from {@code fromIndex} to the end of its block, possibly none, and
+   * passes their locations to {@code extentListener}.
+   */
+  List<StoredEntry> readBlock(long fromIndex, @Nullable Consumer<EntryExtent> extentListener)
+      throws IOException {
     Map.Entry<Long, Long> block;
     long blockEndOffset;
     synchronized (this) {
@@ -156,12 +160,17 @@ final class Segment {
     }
     List<StoredEntry> entries = new ArrayList<>();
     for (long index = block.getKey(); ; index++) {
+      int start = buffer.position();
       StoredEntry entry = RecordCodec.readRecord(buffer, index);
       if (entry == null) {
         return entries;
       }
       if (index >= fromIndex) {
         entries.add(entry);
+        if (extentListener != null) {
+          extentListener.accept(
+              new EntryExtent(file, index, block.getValue() + start, buffer.position() - start));
+        }
       }
     }
   }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,7 +121,7 @@ public final class SegmentStore implements Closeable {
       if (!isStored || segment == null) {
         return List.of();
       }
-      List<StoredEntry> entries = readBlock(segment.getValue(), fromIndex);
+      List<StoredEntry> entries = readBlock(segment.getValue(), fromIndex, null);
       if (!entries.isEmpty()) {
         return entries;
       }
@@ -131,6 +132,14 @@ public final class SegmentStore implements Closeable {
             fromIndex,
             nextFirstIndex == null ? Long.MAX_VALUE : nextFirstIndex - 1);
       }
+    }
+  }
+
+  /** Passes the locations of some entries from {@code fromIndex} on to {@code listener}. */
+  public void locateEntries(long fromIndex, Consumer<EntryExtent> listener) throws IOException {
+    Map.Entry<Long, Segment> segment = segments.floorEntry(fromIndex);
+    if (segment != null) {
+      readBlock(segment.getValue(), fromIndex, listener);
     }
   }
 
@@ -326,12 +335,14 @@ public final class SegmentStore implements Closeable {
     lastId = entry.getId();
   }
 
-  private List<StoredEntry> readBlock(Segment segment, long fromIndex) throws IOException {
+  private List<StoredEntry> readBlock(
+      Segment segment, long fromIndex, @Nullable Consumer<EntryExtent> extentListener)
+      throws IOException {
     try {
       if (segments.higherKey(segment.getFirstIndex()) != null) {
         trackIndexedSegment(segment);
       }
-      return segment.readBlock(fromIndex);
+      return segment.readBlock(fromIndex, extentListener);
     } catch (IOException e) {
       if (Files.notExists(segment.getFile())) {
         return List.of();

@@ -1,0 +1,142 @@
+package io.tidemark.server.cache;
+
+import static io.tidemark.server.read.TestShard.POLICY;
+import static io.tidemark.server.read.TestShard.SCHEMA;
+import static io.tidemark.server.read.TestShard.TABLE;
+import static io.tidemark.server.read.TestShard.createKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.row.EncodedValues;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.server.change.CacheEffect.PutRow;
+import io.tidemark.server.change.DecodedTransaction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class EvictionTest {
+  private static final int CAPACITY_BYTES = 1 << 18;
+
+  private final Map<Long, DecodedTransaction> transactions = new HashMap<>();
+  private final RowCache cache = new RowCache(CAPACITY_BYTES, transactions::get);
+
+  EvictionTest() {
+    cache.prepareVisible(0);
+    commitRows(Row.of(SCHEMA, 0, "defines the table"));
+  }
+
+  @Test
+  void replayEvictsNoLiveRow() {
+    long[] liveIds = LongStream.range(0, 500).toArray();
+    for (long id : liveIds) {
+      commitRows(Row.of(SCHEMA, id, "live"));
+    }
+
+    for (long id = 0; id < 100_000; id++) {
+      Row[] rows = {Row.of(SCHEMA, id, id < liveIds.length ? "live" : "replayed")};
+      cache.completeFill(
+          cache.beginFill(TABLE, createKeys(id), /* isLive= */ false),
+          new RowSet(SCHEMA, POLICY, rows, cache.getPosition()));
+    }
+
+    assertThat(cache.findRows(TABLE, createKeys(liveIds), 0)).isNotNull();
+    assertThat(cache.findRows(TABLE, createKeys(99_999), 0)).isNotNull();
+    assertThat(cache.getSizeBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
+  }
+
+  @Test
+  void keyIsNotRestoredFromTheChangeOfAnotherKeyWithItsHash() {
+    long[] ids = findCollidingIds();
+    long position = commitRows(Row.of(SCHEMA, ids[0], "old"), Row.of(SCHEMA, ids[1], "old"));
+    commitRows(Row.of(SCHEMA, ids[0], "new"));
+    commitRows(Row.of(SCHEMA, ids[1], "new"));
+    evictRows();
+
+    assertThat(restoreRow(ids[0])).isNull();
+    assertThat(isUnchanged(ids[0], position, 0)).isFalse();
+    assertThat(restoreRow(ids[1]).rows()).containsExactly(Row.of(SCHEMA, ids[1], "new"));
+  }
+
+  @Test
+  void lastChangeInATransactionWins() {
+    List<Row> rows = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      rows.add(Row.of(SCHEMA, index < 2 ? 1 : 2, "version " + index));
+    }
+    long position = commitRows(rows.toArray(Row[]::new));
+    evictRows();
+
+    assertThat(restoreRow(1).rows()).containsExactly(rows.get(1));
+    assertThat(restoreRow(2).rows()).containsExactly(rows.get(299));
+    for (int index = 0; index < 299; index++) {
+      assertThat(isUnchanged(index < 2 ? 1 : 2, position, index)).isEqualTo(index == 1);
+    }
+  }
+
+  @Test
+  void clearEndsEveryRestoration() {
+    long position = commitRows(Row.of(SCHEMA, 1, "old"));
+    evictRows();
+    assertThat(isUnchanged(1, position, 0)).isTrue();
+
+    cache.handleInvalidation();
+    cache.prepareVisible(transactions.size());
+    commitRows(Row.of(SCHEMA, 0, "defines the table"));
+
+    assertThat(restoreRow(1)).isNull();
+    assertThat(isUnchanged(1, position, 0)).isFalse();
+  }
+
+  private RowSet restoreRow(long id) {
+    assertThat(cache.findRows(TABLE, createKeys(id), 0)).isNull();
+    return cache.restoreRows(TABLE, createKeys(id), 0, transactions::get);
+  }
+
+  private boolean isUnchanged(long id, long position, int eventIndex) {
+    CacheLookup lookup = CacheLookup.of(createKeys(id));
+    cache.lookUpKeys(TABLE, lookup);
+    return lookup.trySelect(
+        0,
+        1,
+        position,
+        (rows, rowIndex) ->
+            rows.isWrittenBy(rowIndex, SCHEMA.getFingerprint(), position, eventIndex));
+  }
+
+  private void evictRows() {
+    for (int count = 0; count < CAPACITY_BYTES / 1_000; count++) {
+      commitRows(Row.of(SCHEMA, 0, "x".repeat(1_000)));
+    }
+  }
+
+  private long commitRows(Row... rows) {
+    long position = transactions.size() + 1L;
+    List<PutRow> puts = new ArrayList<>();
+    for (Row row : rows) {
+      puts.add(new PutRow(SCHEMA, POLICY, row.getKey(), null, row));
+    }
+    transactions.put(position, new DecodedTransaction(position, puts));
+    cache.prepareVisible(position);
+    return position;
+  }
+
+  private static long[] findCollidingIds() {
+    Map<Integer, Long> idsByHash = new HashMap<>();
+    SplittableRandom random = new SplittableRandom(1);
+    while (true) {
+      long id = random.nextLong();
+      Key key = Key.of(id);
+      Long otherId =
+          idsByHash.put(
+              EncodedValues.hashBytes(key.getArray(), key.getOffset(), key.getLength()), id);
+      if (otherId != null) {
+        return new long[] {otherId, id};
+      }
+    }
+  }
+}
