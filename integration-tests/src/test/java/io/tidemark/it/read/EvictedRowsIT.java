@@ -11,6 +11,7 @@ import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.testkit.load.Tasks;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -116,6 +117,23 @@ class EvictedRowsIT {
     assertThat(sumMetric("tidemark_read_replay_loads_total"))
         .isGreaterThanOrEqualTo(loadCount + 2 * lastEvents.size());
     assertThat(sumMetric("tidemark_read_queries_total")).isEqualTo(queryCount);
+  }
+
+  @Test
+  @Order(2)
+  void heldRowIsProjected() throws Exception {
+    for (TidemarkClient client : interfaces.clients) {
+      for (ChangeEvent event : listEvents("xa").subList(0, 20)) {
+        var request = ReadRequest.of(event.table(), List.of(event.key()));
+        Row row =
+            client
+                .read(event.token(), List.of(request.withColumns("id", "parent", "n")))
+                .results()
+                .get(0)
+                .getFirstRow();
+        assertThat(String.valueOf(row)).isEqualTo(String.valueOf(client.readRow(event)));
+      }
+    }
   }
 
   @ParameterizedTest

@@ -352,12 +352,14 @@ final class ConnectionReads {
     try {
       int keyCount = run.getKeyCount();
       reader.admitRead(keyCount);
+      List<String> columns = definition.columns();
+      // A projection needs the bytes of its rows.
+      HeldRows heldRows = columns.isEmpty() ? run : HeldRows.NONE;
       EncodedRows rows =
           run.getHistoryId() == currentHistoryId
-              ? batch.tryRead(run.getPosition(), run.getFirstKeyIndex(), keyCount, run)
+              ? batch.tryRead(run.getPosition(), run.getFirstKeyIndex(), keyCount, heldRows)
               : null;
       if (rows != null) {
-        List<String> columns = definition.columns();
         connection.sendRows(
             run.getId(),
             columns.isEmpty() ? rows : ProjectedRows.projectRows(run.lookup.toRowSet(), columns),
