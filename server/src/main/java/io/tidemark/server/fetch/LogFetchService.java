@@ -65,7 +65,7 @@ public final class LogFetchService implements AutoCloseable {
     nextSendTimeNs = clockNs.getAsLong();
     sentBytes =
         Counter.builder("tidemark.log.fetch.bytes")
-            .description("Bytes of the log sent to archives")
+            .description("Bytes of the log sent to archives and observers")
             .register(registry);
     executor.scheduleWithFixedDelay(
         this::checkLongPolls, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);

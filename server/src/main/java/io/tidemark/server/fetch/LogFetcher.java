@@ -69,6 +69,11 @@ public final class LogFetcher {
     leaderIndex = nodeIds.size() - 1;
   }
 
+  /** Makes the next fetch ask {@code nodeId} first. */
+  public void preferSource(String nodeId) {
+    sourceIndex = nodeIds.indexOf(nodeId);
+  }
+
   /**
    * Returns a leader's response if the request asks for that, and otherwise one whose status is not
    * {@code BEHIND}. {@code EXPIRED} costs the reader entries, so it is returned only once all

@@ -14,6 +14,7 @@ import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ServedShard;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.raft.RaftConsensus;
 import io.tidemark.server.delivery.EventPipeline;
@@ -23,12 +24,15 @@ import io.tidemark.server.group.GroupService;
 import io.tidemark.server.group.GroupStore;
 import io.tidemark.server.http.GroupEndpoints;
 import io.tidemark.server.http.HttpBackend;
+import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.machine.MachineProbe;
+import io.tidemark.server.observer.ObserverConsensus;
+import io.tidemark.server.observer.ObserverRegistry;
 import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.placement.ConfiguredPlacement;
 import io.tidemark.server.read.LocalReadService;
@@ -62,6 +66,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,6 +74,9 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
   private static final Duration BINLOG_PURGE_INTERVAL = Duration.ofSeconds(2);
+
+  /** What differs between a voter and an observer. {@code routes} starts its endpoints. */
+  private record Membership(Consensus consensus, Consumer<HttpRouter> routes) {}
 
   private final NodeConfig config;
   private final NodeSettings settings;
@@ -106,12 +114,13 @@ public final class Node implements AutoCloseable {
   private void startComponents() throws IOException {
     lockDataDirectory();
     tls.writeCopies(CertificateFiles.forMysql(config));
-    ConsensusConfig consensusConfig =
-        ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
+
     Map<String, ReplicatedState> states = new HashMap<>(admin.getReplicatedStates());
     states.put(GroupStore.STATE_NAME, groupStore);
-    RaftConsensus consensus =
-        addComponent(RaftConsensus.start(consensusConfig, tls, watermarks, states, registry));
+    var observers = new ObserverRegistry(admin::getNodeConfig, admin::getClientConfig);
+    Membership membership =
+        config.isVoter() ? startVoter(states, observers) : startObserver(states);
+    Consensus consensus = membership.consensus();
     SupervisedMysql mysql =
         new SupervisedMysql(
             admin::getNodeConfig,
@@ -139,7 +148,13 @@ public final class Node implements AutoCloseable {
     mysql.setChangeListener(roles::wakeUp);
     RepairContext repairContext =
         new RepairContext(
-            config, settings.repair(), consensus, mysql.getEndpoint(), watermarks, servingState);
+            config,
+            settings.repair(),
+            consensus,
+            observers,
+            mysql.getEndpoint(),
+            watermarks,
+            servingState);
     RepairService repairs = addComponent(new RepairService(repairContext, registry));
     FlowController flow =
         new FlowController(
@@ -168,15 +183,50 @@ public final class Node implements AutoCloseable {
         new LocalNodeControl(
             admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
-    startListeners(consensus, mysql.getEndpoint(), control, repairs);
+    startListeners(membership, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();
     monitor.start(consensus, watermarks);
   }
 
+  private Membership startVoter(Map<String, ReplicatedState> states, ObserverRegistry observers)
+      throws IOException {
+    var consensusConfig = ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
+    RaftConsensus consensus =
+        addComponent(RaftConsensus.start(consensusConfig, tls, watermarks, states, registry));
+    return new Membership(
+        consensus,
+        router -> {
+          observers.addTo(router, consensus, watermarks);
+          addComponent(
+                  new LogFetchRoutes(
+                      config.self().shard(),
+                      consensus,
+                      consensus.getCommittedEntries(),
+                      watermarks,
+                      settings.storage().cloneBytesPerSecond(),
+                      registry))
+              .addTo(router);
+        });
+  }
+
+  private Membership startObserver(Map<String, ReplicatedState> states) throws IOException {
+    ObserverConsensus consensus =
+        addComponent(
+            ObserverConsensus.start(
+                config,
+                admin::getClientConfig,
+                settings.consensus(),
+                watermarks,
+                states,
+                registry));
+    return new Membership(consensus, consensus::addTo);
+  }
+
   private void startListeners(
-      RaftConsensus consensus, MysqlEndpoint mysql, NodeControl control, RepairService repairs)
+      Membership membership, MysqlEndpoint mysql, NodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
+    Consensus consensus = membership.consensus();
     CommittedLog log = consensus.getLog();
     ApiKeys apiKeys = admin.getApiKeys();
     SnapshotService snapshots =
@@ -243,15 +293,7 @@ public final class Node implements AutoCloseable {
     admin.start(consensus, control, mysql, httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
     monitor.addTo(httpServer.getRouter());
-    addComponent(
-            new LogFetchRoutes(
-                self.shard(),
-                consensus,
-                consensus.getCommittedEntries(),
-                watermarks,
-                settings.storage().cloneBytesPerSecond(),
-                registry))
-        .addTo(httpServer.getRouter());
+    membership.routes().accept(httpServer.getRouter());
     httpServer.start();
   }
 

@@ -303,7 +303,8 @@ final class BackgroundComparison {
     return copies;
   }
 
-  private void closeCopies() {
+  /** Ends the snapshots. */
+  void closeCopies() {
     if (copies != null) {
       copies.close();
       copies = null;

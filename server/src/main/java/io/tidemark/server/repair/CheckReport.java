@@ -1,6 +1,7 @@
 package io.tidemark.server.repair;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The result of comparing all copies of a shard. They are equal if {@code differences} and {@code
@@ -18,6 +19,17 @@ public record CheckReport(
     List<String> failures,
     List<String> warnings) {
   static final int MAX_EXAMPLE_KEYS = 5;
+
+  /** Returns this report with the differences and failures of another copy's comparison. */
+  CheckReport addFindings(CheckReport other) {
+    return new CheckReport(
+        primary,
+        tableCount,
+        rowCount,
+        Stream.concat(differences.stream(), other.differences.stream()).toList(),
+        Stream.concat(failures.stream(), other.failures.stream()).toList(),
+        warnings);
+  }
 
   /**
    * An object that differs between {@code node} and the primary.

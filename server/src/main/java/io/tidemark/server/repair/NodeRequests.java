@@ -92,18 +92,18 @@ final class NodeRequests<T> {
       } catch (TimeoutException e) {
         if (!context.isCoordinator()) {
           response.completeExceptionally(new IOException("the shard's primary has changed"));
-        } else if (!nodeId.equals(context.getNodeId())
-            && !context.listReplicaIds().contains(nodeId)) {
+        } else if (!nodeId.equals(context.getNodeId()) && !context.isReplica(nodeId)) {
           response.completeExceptionally(new IOException("the node has stopped serving"));
         }
       }
     }
   }
 
-  private CompletableFuture<byte[]> sendRequest(String nodeId, T request, Duration timeout) {
+  /** Sends {@code request} without waiting for the response. */
+  CompletableFuture<byte[]> sendRequest(String nodeId, T request, Duration timeout) {
     return nodeId.equals(context.getNodeId())
         ? handleAsync(() -> request)
-        : context.consensus().sendRequest(nodeId, serviceName, Json.toBytes(request), timeout);
+        : context.sendRequest(nodeId, serviceName, Json.toBytes(request), timeout);
   }
 
   private CompletableFuture<byte[]> handleAsync(Supplier<T> request) {

@@ -45,6 +45,20 @@ final class RepairMetrics {
         .register(registry);
   }
 
+  private RepairMetrics(RepairMetrics voterMetrics) {
+    comparedRows = voterMetrics.comparedRows;
+    differences = voterMetrics.differences;
+    repairedKeys = voterMetrics.repairedKeys;
+    clones = voterMetrics.clones;
+  }
+
+  /**
+   * Returns metrics that share the counters, but leave the time of the voters' comparison alone.
+   */
+  RepairMetrics createObserverMetrics() {
+    return new RepairMetrics(this);
+  }
+
   ComparisonStatus getStatus() {
     Instant time = comparedTime;
     return new ComparisonStatus(

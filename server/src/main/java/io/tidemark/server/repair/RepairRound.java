@@ -38,7 +38,7 @@ record RepairRound(
     Map<TableName, RepairProgress> progressByTable,
     Set<TableName> forcedTables) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairRound.class);
-  private static final int REPORTED_FAILURE_COUNT = 5;
+  static final int REPORTED_FAILURE_COUNT = 5;
 
   /**
    * A table that waits for an operator or a node is compared for one twentieth of the time at most.

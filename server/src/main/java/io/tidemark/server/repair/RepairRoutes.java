@@ -130,7 +130,7 @@ public final class RepairRoutes {
       job.setDetail("comparing definitions");
       try {
         if (!job.hasEnded()) {
-          job.complete(new ShardCheck(shard, job, executor).run());
+          job.complete(checkAllCopies(job));
         }
       } catch (SQLException | IOException | InterruptedException e) {
         job.fail("the check failed: " + e.getMessage());
@@ -139,6 +139,16 @@ public final class RepairRoutes {
         job.fail(ErrorCode.INTERNAL, "the check failed: " + e);
       }
     }
+  }
+
+  private CheckReport checkAllCopies(PolledJob<CheckReport> job)
+      throws SQLException, IOException, InterruptedException, ExecutionException {
+    CheckReport report = new ShardCheck(shard, job, executor).run();
+    for (String observerId : shard.context().observers().listObserverIds()) {
+      report =
+          report.addFindings(new ShardCheck(shard.withObserver(observerId), job, executor).run());
+    }
+    return report;
   }
 
   /** Checks the table's name before a switchover, which closes the writers' connections. */

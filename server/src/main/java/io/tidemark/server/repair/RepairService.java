@@ -13,10 +13,15 @@ import io.tidemark.server.supervisor.MysqlDataDirectory;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +46,9 @@ public final class RepairService implements AutoCloseable {
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final CopyService copyService;
   private final ShardCopies shard;
+
+  /** Confined to the maintenance task. */
+  private final Map<String, AtomicBoolean> taskFlagsByObserver = new HashMap<>();
 
   public RepairService(RepairContext context, MeterRegistry registry) {
     copyService = new CopyService(context);
@@ -74,6 +82,7 @@ public final class RepairService implements AutoCloseable {
     startPrimaryTask(background::runStep, background::reset);
     startTask(
         () -> {
+          startObserverTasks();
           copyService.maintainSessions();
           return CopyService.MAINTENANCE_INTERVAL;
         });
@@ -90,6 +99,34 @@ public final class RepairService implements AutoCloseable {
     copyService.close();
   }
 
+  /** Each observer has its own tasks, so that a slow one delays no other comparison. */
+  private void startObserverTasks() {
+    List<String> observerIds =
+        shard.context().isCoordinator() ? shard.context().observers().listObserverIds() : List.of();
+    taskFlagsByObserver
+        .entrySet()
+        .removeIf(
+            entry -> {
+              entry.getValue().set(observerIds.contains(entry.getKey()));
+              return !entry.getValue().get();
+            });
+    for (String observerId : observerIds) {
+      var isRunning = new AtomicBoolean(true);
+      if (taskFlagsByObserver.putIfAbsent(observerId, isRunning) == null) {
+        var repair = new ObserverRepair(shard, observerId);
+        var background = new BackgroundComparison(shard.withObserver(observerId));
+        startTask(
+            () -> shard.context().isCoordinator() ? repair.runStep() : RETRY_INTERVAL,
+            isRunning::get,
+            () -> {});
+        startTask(
+            () -> shard.context().isCoordinator() ? background.runStep() : RETRY_INTERVAL,
+            isRunning::get,
+            background::closeCopies);
+      }
+    }
+  }
+
   private void startPrimaryTask(Step step, Runnable reset) {
     startTask(
         () -> {
@@ -102,13 +139,19 @@ public final class RepairService implements AutoCloseable {
   }
 
   private void startTask(Step step) {
+    startTask(step, () -> true, () -> {});
+  }
+
+  private void startTask(Step step, BooleanSupplier isRunning, Runnable cleanUp) {
     executor.execute(
         () -> {
           try {
             Duration delay = Duration.ZERO;
-            while (!stopSignal.await(delay.toNanos(), TimeUnit.NANOSECONDS)) {
+            while (!stopSignal.await(delay.toNanos(), TimeUnit.NANOSECONDS)
+                && isRunning.getAsBoolean()) {
               delay = runStep(step);
             }
+            cleanUp.run();
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           }

@@ -5,7 +5,6 @@ import io.tidemark.mysql.compare.UnsafePrivileges;
 import io.tidemark.mysql.compare.UnsafePrograms;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.apply.ReplicationTask;
-import io.tidemark.server.config.ShardSpec;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -57,6 +56,9 @@ final class ShardCheck {
     shard.history().readLog();
     try {
       CopyGroup copies = openGroups();
+      if (shard.context().observerId() != null && copies.getReplicaIds().isEmpty()) {
+        return new CheckReport(copies.getPrimaryId(), 0, 0, List.of(), failures, List.of());
+      }
       copies.refreshSnapshots(copies.getLatestPosition());
       long position = copies.getPosition();
       List<TableName> tables = DefinitionComparator.listTables(copies, null);
@@ -87,7 +89,7 @@ final class ShardCheck {
     // A peer's role arrives with a poll, so a node can serve before the primary knows it.
     for (int attempt = 0;
         attempt < STATUS_ATTEMPT_COUNT
-            && shard.context().listReplicaIds().size() < ShardSpec.NODES_PER_SHARD - 1;
+            && shard.context().listReplicaIds().size() < shard.context().listNodeIds().size() - 1;
         attempt++) {
       Thread.sleep(RETRY_DELAY.toMillis());
     }

@@ -2,6 +2,7 @@ package io.tidemark.server.repair;
 
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.quarantine.QuarantineReason;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -23,9 +24,21 @@ record ShardCopies(
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardCopies.class);
   private static final Duration MARK_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Returns the access to the primary and one observer, instead of the voters. */
+  ShardCopies withObserver(String observerId) {
+    return new ShardCopies(
+        context.withObserver(observerId),
+        copyRequests,
+        markRequests,
+        history,
+        recorder,
+        metrics.createObserverMetrics());
+  }
+
   CopyGroup openGroup(String sessionId, List<String> replicaIds)
       throws SQLException, IOException, InterruptedException {
-    return new CopyGroup(context, copyRequests, sessionId, replicaIds);
+    String suffix = context.observerId() == null ? "" : "/" + context.observerId();
+    return new CopyGroup(context, copyRequests, sessionId + suffix, replicaIds);
   }
 
   /** Like {@link #openGroup}, but fails unless all of {@code replicaIds} take part. */
@@ -41,7 +54,7 @@ record ShardCopies(
 
   MarkRequest.Marks sendMarkRequest(String nodeId, MarkRequest request)
       throws CopyException, InterruptedException {
-    if (request.type() == MarkRequest.Type.LIFT) {
+    if (request.type() == MarkRequest.Type.LIFT && context.observerId() == null) {
       request.tables().forEach(table -> history.recordRepair(table, request.position()));
       request.tables().forEach(recorder::forgetTable);
     }
@@ -56,7 +69,8 @@ record ShardCopies(
   /**
    * Quarantines {@code table} on {@code differingIds}, whose copies differed at {@code position},
    * and on every copy outside {@code copies}. It does nothing for a difference whose cause the log
-   * has. Returns the replicas whose repair it has started.
+   * has. An observer's difference affects only that observer. Returns the replicas whose repair it
+   * has started.
    */
   Set<String> reportDifference(
       CopyGroup copies, TableName table, Set<String> differingIds, long position)
@@ -80,7 +94,7 @@ record ShardCopies(
       }
     }
     try {
-      if (isUnexplained || !unmarkedIds.isEmpty()) {
+      if (context.observerId() == null && (isUnexplained || !unmarkedIds.isEmpty())) {
         Set<String> exemptIds = new TreeSet<>(copies.getNodeIds());
         exemptIds.removeAll(unmarkedIds);
         recorder.recordDifference(this, table, exemptIds);
@@ -105,9 +119,16 @@ record ShardCopies(
     sendMarkRequest(replicaId, MarkRequest.of(MarkRequest.Type.MARK, List.of(table), position));
     // A gateway can have read from that replica until now, and follows any one node.
     context.watermarks().quarantine().invalidateCachedRows();
-    for (String nodeId : context.listReplicaIds()) {
-      if (!nodeId.equals(replicaId)) {
-        sendMarkRequest(nodeId, MarkRequest.of(MarkRequest.Type.INVALIDATE, List.of(), position));
+    var invalidation = MarkRequest.of(MarkRequest.Type.INVALIDATE, List.of(), position);
+    for (String observerId : context.observers().listObserverIds()) {
+      if (!observerId.equals(replicaId) && context.isReplica(observerId)) {
+        // No repair waits for an observer.
+        markRequests.sendRequest(observerId, invalidation, MARK_TIMEOUT);
+      }
+    }
+    for (NodeSpec voter : context.node().getPeers()) {
+      if (!voter.id().equals(replicaId) && context.isReplica(voter.id())) {
+        sendMarkRequest(voter.id(), invalidation);
       }
     }
   }

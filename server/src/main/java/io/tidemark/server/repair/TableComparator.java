@@ -65,7 +65,7 @@ final class TableComparator {
     this.shard = shard;
     ddlPosition = shard.history().findDdlPosition(table);
     queries = new TableQueries(copies.getPrimaryConnection().readLayout(table));
-    targetChunkNs = targetChunkTime.toNanos();
+    targetChunkNs = shard.context().addNetworkTime(targetChunkTime).toNanos();
   }
 
   TableLayout getLayout() {

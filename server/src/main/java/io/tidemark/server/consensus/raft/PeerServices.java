@@ -6,27 +6,24 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.server.consensus.PeerService;
+import io.tidemark.server.consensus.ServiceRegistry;
 import io.tidemark.server.consensus.transport.LinkType;
 import io.tidemark.server.consensus.transport.PeerTransport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Routes requests between peers by service name. Thread-safe. */
 final class PeerServices {
   private final PeerTransport transport;
-  private final Map<String, PeerService> servicesByName = new ConcurrentHashMap<>();
+  private final ServiceRegistry registry = new ServiceRegistry();
 
   PeerServices(PeerTransport transport) {
     this.transport = transport;
   }
 
-  void registerService(String serviceName, PeerService service) {
-    if (servicesByName.putIfAbsent(serviceName, service) != null) {
-      throw new IllegalStateException("peer service " + serviceName + " is already registered");
-    }
+  ServiceRegistry getRegistry() {
+    return registry;
   }
 
   CompletableFuture<byte[]> sendRequest(
@@ -52,15 +49,9 @@ final class PeerServices {
   CompletableFuture<byte[]> handleRequest(String peerId, byte[] message) {
     ByteBuf input = Unpooled.wrappedBuffer(message);
     String serviceName = input.readCharSequence(input.readUnsignedShort(), UTF_8).toString();
-    return callService(peerId, serviceName, ByteBufUtil.getBytes(input));
-  }
-
-  CompletableFuture<byte[]> callService(String peerId, String serviceName, byte[] request) {
-    PeerService service = servicesByName.get(serviceName);
-    return service == null
-        ? CompletableFuture.failedFuture(
-            new IOException("peer service " + serviceName + " is not registered"))
-        : service.handleRequest(peerId, request).thenCompose(PeerServices::checkSize);
+    return registry
+        .callService(peerId, serviceName, ByteBufUtil.getBytes(input))
+        .thenCompose(PeerServices::checkSize);
   }
 
   private static CompletableFuture<byte[]> checkSize(byte[] body) {

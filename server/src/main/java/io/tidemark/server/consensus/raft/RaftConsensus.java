@@ -1,15 +1,16 @@
 package io.tidemark.server.consensus.raft;
 
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
+import io.tidemark.server.consensus.ConsensusMetrics;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.consensus.LocalMemberState;
 import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.consensus.PeerService;
+import io.tidemark.server.consensus.ServiceRegistry;
 import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.consensus.StateTracker;
 import io.tidemark.server.consensus.recovery.PeerReport;
@@ -31,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +98,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       transport.scheduleTask(consensus::checkLeader, LeaderWatchdog.CHECK_INTERVAL);
       transport.scheduleTask(pauses::recordTick, pauses.getTickInterval());
       consensus.supervisor.start();
-      consensus.registerMetrics();
+      ConsensusMetrics.register(registry, consensus, log);
       return consensus;
     } catch (IOException | RuntimeException e) {
       consensus.close();
@@ -240,7 +240,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   @Override
   public void registerService(String serviceName, PeerService service) {
-    services.registerService(serviceName, service);
+    services.getRegistry().registerService(serviceName, service);
   }
 
   @Override
@@ -249,10 +249,9 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return services.sendRequest(peerId, serviceName, request, timeout);
   }
 
-  /** Calls a registered service for {@code senderId}, whose request has arrived outside Raft. */
-  public CompletableFuture<byte[]> callService(
-      String senderId, String serviceName, byte[] request) {
-    return services.callService(senderId, serviceName, request);
+  /** Returns the registered services, which observers call outside Raft. */
+  public ServiceRegistry getServices() {
+    return services.getRegistry();
   }
 
   /** Leaves the group. A leader first asks its most current follower to take over. */
@@ -324,27 +323,5 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       LOGGER.warn("Stepping down, because the disk has stalled after entry {}", storedIndex);
       node.stepDown();
     }
-  }
-
-  private void registerMetrics() {
-    registerGauge("raft.term", "Term of the last known leader", () -> getState().term());
-    registerGauge("raft.leader", "1 on the leader", () -> getState().isLeader() ? 1 : 0);
-    registerGauge(
-        "raft.recovering",
-        "1 while the node recovers from an old or empty disk",
-        () -> getState().isRecovering() ? 1 : 0);
-    registerGauge("log.first.position", "First retained position", getLog()::getFirstPosition);
-    registerGauge("log.size.bytes", "Size of the segment files", context.log()::getSizeBytes);
-    registerGauge(
-        "log.retained.seconds", "How far back the log reaches", context.log()::getRetainedSeconds);
-    registerGauge(
-        "log.half.retention.transactions",
-        "Transactions within half of the retention limits",
-        context.log()::countTransactionsInHalfRetention);
-    context.registry().counter("tidemark.raft.failures");
-  }
-
-  private void registerGauge(String name, String description, Supplier<Number> value) {
-    Gauge.builder("tidemark." + name, value).description(description).register(context.registry());
   }
 }
