@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.nodes.NodesCommand;
+
 import io.tidemark.cli.adoption.AdoptCommand;
 import io.tidemark.cli.adoption.ArchiveCommand;
 import io.tidemark.cli.adoption.BackupCommand;
@@ -79,7 +81,8 @@ public final class Main {
           SwitchoverCommand.class,
           RollingRestartCommand.class,
           InstallMysqlCommand.class,
-          ReplaceNodeCommand.class,
+          NodesCommand.class,
+ ReplaceNodeCommand.class,
           ForceRecoverCommand.class,
           ForcePromoteCommand.class,
           AdoptCommand.class,

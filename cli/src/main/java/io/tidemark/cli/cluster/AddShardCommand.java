@@ -51,7 +51,7 @@ final class AddShardCommand extends BaseCommand {
           shard,
           () -> {
             if (topology.isPresent()) {
-              changes.addShard(topology.get(), shards);
+              changes.addShard(shards);
             }
           });
     } else {

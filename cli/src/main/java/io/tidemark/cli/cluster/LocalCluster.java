@@ -1,5 +1,7 @@
 package io.tidemark.cli.cluster;
 
+import java.util.stream.Stream;
+
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.client.ClientConfig;
@@ -400,7 +402,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private List<String> getNodeIds() {
-    return adminClient.getNodes().stream().map(ClientConfig.Node::id).toList();
+    // A command of another process can have added nodes since this one opened the cluster.
+    String[] pidFileNames = Objects.requireNonNullElse(directory.path().resolve("run").toFile().list(), new String[0]);
+    return Stream.concat(adminClient.getNodes().stream().map(ClientConfig.Node::id),
+        Stream.of(pidFileNames).filter(name -> name.matches("s\\d+-[a-z]\\.pid")).map(name -> name.replace(".pid", ""))).distinct().toList();
   }
 
   private LocalNode getNode(String nodeId) {

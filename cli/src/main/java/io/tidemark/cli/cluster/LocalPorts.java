@@ -35,7 +35,7 @@ final class LocalPorts {
     }
   }
 
-  private static Optional<Integer> findUsedPort(NodeSpec node) {
+  static Optional<Integer> findUsedPort(NodeSpec node) {
     return node.ports().toList().stream()
         .filter(port -> !isFree(node.bindHost(), port))
         .findFirst();

@@ -16,6 +16,12 @@ public record Machine(String host, @Nullable String zone) {
         NodeSpec.checkHost(parts[0]), parts.length == 1 ? null : Zones.checkName(parts[1]));
   }
 
+  /** Returns {@code node} on this machine. Without a zone, it stays in its own. */
+  public NodeSpec moveNode(NodeSpec node) {
+    NodeSpec moved = zone == null ? node : node.withZone(zone);
+    return host.equals(node.host()) ? moved : moved.withHosts(host, NodeSpec.getDefaultBindHost(host));
+  }
+
   static Machine of(NodeSpec node) {
     return new Machine(node.host(), node.zone());
   }

@@ -1,5 +1,8 @@
 package io.tidemark.cli.cluster;
 
+import java.util.function.UnaryOperator;
+import java.util.ArrayList;
+
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.client.ClientConfig;
@@ -41,29 +44,22 @@ public final class TopologyChanges {
 
   /**
    * Reserves the number and machines of the last of {@code shards}, and of those before it that
-   * were added while the cluster was stopped, in {@code topology} or a later version. Idempotent.
+   * were added while the cluster was stopped. Idempotent.
    */
-  void addShard(Topology topology, List<ShardSpec> shards)
+  void addShard(List<ShardSpec> shards)
       throws IOException, InterruptedException {
     ShardSpec added = shards.get(shards.size() - 1);
-    Polling.Condition isAdded =
-        () -> {
-          Topology current = fetchTopology().orElse(topology);
+    changeTopology(current -> {
           if (added.shard() < current.shards().size()) {
             checkSameMachines(current.shards().get(added.shard()).toShardSpec(), added);
-            return true;
+ return current;
           }
           Topology proposed = current;
           for (ShardSpec shard : shards.subList(current.shards().size(), shards.size())) {
             proposed = proposed.withShard(Topology.Shard.of(shard, Topology.ShardState.PENDING));
           }
-          return tryChange(current, proposed);
-        };
-    if (!Polling.waitUntil(COMMIT_TIMEOUT, isAdded)) {
-      throw new CommandException(
-          "shard %d, which stores the topology, did not confirm the change; repeat the command: %s"
-              .formatted(Topology.HOME_SHARD, lastFailure));
-    }
+          return proposed;
+ });
   }
 
   /**
@@ -91,6 +87,27 @@ public final class TopologyChanges {
           "shard %d did not confirm the replacement; repeat the command: %s"
               .formatted(replacement.shard(), lastFailure));
     }
+  }
+
+  /** Applies {@code change}, which must be idempotent, to the current topology. */
+  public void changeTopology(UnaryOperator<Topology> change) throws IOException, InterruptedException {
+    Polling.Condition isChanged = () -> {
+      Topology current = getTopology();
+      Topology proposed = change.apply(current);
+      return proposed.equals(current) || tryChange(current, proposed);
+    };
+    if (!Polling.waitUntil(COMMIT_TIMEOUT, isChanged)) {
+      throw new CommandException("shard %d, which stores the topology, did not confirm the change; repeat the command: %s".formatted(Topology.HOME_SHARD, lastFailure));
+    }
+  }
+
+  /** Returns {@link #fetchTopology}, and waits briefly for the import by a new cluster. */
+  public Topology getTopology() throws InterruptedException, IOException {
+    List<Topology> topologies = new ArrayList<>();
+    if (!Polling.waitUntil(SPREAD_TIMEOUT, () -> fetchTopology().map(topologies::add).isPresent())) {
+      throw new CommandException("no node reports a topology; start the cluster, and finish its upgrade first");
+    }
+    return topologies.get(0);
   }
 
   /** Returns whether the nodes report a topology with {@code condition} within a few seconds. */

@@ -65,6 +65,9 @@ public final class ReplaceNodeCommand extends BaseCommand {
   protected void run() throws IOException, InterruptedException {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     NodeSpec listed = directory.loadConfig().getNode(nodeId);
+    if (!directory.loadConfig().shards().get(listed.shard()).isVoter(nodeId)) {
+      throw new CommandException("node " + nodeId + " is an observer; use 'nodes remove' and 'nodes add'");
+    }
     TopologyChanges changes = new TopologyChanges(clientConfig.loadSeeds());
     AdminClient client = new AdminClient(clientConfig.load());
     Optional<Topology> topology = changes.fetchTopology();
@@ -147,16 +150,7 @@ public final class ReplaceNodeCommand extends BaseCommand {
 
   private NodeSpec createReplacement(NodeSpec previous) {
     NodeSpec replacement = previous.withNextGeneration();
-    if (host == null) {
-      return replacement;
-    }
-    Machine machine = Machine.parse(host);
-    if (machine.zone() != null) {
-      replacement = replacement.withZone(machine.zone());
-    }
-    return machine.host().equals(previous.host())
-        ? replacement
-        : replacement.withHosts(machine.host(), NodeSpec.getDefaultBindHost(machine.host()));
+    return host == null ? replacement : Machine.parse(host).moveNode(replacement);
   }
 
   /** Refuses to discard a running copy that may be the only one with an acknowledged write. */

@@ -1,5 +1,8 @@
 package io.tidemark.it.fault;
 
+import io.tidemark.server.config.ShardSpec;
+import java.time.Duration;
+
 import io.tidemark.client.ClientConfig;
 import io.tidemark.it.injection.LoopDisk;
 import io.tidemark.it.injection.ProxyNetwork;
@@ -22,7 +25,8 @@ final class FaultCluster implements AutoCloseable {
   /** The name of all writers and Java consumers in the proxy network. */
   static final String CLIENTS_ID = "clients";
 
-  private static final int DISK_SIZE_MIB = 3072;
+  private static final Duration OBSERVER_ROUND_TRIP = Duration.ofMillis(80);
+ private static final int DISK_SIZE_MIB = 3072;
 
   private final ProxyNetwork network = new ProxyNetwork();
   private final Map<String, LoopDisk> disks = new HashMap<>();
@@ -123,9 +127,13 @@ final class FaultCluster implements AutoCloseable {
     Map<String, HostPort> addresses = new HashMap<>();
     for (NodeSpec peer : config.getNodes()) {
       if (peer.shard() == node.shard() && !peer.equals(node)) {
-        addresses.put(
-            peer.id(),
-            HostPort.parse(addProxy(node.id(), peer.id(), node.getRaftAddressOf(peer).toString())));
+        ShardSpec shard = config.shards().get(node.shard());
+        boolean usesRaft = shard.isVoter(node.id()) && shard.isVoter(peer.id());
+        HostPort target = usesRaft ? node.getRaftAddressOf(peer) : new HostPort(peer.host(), peer.ports().http());
+        addresses.put(peer.id(), HostPort.parse(addProxy(node.id(), peer.id(), target.toString())));
+        if (!usesRaft) {
+          network.setRoundTrip(node.id(), peer.id(), OBSERVER_ROUND_TRIP);
+        }
       }
     }
     return node.withRaftAddresses(addresses);
@@ -142,7 +150,7 @@ final class FaultCluster implements AutoCloseable {
                 node.id(),
                 addProxy(sourceId, node.id(), node.address()),
                 node.httpUrl(),
-                addProxy(sourceId, node.id(), node.mysqlAddress())));
+                addProxy(sourceId, node.id(), node.mysqlAddress()), null, 1, node.isObserver()));
       }
       shards.add(new ClientConfig.Shard(shard.shard(), nodes));
     }

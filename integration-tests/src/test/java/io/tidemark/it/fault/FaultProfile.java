@@ -1,5 +1,7 @@
 package io.tidemark.it.fault;
 
+import java.util.stream.Stream;
+
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.testkit.load.LoadSettings;
 import io.tidemark.testkit.workload.WorkloadKind;
@@ -16,7 +18,9 @@ enum FaultProfile {
   PRODUCTION,
   SQL,
   REPAIR,
-  SLOW;
+  SLOW,
+ /** Each shard has an observer at a round trip of 80 ms. */
+ OBSERVERS;
   private static final int SHARD_COUNT = 2;
   private static final int RATE_PER_SECOND = 200;
   private static final double PRODUCTION_RATE_PER_SECOND = 1458;
@@ -32,6 +36,9 @@ enum FaultProfile {
     }
     if (this == SLOW) {
       return Scenarios.listSlowMachines();
+    }
+    if (this == OBSERVERS) {
+      return new ArrayList<>(Stream.concat(ObserverScenarios.listAll().stream(), Scenarios.listAll().stream()).toList());
     }
     List<Scenario> scenarios = new ArrayList<>();
     if (this != CLIENTS) {
@@ -115,7 +122,7 @@ enum FaultProfile {
   }
 
   private boolean hasExtendedChecks() {
-    return this != NODES && this != SLOW;
+    return this != NODES && this != SLOW && this != OBSERVERS;
   }
 
   private TestCluster.Builder createBuilder() {
@@ -130,6 +137,9 @@ enum FaultProfile {
             .mysqlOption("innodb_buffer_pool_size", "128M");
     if (hasExtendedChecks()) {
       builder.nodeJavaOptions(listJavaOptions().toArray(String[]::new));
+    }
+    if (this == OBSERVERS) {
+      builder.configure(ObserverScenarios::addObservers);
     }
     return this == EVICTION ? builder.setting("read.cache_bytes", "16KiB") : builder;
   }

@@ -149,7 +149,7 @@ final class FaultRun {
     LOGGER.info("{}{}", summary, formatOutcomes(outcomes));
     assertThat(verdict.wrongCount()).as(summary).isZero();
     assertThat(report.hasPassed()).as(summary).isTrue();
-    assertThat(report.counts().comparedCopies()).as(summary).isEqualTo(3 * settings.countShards());
+    assertThat(report.counts().comparedCopies()).as(summary).isEqualTo(cluster.getConfig().getNodes().size());
     outcomes.forEach(outcome -> checkMoveTime(outcome.impact()));
     checkCopies();
     Files.delete(historyFile);
@@ -333,7 +333,7 @@ final class FaultRun {
         "shard " + shard + " has recovered",
         () -> {
           statuses.clear();
-          statuses.addAll(cluster.getLocalCluster().getAdminClient().fetchStatuses(shard));
+          statuses.addAll(cluster.getLocalCluster().getAdminClient().fetchStatusesWithObservers(shard));
           if (!StatusReport.isHealthy(statuses)) {
             servingPosition.set(Long.MAX_VALUE);
             return false;
@@ -347,7 +347,8 @@ final class FaultRun {
                       status.visiblePosition() != null
                           && status.visiblePosition() > servingPosition.get());
         });
-    Collections.shuffle(statuses, random);
+    statuses.removeIf(status -> !status.isVoter());
+ Collections.shuffle(statuses, random);
     List<FaultNode> nodes =
         statuses.stream()
             .sorted(Comparator.comparing(status -> status.role() != NodeRole.PRIMARY))

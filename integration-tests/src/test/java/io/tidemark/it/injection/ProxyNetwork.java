@@ -1,5 +1,7 @@
 package io.tidemark.it.injection;
 
+import java.time.Duration;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -26,6 +28,15 @@ public final class ProxyNetwork implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Delays both directions of the connections that {@code sourceId} opens to {@code targetId}. */
+  public synchronized void setRoundTrip(String sourceId, String targetId, Duration roundTrip) {
+    linksByProxy.forEach((proxy, link) -> {
+      if (link.equals(new Link(sourceId, targetId))) {
+        proxy.setDelays(roundTrip.dividedBy(2), roundTrip.dividedBy(2));
+      }
+    });
   }
 
   /** Blocks every byte from {@code sourceId} to {@code targetId}, whichever of them connected. */

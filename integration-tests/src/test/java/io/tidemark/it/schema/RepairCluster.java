@@ -38,8 +38,14 @@ import java.util.stream.Stream;
 record RepairCluster(TestCluster cluster) {
   /** Runs {@code statements} on one node without logging them. */
   void damageCopy(String nodeId, String... statements) throws Exception {
-    boolean isReplica = cluster.getStatus(nodeId).role() == NodeRole.REPLICA;
     waitUntilApplied(nodeId);
+    damageCopy(cluster.getStatus(nodeId), statements);
+  }
+
+  /** Like {@link #damageCopy(String, String...)}, for a node that has applied the log. */
+  void damageCopy(NodeStatus node, String... statements) throws Exception {
+    String nodeId = node.id();
+    boolean isReplica = node.role() == NodeRole.REPLICA;
     try (Connection connection = openNodeConnection(nodeId);
         Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);

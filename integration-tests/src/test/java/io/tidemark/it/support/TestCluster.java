@@ -1,5 +1,7 @@
 package io.tidemark.it.support;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -301,9 +303,8 @@ public final class TestCluster implements AutoCloseable {
       Path logDirectory =
           Files.createDirectories(
               Path.of("target", "cluster-logs").resolve(getDirectory().getFileName()));
-      for (ClientConfig.Node node : cluster.getAdminClient().getNodes()) {
-        Path logFile = getLogFile(node.id());
-        if (Files.exists(logFile)) {
+      try (Stream<Path> logFiles = Files.list(Files.createDirectories(getDirectory().resolve("logs")))) {
+        for (Path logFile : logFiles.toList()) {
           Files.copy(logFile, logDirectory.resolve(logFile.getFileName()));
         }
       }

@@ -61,7 +61,7 @@ public final class AdminClient {
   }
 
   /** Returns a client for {@code newConfig}, which is this one if the configuration is equal. */
-  public AdminClient withConfig(ClientConfig newConfig) {
+  AdminClient withConfig(ClientConfig newConfig) {
     return newConfig.equals(config) ? this : new AdminClient(newConfig);
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.server.config;
 
+import java.util.stream.Stream;
+
 import io.tidemark.mysql.control.MysqlOptions;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Zones;
@@ -98,24 +100,19 @@ final class ClusterConfigFile {
       throw value.get("shard").createError("expected " + shard + ": list shards in order from 0");
     }
     List<ConfigValue> nodeValues = value.get("nodes").asList();
-    List<String> shardNodeIds = nodeValues.stream().map(node -> node.get("id").asString()).toList();
+    List<ConfigValue> observerValues = value.get("observers").isPresent() ? value.get("observers").asList() : List.of();
+    List<String> shardNodeIds = Stream.concat(nodeValues.stream(), observerValues.stream()).map(node -> node.get("id").asString()).toList();
     List<NodeSpec> nodes = new ArrayList<>();
-    for (ConfigValue nodeValue : nodeValues) {
+    for (ConfigValue nodeValue : Stream.concat(nodeValues.stream(), observerValues.stream()).toList()) {
       nodeValue.get("raft_addresses").checkKeys(shardNodeIds);
       NodeSpec node = readNode(nodeValue, shard);
       checkConflicts(node, nodeValue, markerDirectory);
       nodes.add(node);
     }
-    List<NodeSpec> observers = new ArrayList<>();
-    ConfigValue observerValues = value.get("observers");
-    for (ConfigValue nodeValue :
-        observerValues.isPresent() ? observerValues.asList() : List.<ConfigValue>of()) {
-      NodeSpec node = readNode(nodeValue, shard);
-      checkConflicts(node, nodeValue, markerDirectory);
-      observers.add(node);
-    }
+    List<NodeSpec> voters = nodes.subList(0, nodeValues.size());
+    List<NodeSpec> observers = nodes.subList(nodeValues.size(), nodes.size());
     return value.construct(
-        () -> new ShardSpec(shard, value.get("seed").asString(), nodes, observers).checkZones());
+        () -> new ShardSpec(shard, value.get("seed").asString(), voters, observers).checkZones());
   }
 
   private NodeSpec readNode(ConfigValue value, int shard) {

@@ -1,5 +1,8 @@
 package io.tidemark.server.config;
 
+import java.util.function.UnaryOperator;
+import java.util.HashMap;
+
 import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Zones;
@@ -49,6 +52,17 @@ public record ShardSpec(
 
   public ShardSpec withObservers(List<NodeSpec> newObservers) {
     return new ShardSpec(shard, seedNodeId, nodes, newObservers);
+  }
+
+  /** Returns this shard without {@code observerId}, and without the addresses that dial it. */
+  public ShardSpec removeObserver(String observerId) {
+    UnaryOperator<NodeSpec> removeAddress = node -> {
+      var addresses = new HashMap<>(node.raftAddresses());
+      addresses.remove(observerId);
+      return node.withRaftAddresses(addresses);
+    };
+    return new ShardSpec(shard, seedNodeId, nodes.stream().map(removeAddress).toList(),
+        observers.stream().filter(node -> !node.id().equals(observerId)).map(removeAddress).toList());
   }
 
   /** Returns this shard with other voters, and without an observer whose machine one has taken. */

@@ -212,8 +212,7 @@ public final class Node implements AutoCloseable {
   private Membership startObserver(Map<String, ReplicatedState> states) throws IOException {
     ObserverConsensus consensus =
         addComponent(
-            ObserverConsensus.start(
-                config,
+            ObserverConsensus.start(admin::getNodeConfig,
                 admin::getClientConfig,
                 settings.consensus(),
                 watermarks,

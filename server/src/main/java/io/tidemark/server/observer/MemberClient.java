@@ -1,5 +1,14 @@
 package io.tidemark.server.observer;
 
+import io.tidemark.server.config.NodeConfig;
+
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.protocol.HostPort;
+import java.net.URI;
+import io.tidemark.server.config.NodeSpec;
+
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
@@ -36,22 +45,38 @@ final class MemberClient {
   @SuppressWarnings("ArrayRecordComponent") // It is only serialized.
   record ServiceRequest(String senderId, String receiverId, String serviceName, byte[] body) {}
 
-  private final String nodeId;
-  private final Supplier<ClientConfig> configs;
-  private volatile AdminClient client;
+  private record CachedClient(ClientConfig config, AdminClient client) {}
 
-  /** {@code configs} gives the current addresses and authorities. */
-  MemberClient(String nodeId, Supplier<ClientConfig> configs) {
-    this.nodeId = nodeId;
+  private final String nodeId;
+  private final Supplier<NodeConfig> nodeConfigs;
+  private final Supplier<ClientConfig> configs;
+  private volatile @Nullable CachedClient cached;
+
+  /** {@code configs} gives the current addresses and authorities, as one instance until they change. */
+  MemberClient(Supplier<NodeConfig> nodeConfigs, Supplier<ClientConfig> configs) {
+    nodeId = nodeConfigs.get().self().id();
+ this.nodeConfigs = nodeConfigs;
     this.configs = configs;
-    client = new AdminClient(configs.get());
+    
   }
 
   /** Returns a client with the current addresses. */
+  @SuppressWarnings("ReferenceEquality") // Comparing all shards would cost more than a fetch.
   AdminClient getAdminClient() {
-    AdminClient current = client.withConfig(configs.get());
-    client = current;
-    return current;
+    ClientConfig config = configs.get();
+    CachedClient current = cached;
+    if (current == null || current.config() != config) {
+      List<ClientConfig.Shard> shards = config.shards().stream()
+          .map(shard -> new ClientConfig.Shard(shard.shard(), shard.nodes().stream().map(this::applyDialedAddress).toList())).toList();
+      current = new CachedClient(config, new AdminClient(new ClientConfig(config.apiKey(), config.adminKey(), null, config.caCertificate(), shards, List.of())));
+      cached = current;
+    }
+    return current.client();
+  }
+
+  private ClientConfig.Node applyDialedAddress(ClientConfig.Node node) {
+    HostPort address = nodeConfigs.get().self().raftAddresses().get(node.id());
+    return address == null ? node : new ClientConfig.Node(node.id(), node.address(), URI.create(node.httpUrl()).getScheme() + "://" + address, node.mysqlAddress());
   }
 
   /** Sends an observer's {@code report} to {@code voterId}, and returns the voter's. Blocks. */

@@ -74,20 +74,20 @@ public final class ObserverConsensus implements Consensus, AutoCloseable {
   private final GuardedScheduler executor =
       new GuardedScheduler("observer", ShardSpec.NODES_PER_SHARD + 2);
 
-  private ObserverConsensus(
-      NodeConfig config,
+  private ObserverConsensus(Supplier<NodeConfig> configs,
       Supplier<ClientConfig> clientConfigs,
       ConsensusSettings settings,
       Watermarks watermarks,
       Map<String, ReplicatedState> states) {
     this.watermarks = watermarks;
-    self = config.self();
+    NodeConfig config = configs.get();
+ self = config.self();
     voterIds = orderSources(self, config.getPeers());
     Path directory = ConsensusConfig.of(config, settings).logDirectory();
     log = new PersistentLog(directory, settings.toLogSettings(), states, InstantSource.system());
     tracker = new StateTracker(self.id());
     voters = new VoterTracker(voterIds, tracker, log::getGenesisId, System::nanoTime);
-    client = new MemberClient(self.id(), clientConfigs);
+    client = new MemberClient(configs, clientConfigs);
     fetcher =
         new LogFetcher(
             voterIds,
@@ -113,15 +113,14 @@ public final class ObserverConsensus implements Consensus, AutoCloseable {
    * @param states the replicated states by name, which must be those of the voters
    * @throws UnsupportedFormatException if a later release has written the log
    */
-  public static ObserverConsensus start(
-      NodeConfig config,
+  public static ObserverConsensus start(Supplier<NodeConfig> configs,
       Supplier<ClientConfig> clientConfigs,
       ConsensusSettings settings,
       Watermarks watermarks,
       Map<String, ReplicatedState> states,
       MeterRegistry registry)
       throws UnsupportedFormatException {
-    var consensus = new ObserverConsensus(config, clientConfigs, settings, watermarks, states);
+    var consensus = new ObserverConsensus(configs, clientConfigs, settings, watermarks, states);
     try {
       consensus.follower.openLog();
     } catch (UnsupportedFormatException e) {

@@ -31,7 +31,7 @@ public final class ObserverRegistry implements ObserverLinks {
   /** The suppliers give the current configuration. */
   public ObserverRegistry(Supplier<NodeConfig> configs, Supplier<ClientConfig> clientConfigs) {
     this.configs = configs;
-    client = new MemberClient(configs.get().self().id(), clientConfigs);
+    client = new MemberClient(configs, clientConfigs);
   }
 
   /** Serves the observers from now on. */

@@ -292,7 +292,7 @@ public final class TopologyCache {
     if (!spec.isVoter(nodeId)) {
       // The voters refuse an observer that their topology lacks.
       observers.removeIf(node -> node.id().equals(nodeId));
-      observers.add(0, self);
+      observers.add(0, self.withRaftAddresses(raftAddresses));
     }
     return new ShardSpec(
         shard,

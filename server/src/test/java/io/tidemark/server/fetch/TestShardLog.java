@@ -34,7 +34,7 @@ import java.util.TreeMap;
 public final class TestShardLog implements LogTransport, Closeable {
   public static final List<String> NODE_IDS = List.of("a", "b", "c");
 
-  private static final LogSettings SETTINGS =
+  public static final LogSettings SETTINGS =
       new LogSettings(1 << 14, 1 << 16, Duration.ofDays(1), 1 << 13);
   private static final long EPOCH_TERMS = 100_000;
 
@@ -54,7 +54,7 @@ public final class TestShardLog implements LogTransport, Closeable {
     public boolean isCurrent = true;
     public boolean isRecovering;
     public boolean isLeader;
-    volatile long primaryVisible;
+    public volatile long primaryVisible;
     private final PersistentLog log;
     private final SegmentStore store;
 

@@ -1,0 +1,66 @@
+package io.tidemark.cli.cluster;
+
+import java.util.Set;
+import io.tidemark.server.config.PrivateFiles;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.server.config.ShardSpec;
+import java.util.Collections;
+import io.tidemark.server.config.Ports;
+import io.tidemark.cli.support.CommandException;
+import java.util.stream.IntStream;
+import java.nio.file.Path;
+import io.tidemark.server.config.NodeSpec;
+
+/**
+ * Assigns an id, ports and a data directory to a new observer. Immutable.
+ *
+ * @param existingNodes all nodes of the directory and of the topology
+ */
+public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
+  private static final int PORT_COUNT = Ports.DEFAULTS.toList().size();
+  private static final int MIN_PORT = 1024;
+
+  /** Returns an observer on {@code machine}, with the first voter's ports unless they are taken. */
+  public NodeSpec createRemoteNode(Machine machine) {
+    NodeSpec first = shard.nodes().get(0);
+    var layout = new NodeLayout(first.ports(), PrivateFiles.getDirectory(first.dataDirectory()));
+    NodeSpec node = layout.createNodes(existingNodes, List.of(machine)).get(0);
+    return createNode(machine, node.bindHost(), node.ports());
+  }
+
+  /**
+   * Returns an observer on this machine. Without {@code firstPort}, it takes the last ports of its
+   * shard's range, or else free ones below the cluster's, because added shards need those above.
+   */
+  public NodeSpec createLocalNode(@Nullable String zone, @Nullable Integer firstPort) {
+    NodeSpec first = shard.nodes().get(0);
+    var machine = new Machine(first.host(), zone);
+    IntFunction<NodeSpec> factory = port -> createNode(machine, first.bindHost(), Ports.startingAt(port));
+    if (firstPort != null) {
+      NodeSpec node = factory.apply(firstPort);
+      LocalPorts.checkAvailable(node);
+      return node;
+    }
+    Set<Integer> usedPorts = existingNodes.stream().flatMap(node -> node.ports().toList().stream()).collect(Collectors.toSet());
+    int shardPort = shard.nodes().stream().mapToInt(node -> node.ports().mysql()).min().orElseThrow();
+    return IntStream.concat(IntStream.of(shardPort + LocalCluster.PORTS_PER_SHARD - PORT_COUNT),
+            IntStream.iterate(Collections.min(usedPorts) - PORT_COUNT, port -> port >= MIN_PORT, port -> port - PORT_COUNT))
+        .mapToObj(factory)
+        .filter(node -> Collections.disjoint(usedPorts, node.ports().toList()) && LocalPorts.findUsedPort(node).isEmpty())
+        .findFirst()
+        .orElseThrow(() -> new CommandException("found no free ports for an observer; pass --base-port"));
+  }
+
+  private NodeSpec createNode(Machine machine, String bindHost, Ports ports) {
+    Path siblingDirectory = shard.nodes().get(0).dataDirectory();
+    // A voter keeps the directory of the observer from which it was promoted.
+    String id = IntStream.rangeClosed('d', 'z').mapToObj(letter -> "s" + shard.shard() + "-" + (char) letter)
+        .filter(candidate -> existingNodes.stream().noneMatch(node -> node.id().equals(candidate) || node.dataDirectory().endsWith(candidate)))
+        .findFirst().orElseThrow();
+    return new NodeSpec(id, shard.shard(), machine.host(), bindHost, ports, siblingDirectory.resolveSibling(id), Map.of()).withZone(machine.zone());
+  }
+}
