@@ -55,6 +55,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [The mixed benchmark](decisions/mixed-benchmark.md)
 - [Two MySQL series](decisions/mysql-versions.md)
 - [Replacing a machine without a membership change](decisions/node-replacement.md)
+- [Observers](decisions/observers.md)
 - [Operating from the manual](decisions/operator-trial.md)
 - [Overall design](decisions/overall-design.md)
 - [Recovering on a saturated link](decisions/overload-recovery.md)

@@ -50,7 +50,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.node }} is down, so its shard tolerates no further failure.
+          summary: Node {{ $labels.node }} is down. If it is a voter, its shard tolerates no further failure.
 
       - alert: TidemarkTablesQuarantined
         expr: tidemark_quarantine_tables + tidemark_quarantine_clone_pending > 0
@@ -88,7 +88,9 @@ groups:
       - alert: TidemarkFailoverImpossible
         expr: >-
           max by (shard) (tidemark_failover_expected_seconds == Inf)
-          unless on (shard) (up{job="tidemark"} == 0 or tidemark_node_role{role="recovering"} == 1)
+          unless on (shard) (
+            up{job="tidemark", is_voter!="false"} == 0
+            or tidemark_node_role{role="recovering", is_voter!="false"} == 1)
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -1,7 +1,5 @@
 package io.tidemark.cli;
 
-import io.tidemark.cli.nodes.NodesCommand;
-
 import io.tidemark.cli.adoption.AdoptCommand;
 import io.tidemark.cli.adoption.ArchiveCommand;
 import io.tidemark.cli.adoption.BackupCommand;
@@ -16,6 +14,7 @@ import io.tidemark.cli.consumer.GroupsCommand;
 import io.tidemark.cli.consumer.ReadCommand;
 import io.tidemark.cli.consumer.SqlCommand;
 import io.tidemark.cli.consumer.TailCommand;
+import io.tidemark.cli.nodes.NodesCommand;
 import io.tidemark.cli.operator.AccountsCommand;
 import io.tidemark.cli.operator.CertificatesCommand;
 import io.tidemark.cli.operator.CheckCommand;
@@ -82,7 +81,7 @@ public final class Main {
           RollingRestartCommand.class,
           InstallMysqlCommand.class,
           NodesCommand.class,
- ReplaceNodeCommand.class,
+          ReplaceNodeCommand.class,
           ForceRecoverCommand.class,
           ForcePromoteCommand.class,
           AdoptCommand.class,

@@ -1,7 +1,5 @@
 package io.tidemark.cli.cluster;
 
-import java.util.function.UnaryOperator;
-
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.server.config.ClusterConfig;
@@ -21,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -140,8 +139,8 @@ public record ClusterDirectory(Path path) {
     }
     applyReplacement(config, replacement).checkValid(getConfigFile());
     if (!CertificateAuthority.isTrusted(config.credentialsDirectory())) {
- checkOwnCertificate(config, replacement);
- }
+      checkOwnCertificate(config, replacement);
+    }
   }
 
   private static ClusterConfig applyReplacement(ClusterConfig config, NodeSpec replacement) {
@@ -199,30 +198,43 @@ public record ClusterDirectory(Path path) {
    * nodes that are new or have a new generation. {@code step} runs after the checks and before the
    * first write. The configuration is written last, so an interrupted change can be repeated.
    */
-  public <E extends Exception> void changeShard(int shard, UnaryOperator<ShardSpec> change, DirectoryLock.Action<E> step) throws IOException, E {
-    changeFiles(() -> {
-      ClusterConfig config = loadConfig();
-      ShardSpec previous = config.shards().get(shard);
-      ShardSpec next = change.apply(previous);
-      config.withShard(next).checkValid(getConfigFile());
-      List<NodeSpec> newNodes = next.listAllNodes().stream()
-          .filter(node -> previous.listAllNodes().stream().noneMatch(other -> other.id().equals(node.id()) && other.generation() == node.generation())).toList();
-      boolean canIssue = CertificateAuthority.isTrusted(config.credentialsDirectory());
-      for (NodeSpec node : canIssue ? List.<NodeSpec>of() : newNodes) {
-        checkOwnCertificate(config, node);
-      }
-      step.run();
-      if (canIssue) {
-        issueCertificates(CertificateAuthority.load(config.credentialsDirectory()), newNodes);
-      }
-      saveConfig(config.withShard(next));
-    });
+  public <E extends Exception> void changeShard(
+      int shard, UnaryOperator<ShardSpec> change, DirectoryLock.Action<E> step)
+      throws IOException, E {
+    changeFiles(
+        () -> {
+          ClusterConfig config = loadConfig();
+          ShardSpec previous = config.shards().get(shard);
+          ShardSpec next = change.apply(previous);
+          config.withShard(next).checkValid(getConfigFile());
+          List<NodeSpec> newNodes =
+              next.listAllNodes().stream()
+                  .filter(
+                      node ->
+                          previous.listAllNodes().stream()
+                              .noneMatch(
+                                  other ->
+                                      other.id().equals(node.id())
+                                          && other.generation() == node.generation()))
+                  .toList();
+          boolean canIssue = CertificateAuthority.isTrusted(config.credentialsDirectory());
+          for (NodeSpec node : canIssue ? List.<NodeSpec>of() : newNodes) {
+            checkOwnCertificate(config, node);
+          }
+          step.run();
+          if (canIssue) {
+            issueCertificates(CertificateAuthority.load(config.credentialsDirectory()), newNodes);
+          }
+          saveConfig(config.withShard(next));
+        });
   }
 
   private static void checkOwnCertificate(ClusterConfig config, NodeSpec node) throws IOException {
     CertificateFiles files = CertificateFiles.of(config.credentialsDirectory(), node.id());
     if (Files.notExists(files.identityFile()) || files.readGeneration() != node.generation()) {
-      throw new CommandException("ca.pem has your own authority; first put its certificate for generation %d of node %s in %s".formatted(node.generation(), node.id(), files.identityFile()));
+      throw new CommandException(
+          "ca.pem has your own authority; first put its certificate for generation %d of node %s in %s"
+              .formatted(node.generation(), node.id(), files.identityFile()));
     }
   }
 

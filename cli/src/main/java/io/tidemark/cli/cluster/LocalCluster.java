@@ -1,7 +1,5 @@
 package io.tidemark.cli.cluster;
 
-import java.util.stream.Stream;
-
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.client.ClientConfig;
@@ -36,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -403,9 +402,15 @@ public final class LocalCluster implements AutoCloseable {
 
   private List<String> getNodeIds() {
     // A command of another process can have added nodes since this one opened the cluster.
-    String[] pidFileNames = Objects.requireNonNullElse(directory.path().resolve("run").toFile().list(), new String[0]);
-    return Stream.concat(adminClient.getNodes().stream().map(ClientConfig.Node::id),
-        Stream.of(pidFileNames).filter(name -> name.matches("s\\d+-[a-z]\\.pid")).map(name -> name.replace(".pid", ""))).distinct().toList();
+    String[] pidFileNames =
+        Objects.requireNonNullElse(directory.path().resolve("run").toFile().list(), new String[0]);
+    return Stream.concat(
+            adminClient.getNodes().stream().map(ClientConfig.Node::id),
+            Stream.of(pidFileNames)
+                .filter(name -> name.matches("s\\d+-[a-z]\\.pid"))
+                .map(name -> name.replace(".pid", "")))
+        .distinct()
+        .toList();
   }
 
   private LocalNode getNode(String nodeId) {

@@ -19,7 +19,9 @@ public record Machine(String host, @Nullable String zone) {
   /** Returns {@code node} on this machine. Without a zone, it stays in its own. */
   public NodeSpec moveNode(NodeSpec node) {
     NodeSpec moved = zone == null ? node : node.withZone(zone);
-    return host.equals(node.host()) ? moved : moved.withHosts(host, NodeSpec.getDefaultBindHost(host));
+    return host.equals(node.host())
+        ? moved
+        : moved.withHosts(host, NodeSpec.getDefaultBindHost(host));
   }
 
   static Machine of(NodeSpec node) {

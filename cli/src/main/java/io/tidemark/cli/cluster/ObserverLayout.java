@@ -1,19 +1,19 @@
 package io.tidemark.cli.cluster;
 
-import java.util.Set;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.Ports;
 import io.tidemark.server.config.PrivateFiles;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.server.config.ShardSpec;
+import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.server.config.ShardSpec;
-import java.util.Collections;
-import io.tidemark.server.config.Ports;
-import io.tidemark.cli.support.CommandException;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.nio.file.Path;
-import io.tidemark.server.config.NodeSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns an id, ports and a data directory to a new observer. Immutable.
@@ -39,28 +39,58 @@ public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
   public NodeSpec createLocalNode(@Nullable String zone, @Nullable Integer firstPort) {
     NodeSpec first = shard.nodes().get(0);
     var machine = new Machine(first.host(), zone);
-    IntFunction<NodeSpec> factory = port -> createNode(machine, first.bindHost(), Ports.startingAt(port));
+    IntFunction<NodeSpec> factory =
+        port -> createNode(machine, first.bindHost(), Ports.startingAt(port));
     if (firstPort != null) {
       NodeSpec node = factory.apply(firstPort);
       LocalPorts.checkAvailable(node);
       return node;
     }
-    Set<Integer> usedPorts = existingNodes.stream().flatMap(node -> node.ports().toList().stream()).collect(Collectors.toSet());
-    int shardPort = shard.nodes().stream().mapToInt(node -> node.ports().mysql()).min().orElseThrow();
-    return IntStream.concat(IntStream.of(shardPort + LocalCluster.PORTS_PER_SHARD - PORT_COUNT),
-            IntStream.iterate(Collections.min(usedPorts) - PORT_COUNT, port -> port >= MIN_PORT, port -> port - PORT_COUNT))
+    Set<Integer> usedPorts =
+        existingNodes.stream()
+            .flatMap(node -> node.ports().toList().stream())
+            .collect(Collectors.toSet());
+    int shardPort =
+        shard.nodes().stream().mapToInt(node -> node.ports().mysql()).min().orElseThrow();
+    return IntStream.concat(
+            IntStream.of(shardPort + LocalCluster.PORTS_PER_SHARD - PORT_COUNT),
+            IntStream.iterate(
+                Collections.min(usedPorts) - PORT_COUNT,
+                port -> port >= MIN_PORT,
+                port -> port - PORT_COUNT))
         .mapToObj(factory)
-        .filter(node -> Collections.disjoint(usedPorts, node.ports().toList()) && LocalPorts.findUsedPort(node).isEmpty())
+        .filter(
+            node ->
+                Collections.disjoint(usedPorts, node.ports().toList())
+                    && LocalPorts.findUsedPort(node).isEmpty())
         .findFirst()
-        .orElseThrow(() -> new CommandException("found no free ports for an observer; pass --base-port"));
+        .orElseThrow(
+            () -> new CommandException("found no free ports for an observer; pass --base-port"));
   }
 
   private NodeSpec createNode(Machine machine, String bindHost, Ports ports) {
     Path siblingDirectory = shard.nodes().get(0).dataDirectory();
     // A voter keeps the directory of the observer from which it was promoted.
-    String id = IntStream.rangeClosed('d', 'z').mapToObj(letter -> "s" + shard.shard() + "-" + (char) letter)
-        .filter(candidate -> existingNodes.stream().noneMatch(node -> node.id().equals(candidate) || node.dataDirectory().endsWith(candidate)))
-        .findFirst().orElseThrow();
-    return new NodeSpec(id, shard.shard(), machine.host(), bindHost, ports, siblingDirectory.resolveSibling(id), Map.of()).withZone(machine.zone());
+    String id =
+        IntStream.rangeClosed('d', 'z')
+            .mapToObj(letter -> "s" + shard.shard() + "-" + (char) letter)
+            .filter(
+                candidate ->
+                    existingNodes.stream()
+                        .noneMatch(
+                            node ->
+                                node.id().equals(candidate)
+                                    || node.dataDirectory().endsWith(candidate)))
+            .findFirst()
+            .orElseThrow();
+    return new NodeSpec(
+            id,
+            shard.shard(),
+            machine.host(),
+            bindHost,
+            ports,
+            siblingDirectory.resolveSibling(id),
+            Map.of())
+        .withZone(machine.zone());
   }
 }

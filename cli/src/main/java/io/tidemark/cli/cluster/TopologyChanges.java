@@ -1,8 +1,5 @@
 package io.tidemark.cli.cluster;
 
-import java.util.function.UnaryOperator;
-import java.util.ArrayList;
-
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.client.ClientConfig;
@@ -17,9 +14,11 @@ import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Applies an operator's changes to a running cluster. Not thread-safe. */
 public final class TopologyChanges {
@@ -46,20 +45,20 @@ public final class TopologyChanges {
    * Reserves the number and machines of the last of {@code shards}, and of those before it that
    * were added while the cluster was stopped. Idempotent.
    */
-  void addShard(List<ShardSpec> shards)
-      throws IOException, InterruptedException {
+  void addShard(List<ShardSpec> shards) throws IOException, InterruptedException {
     ShardSpec added = shards.get(shards.size() - 1);
-    changeTopology(current -> {
+    changeTopology(
+        current -> {
           if (added.shard() < current.shards().size()) {
             checkSameMachines(current.shards().get(added.shard()).toShardSpec(), added);
- return current;
+            return current;
           }
           Topology proposed = current;
           for (ShardSpec shard : shards.subList(current.shards().size(), shards.size())) {
             proposed = proposed.withShard(Topology.Shard.of(shard, Topology.ShardState.PENDING));
           }
           return proposed;
- });
+        });
   }
 
   /**
@@ -90,22 +89,28 @@ public final class TopologyChanges {
   }
 
   /** Applies {@code change}, which must be idempotent, to the current topology. */
-  public void changeTopology(UnaryOperator<Topology> change) throws IOException, InterruptedException {
-    Polling.Condition isChanged = () -> {
-      Topology current = getTopology();
-      Topology proposed = change.apply(current);
-      return proposed.equals(current) || tryChange(current, proposed);
-    };
+  public void changeTopology(UnaryOperator<Topology> change)
+      throws IOException, InterruptedException {
+    Polling.Condition isChanged =
+        () -> {
+          Topology current = getTopology();
+          Topology proposed = change.apply(current);
+          return proposed.equals(current) || tryChange(current, proposed);
+        };
     if (!Polling.waitUntil(COMMIT_TIMEOUT, isChanged)) {
-      throw new CommandException("shard %d, which stores the topology, did not confirm the change; repeat the command: %s".formatted(Topology.HOME_SHARD, lastFailure));
+      throw new CommandException(
+          "shard %d, which stores the topology, did not confirm the change; repeat the command: %s"
+              .formatted(Topology.HOME_SHARD, lastFailure));
     }
   }
 
   /** Returns {@link #fetchTopology}, and waits briefly for the import by a new cluster. */
   public Topology getTopology() throws InterruptedException, IOException {
     List<Topology> topologies = new ArrayList<>();
-    if (!Polling.waitUntil(SPREAD_TIMEOUT, () -> fetchTopology().map(topologies::add).isPresent())) {
-      throw new CommandException("no node reports a topology; start the cluster, and finish its upgrade first");
+    if (!Polling.waitUntil(
+        SPREAD_TIMEOUT, () -> fetchTopology().map(topologies::add).isPresent())) {
+      throw new CommandException(
+          "no node reports a topology; start the cluster, and finish its upgrade first");
     }
     return topologies.get(0);
   }

@@ -1,110 +1,169 @@
 package io.tidemark.cli.nodes;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import io.tidemark.server.topology.Topology;
-import io.tidemark.cli.cluster.Machine;
-import io.tidemark.cli.support.Polling;
-import io.tidemark.cli.cluster.ObserverLayout;
-import io.tidemark.cli.cluster.LocalCluster;
-import java.io.IOException;
-import java.util.stream.Stream;
-import io.tidemark.protocol.Zones;
-import io.tidemark.cli.support.ClientConfigOption;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.tidemark.cli.cluster.ClusterDirectory;
-import io.tidemark.server.config.ShardSpec;
-import io.tidemark.cli.support.BaseCommand;
-import io.tidemark.server.config.ClusterConfig;
-import io.tidemark.server.topology.TopologyNode;
-import java.util.ArrayList;
-import io.tidemark.cli.support.CommandException;
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.cluster.Machine;
+import io.tidemark.cli.cluster.ObserverLayout;
 import io.tidemark.cli.cluster.TopologyChanges;
-import java.time.Duration;
-import picocli.CommandLine.Mixin;
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.ClientConfigOption;
+import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.StatusReport;
+import io.tidemark.protocol.Zones;
+import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.topology.Topology;
+import io.tidemark.server.topology.TopologyNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The {@code nodes add} command. Not thread-safe. */
-@Command(name = "add", description = {"Add an observer: a further copy of a shard, which serves events and reads but does not vote.", "The client.json must be the one beside cluster.yaml."})
+@Command(
+    name = "add",
+    description = {
+      "Add an observer: a further copy of a shard, which serves events and reads but does not vote.",
+      "The client.json must be the one beside cluster.yaml."
+    })
 final class NodesAddCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
   @Option(names = "--shard", required = true, paramLabel = "S", description = "The shard.")
   private int shard;
 
-  @Option(names = "--host", paramLabel = "HOST[@ZONE]", description = "The observer's machine. A local cluster needs none.")
+  @Option(
+      names = "--host",
+      paramLabel = "HOST[@ZONE]",
+      description = "The observer's machine. A local cluster needs none.")
   private @Nullable String host;
 
-  @Option(names = "--zone", paramLabel = "ZONE", description = "The observer's zone, whose clients prefer it. It may be a voter's zone.")
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The observer's zone. It may be a voter's.")
   private @Nullable String zone;
 
-  @Option(names = "--base-port", paramLabel = "PORT", description = "The first of its five ports in a local cluster. Default: free ones.")
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first of its five ports in a local cluster. Default: free ones.")
   private @Nullable Integer basePort;
 
-  @Option(names = "--timeout", paramLabel = "DURATION", defaultValue = "10m", description = "How long to wait until a local observer serves. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      description = "How long to wait until a local observer serves. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
   @Override
   protected void run() throws IOException, InterruptedException {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     ClusterConfig config = directory.loadConfig();
-    checkUsage(shard >= 0 && shard < config.shards().size(), "--shard=%d is not in the range 0 to %d".formatted(shard, config.shards().size() - 1));
+    checkUsage(
+        shard >= 0 && shard < config.shards().size(),
+        "--shard=%d is not in the range 0 to %d".formatted(shard, config.shards().size() - 1));
     Machine machine = parseMachine(directory, config.shards().get(shard).nodes().get(0));
     TopologyChanges changes = new TopologyChanges(clientConfig.loadSeeds());
     List<NodeSpec> added = new ArrayList<>();
     directory.runReplacement(shard, () -> added.add(addObserver(directory, changes, machine)));
     NodeSpec observer = added.get(0);
     if (directory.hasBundles()) {
-      printResult("Added observer %s. To finish, copy %s to /etc/tidemark on %s, and start the node with an empty data directory."
-          .formatted(observer.id(), directory.getBundlesDirectory().resolve(observer.id()), observer.host()));
+      printResult(
+          "Added observer %s. To finish, copy %s to /etc/tidemark on %s, and start the node with an empty data directory."
+              .formatted(
+                  observer.id(),
+                  directory.getBundlesDirectory().resolve(observer.id()),
+                  observer.host()));
       return;
     }
     printProgress("Added observer " + observer.id() + "; waiting until it serves ...");
     LocalCluster cluster = LocalCluster.open(directory.path());
     cluster.startNode(observer.id());
     cluster.waitUntilServing(observer.id(), timeout);
-    printResult(StatusReport.formatTable(cluster.getAdminClient().fetchStatusesWithObservers(shard)));
+    printResult(
+        StatusReport.formatTable(cluster.getAdminClient().fetchStatusesWithObservers(shard)));
   }
 
   private Machine parseMachine(ClusterDirectory directory, NodeSpec voter) {
-    checkUsage(host != null || !directory.hasBundles(), "--host is required, because this cluster runs on several machines");
-    checkUsage(basePort == null || !directory.hasBundles(), "--base-port is only for a local cluster");
+    checkUsage(
+        host != null || !directory.hasBundles(),
+        "--host is required, because this cluster runs on several machines");
+    checkUsage(
+        basePort == null || !directory.hasBundles(), "--base-port is only for a local cluster");
     Machine machine = parseArgument(() -> Machine.parse(host == null ? voter.host() : host));
-    checkUsage(directory.hasBundles() || machine.host().equals(voter.host()), "an observer of a local cluster cannot be on another --host");
-    checkUsage(zone == null || machine.zone() == null || Zones.isSameZone(zone, machine.zone()), "--host=%s and --zone=%s name different zones".formatted(host, zone));
+    checkUsage(
+        directory.hasBundles() || machine.host().equals(voter.host()),
+        "an observer of a local cluster cannot be on another --host");
+    checkUsage(
+        zone == null || machine.zone() == null || Zones.isSameZone(zone, machine.zone()),
+        "--host=%s and --zone=%s name different zones".formatted(host, zone));
     String zoneName = zone;
-    return zoneName == null ? machine : new Machine(machine.host(), parseArgument(() -> Zones.checkName(zoneName)));
+    return zoneName == null
+        ? machine
+        : new Machine(machine.host(), parseArgument(() -> Zones.checkName(zoneName)));
   }
 
-  /** The topology comes first, because it can refuse. A repeated command finds its observer there. */
-  private NodeSpec addObserver(ClusterDirectory directory, TopologyChanges changes, Machine machine) throws IOException, InterruptedException {
+  /**
+   * The topology comes first, because it can refuse. A repeated command finds its observer there.
+   */
+  private NodeSpec addObserver(ClusterDirectory directory, TopologyChanges changes, Machine machine)
+      throws IOException, InterruptedException {
     Topology topology = changes.getTopology();
     ClusterConfig config = directory.loadConfig();
     if (shard >= topology.listRoutedShards().size()) {
-      throw new CommandException("shard " + shard + " has not had a leader; start its voters first");
+      throw new CommandException(
+          "shard " + shard + " has not had a leader; start its voters first");
     }
     List<String> listedIds = config.getNodes().stream().map(NodeSpec::id).toList();
-    NodeSpec observer = topology.shards().get(shard).toShardSpec().observers().stream()
-        .filter(node -> !listedIds.contains(node.id()) && machine.equals(new Machine(node.host(), node.zone())))
-        .findFirst().orElseGet(() -> parseArgument(() -> createObserver(directory, topology, machine)));
-    directory.changeShard(shard, spec -> parseArgument(() -> addTo(spec, observer)),
-        () -> changes.changeTopology(current -> {
-          Topology.Shard known = current.shards().get(shard);
-          return current.withShard(known.withObservers(parseArgument(() -> addTo(known.toShardSpec(), observer)).observers().stream().map(TopologyNode::of).toList()));
-        }));
+    NodeSpec observer =
+        topology.shards().get(shard).toShardSpec().observers().stream()
+            .filter(
+                node ->
+                    !listedIds.contains(node.id())
+                        && machine.equals(new Machine(node.host(), node.zone())))
+            .findFirst()
+            .orElseGet(() -> parseArgument(() -> createObserver(directory, topology, machine)));
+    directory.changeShard(
+        shard,
+        spec -> parseArgument(() -> addTo(spec, observer)),
+        () ->
+            changes.changeTopology(
+                current -> {
+                  Topology.Shard known = current.shards().get(shard);
+                  return current.withShard(
+                      known.withObservers(
+                          parseArgument(() -> addTo(known.toShardSpec(), observer))
+                              .observers()
+                              .stream()
+                              .map(TopologyNode::of)
+                              .toList()));
+                }));
     return observer;
   }
 
   private NodeSpec createObserver(ClusterDirectory directory, Topology topology, Machine machine) {
     ClusterConfig config = directory.loadConfig();
-    List<NodeSpec> nodes = Stream.concat(config.getNodes().stream(), topology.listNodes().stream().map(node -> node.toNodeSpec(shard))).toList();
+    List<NodeSpec> nodes =
+        Stream.concat(
+                config.getNodes().stream(),
+                topology.listNodes().stream().map(node -> node.toNodeSpec(shard)))
+            .toList();
     var layout = new ObserverLayout(config.shards().get(shard), nodes);
-    return directory.hasBundles() ? layout.createRemoteNode(machine) : layout.createLocalNode(machine.zone(), basePort);
+    return directory.hasBundles()
+        ? layout.createRemoteNode(machine)
+        : layout.createLocalNode(machine.zone(), basePort);
   }
 
   private static ShardSpec addTo(ShardSpec spec, NodeSpec observer) {
-    return spec.withObservers(Stream.concat(spec.observers().stream(), Stream.of(observer)).distinct().toList());
+    return spec.withObservers(
+        Stream.concat(spec.observers().stream(), Stream.of(observer)).distinct().toList());
   }
 }

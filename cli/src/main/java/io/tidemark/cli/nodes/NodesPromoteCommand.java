@@ -1,52 +1,66 @@
 package io.tidemark.cli.nodes;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import io.tidemark.server.topology.Topology;
-import io.tidemark.cli.cluster.Machine;
-import io.tidemark.cli.support.Polling;
-import picocli.CommandLine.Parameters;
-import io.tidemark.protocol.NodeRole;
+import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
-import java.io.IOException;
-import io.tidemark.protocol.Zones;
+import io.tidemark.cli.cluster.Machine;
+import io.tidemark.cli.cluster.TopologyChanges;
+import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.cli.support.Polling;
+import io.tidemark.cli.support.StatusReport;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.Zones;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.ShardSpec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.cli.cluster.ClusterDirectory;
-import io.tidemark.server.config.ShardSpec;
-import io.tidemark.cli.support.BaseCommand;
-import java.util.Iterator;
-import java.util.ArrayList;
 import java.util.Objects;
-import io.tidemark.cli.support.CommandException;
-import io.tidemark.cli.cluster.TopologyChanges;
-import java.time.Duration;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import io.tidemark.cli.support.StatusReport;
-import io.tidemark.server.config.NodeSpec;
-import io.tidemark.server.admin.AdminClient;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /**
  * The {@code nodes promote} command. It gives all three voter ids a new generation: one on the
  * observer's disk, and two on empty ones. To the recovery rule those are three old disks, so it
  * elects the one with the log and forks. Not thread-safe.
  */
-@Command(name = "promote", description = {"Continue a shard from an observer, after all three voters are lost for good.", "Writes that the observer has not received are lost, and the log forks. The client.json must be the one beside cluster.yaml."})
+@Command(
+    name = "promote",
+    description = {
+      "Continue a shard from an observer, after all three voters are lost for good.",
+      "Writes that the observer has not received are lost, and the log forks. The client.json must be the one beside cluster.yaml."
+    })
 final class NodesPromoteCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
   @Parameters(paramLabel = "NODE", description = "The observer's id.")
   private String nodeId;
 
-  @Option(names = "--host", paramLabel = "HOST[@ZONE]", description = "The machine of another voter; give it twice. Default: two of the lost voters' host names.")
+  @Option(
+      names = "--host",
+      paramLabel = "HOST[@ZONE]",
+      description =
+          "The machine of another voter; give it twice. Default: two of the lost voters' host names.")
   private List<String> hosts = new ArrayList<>();
 
-  @Option(names = "--accept-data-loss", description = "Confirm that acknowledged writes may be lost.")
+  @Option(
+      names = "--accept-data-loss",
+      description = "Confirm that acknowledged writes may be lost.")
   private boolean acceptsDataLoss;
 
-  @Option(names = "--timeout", paramLabel = "DURATION", defaultValue = "10m", description = "How long to wait for a local cluster's primary. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      description = "How long to wait for a local cluster's primary. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
   @Override
@@ -54,33 +68,46 @@ final class NodesPromoteCommand extends BaseCommand {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     int shard = directory.loadConfig().getNode(nodeId).shard();
     checkUsage(hosts.isEmpty() || directory.hasBundles(), "a local cluster needs no --host");
-    checkUsage(hosts.isEmpty() || hosts.size() == ShardSpec.NODES_PER_SHARD - 1, "expected --host twice, found " + hosts);
+    checkUsage(
+        hosts.isEmpty() || hosts.size() == ShardSpec.NODES_PER_SHARD - 1,
+        "expected --host twice, found " + hosts);
     directory.runReplacement(shard, () -> promoteObserver(directory, shard));
   }
 
-  private void promoteObserver(ClusterDirectory directory, int shard) throws IOException, InterruptedException {
+  private void promoteObserver(ClusterDirectory directory, int shard)
+      throws IOException, InterruptedException {
     ShardSpec listed = directory.loadConfig().shards().get(shard);
     if (listed.isVoter(nodeId)) {
       throw new CommandException("node " + nodeId + " is a voter, and not an observer");
     }
-    NodeStatus status = checkStatuses(new AdminClient(clientConfig.load()).fetchStatusesWithObservers(shard));
+    NodeStatus status =
+        checkStatuses(new AdminClient(clientConfig.load()).fetchStatusesWithObservers(shard));
     // The cluster is ahead of this directory after a command from a copy of it.
-    ShardSpec current = new TopologyChanges(clientConfig.loadSeeds()).fetchTopology()
-        .filter(topology -> shard < topology.shards().size())
-        .map(topology -> listed.mergeGenerations(topology.shards().get(shard).toShardSpec())).orElse(listed);
+    ShardSpec current =
+        new TopologyChanges(clientConfig.loadSeeds())
+            .fetchTopology()
+            .filter(topology -> shard < topology.shards().size())
+            .map(topology -> listed.mergeGenerations(topology.shards().get(shard).toShardSpec()))
+            .orElse(listed);
     NodeSpec observer = directory.loadConfig().getNode(nodeId);
     List<Machine> machines = parseArgument(() -> hosts.stream().map(Machine::parse).toList());
     ShardSpec promoted = parseArgument(() -> createShard(current, observer, machines));
-    checkUsage(acceptsDataLoss, "every write after position %d is lost; confirm with --accept-data-loss".formatted(status.durablePosition()));
-    directory.changeShard(shard, spec -> promoted, () -> {
-      if (!directory.hasBundles()) {
-        LocalCluster cluster = LocalCluster.open(directory.path());
-        for (NodeSpec voter : listed.nodes()) {
-          cluster.killNode(voter.id());
-        }
-        cluster.stopNode(nodeId);
-      }
-    });
+    checkUsage(
+        acceptsDataLoss,
+        "every write after position %d is lost; confirm with --accept-data-loss"
+            .formatted(status.durablePosition()));
+    directory.changeShard(
+        shard,
+        spec -> promoted,
+        () -> {
+          if (!directory.hasBundles()) {
+            LocalCluster cluster = LocalCluster.open(directory.path());
+            for (NodeSpec voter : listed.nodes()) {
+              cluster.killNode(voter.id());
+            }
+            cluster.stopNode(nodeId);
+          }
+        });
     if (directory.hasBundles()) {
       printInstructions(directory, promoted, observer);
     } else {
@@ -92,13 +119,24 @@ final class NodesPromoteCommand extends BaseCommand {
   private NodeStatus checkStatuses(List<NodeStatus> statuses) {
     String table = StatusReport.formatTable(statuses);
     if (statuses.stream().anyMatch(status -> status.isVoter() && status.role() != NodeRole.DOWN)) {
-      throw new CommandException("a voter still runs, and may have later writes; use replace-node for the lost ones:\n" + table);
+      throw new CommandException(
+          "a voter still runs, and may have later writes; use replace-node for the lost ones:\n"
+              + table);
     }
-    NodeStatus observer = statuses.stream().filter(status -> status.id().equals(nodeId) && hasData(status))
-        .findAny().orElseThrow(() -> new CommandException("observer %s must run, and have the shard's data:\n%s".formatted(nodeId, table)));
+    NodeStatus observer =
+        statuses.stream()
+            .filter(status -> status.id().equals(nodeId) && hasData(status))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new CommandException(
+                        "observer %s must run, and have the shard's data:\n%s"
+                            .formatted(nodeId, table)));
     for (NodeStatus other : statuses) {
       if (hasData(other) && getPosition(other) > getPosition(observer)) {
-        throw new CommandException("observer %s has later writes; promote it instead, or stop it to lose them:\n%s".formatted(other.id(), table));
+        throw new CommandException(
+            "observer %s has later writes; promote it instead, or stop it to lose them:\n%s"
+                .formatted(other.id(), table));
       }
     }
     return observer;
@@ -118,16 +156,33 @@ final class NodesPromoteCommand extends BaseCommand {
    * directories, so that no step has to move a lost machine's data.
    */
   static ShardSpec createShard(ShardSpec shard, NodeSpec observer, List<Machine> machines) {
-    NodeSpec predecessor = shard.nodes().stream().filter(voter -> Zones.isSameZone(voter.zone(), observer.zone())).findFirst().orElse(shard.nodes().get(0));
+    NodeSpec predecessor =
+        shard.nodes().stream()
+            .filter(voter -> Zones.isSameZone(voter.zone(), observer.zone()))
+            .findFirst()
+            .orElse(shard.nodes().get(0));
     Iterator<Machine> remainingMachines = machines.iterator();
     List<NodeSpec> voters = new ArrayList<>();
     for (NodeSpec previous : shard.nodes()) {
       NodeSpec voter = previous.withNextGeneration().withRaftAddresses(Map.of());
       if (previous.equals(predecessor)) {
-        String zone = observer.zone() == null || voter.zone() == null ? voter.zone() : observer.zone();
-        voter = new NodeSpec(voter.id(), voter.shard(), observer.host(), observer.bindHost(), observer.ports(), observer.dataDirectory(), Map.of(), voter.generation(), zone);
+        String zone =
+            observer.zone() == null || voter.zone() == null ? voter.zone() : observer.zone();
+        voter =
+            new NodeSpec(
+                voter.id(),
+                voter.shard(),
+                observer.host(),
+                observer.bindHost(),
+                observer.ports(),
+                observer.dataDirectory(),
+                Map.of(),
+                voter.generation(),
+                zone);
       } else {
-        voter = voter.withDataDirectory(voter.dataDirectory().resolveSibling(voter.id() + "-" + voter.generation()));
+        voter =
+            voter.withDataDirectory(
+                voter.dataDirectory().resolveSibling(voter.id() + "-" + voter.generation()));
         voter = remainingMachines.hasNext() ? remainingMachines.next().moveNode(voter) : voter;
       }
       voters.add(voter);
@@ -135,7 +190,8 @@ final class NodesPromoteCommand extends BaseCommand {
     return shard.removeObserver(observer.id()).withVoters(voters).checkZones();
   }
 
-  private void startVoters(LocalCluster cluster, ShardSpec shard, NodeStatus observer) throws IOException, InterruptedException {
+  private void startVoters(LocalCluster cluster, ShardSpec shard, NodeStatus observer)
+      throws IOException, InterruptedException {
     for (NodeSpec voter : shard.nodes()) {
       cluster.startNode(voter.id());
     }
@@ -144,18 +200,27 @@ final class NodesPromoteCommand extends BaseCommand {
     if (hasMarks) {
       printProgress("The observer has quarantined tables, so the shard waits for force-promote.");
     } else if (!Polling.waitUntil(timeout, () -> client.findPrimary(shard.shard()).isPresent())) {
-      throw new CommandException("shard %d has no primary yet; its nodes keep running:\n%s".formatted(shard.shard(), StatusReport.formatTable(client.fetchStatuses(shard.shard()))));
+      throw new CommandException(
+          "shard %d has no primary yet; its nodes keep running:\n%s"
+              .formatted(
+                  shard.shard(), StatusReport.formatTable(client.fetchStatuses(shard.shard()))));
     }
     printResult(StatusReport.formatTable(client.fetchStatusesWithObservers(shard.shard())));
   }
 
   private void printInstructions(ClusterDirectory directory, ShardSpec shard, NodeSpec observer) {
     printResult("The voters of shard %d have new generations. To finish:".formatted(shard.shard()));
-    printResult("1. Make sure that the lost machines never start again, and stop node " + nodeId + ".");
+    printResult(
+        "1. Make sure that the lost machines never start again, and stop node " + nodeId + ".");
     printResult("2. Copy each bundle to /etc/tidemark on its host, and start the node of that id:");
     for (NodeSpec voter : shard.nodes()) {
       boolean hasData = voter.getBinaryAddress().equals(observer.getBinaryAddress());
-      printResult("   %s to %s, %s".formatted(directory.getBundlesDirectory().resolve(voter.id()), voter.host(), hasData ? "which keeps the observer's data" : "which starts empty"));
+      printResult(
+          "   %s to %s, %s"
+              .formatted(
+                  directory.getBundlesDirectory().resolve(voter.id()),
+                  voter.host(),
+                  hasData ? "which keeps the observer's data" : "which starts empty"));
     }
     printResult("Nodes, gateways and clients follow the change by themselves.");
   }

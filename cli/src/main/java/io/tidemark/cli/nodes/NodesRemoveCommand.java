@@ -1,29 +1,31 @@
 package io.tidemark.cli.nodes;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import io.tidemark.server.topology.Topology;
-import io.tidemark.cli.cluster.Machine;
-import io.tidemark.cli.support.Polling;
-import picocli.CommandLine.Parameters;
-import io.tidemark.cli.cluster.LocalCluster;
-import io.tidemark.mysql.control.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.Stream;
-import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.cluster.ClusterDirectory;
-import io.tidemark.server.config.ShardSpec;
-import io.tidemark.cli.support.BaseCommand;
-import io.tidemark.server.config.ClusterConfig;
-import io.tidemark.cli.support.CommandException;
+import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.TopologyChanges;
-import java.nio.file.Path;
-import picocli.CommandLine.Mixin;
+import io.tidemark.cli.support.BaseCommand;
+import io.tidemark.cli.support.ClientConfigOption;
+import io.tidemark.cli.support.CommandException;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.topology.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 /** The {@code nodes remove} command. Not thread-safe. */
-@Command(name = "remove", description = {"Remove an observer. Its data is kept.", "The client.json must be the one beside cluster.yaml."})
+@Command(
+    name = "remove",
+    description = {
+      "Remove an observer. Its data is kept.",
+      "The client.json must be the one beside cluster.yaml."
+    })
 final class NodesRemoveCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
@@ -36,22 +38,40 @@ final class NodesRemoveCommand extends BaseCommand {
     ClusterConfig config = directory.loadConfig();
     TopologyChanges changes = new TopologyChanges(clientConfig.loadSeeds());
     // After an interrupted command, only one of the two lists it.
-    ShardSpec shard = Stream.concat(config.shards().stream(), changes.getTopology().shards().stream().map(Topology.Shard::toShardSpec))
-        .filter(spec -> spec.listAllNodes().stream().anyMatch(node -> node.id().equals(nodeId)))
-        .findFirst().orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'"));
+    ShardSpec shard =
+        Stream.concat(
+                config.shards().stream(),
+                changes.getTopology().shards().stream().map(Topology.Shard::toShardSpec))
+            .filter(spec -> spec.listAllNodes().stream().anyMatch(node -> node.id().equals(nodeId)))
+            .findFirst()
+            .orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'"));
     if (shard.isVoter(nodeId)) {
-      throw new CommandException("node %s is a voter, and a shard needs all three; give it another machine with replace-node".formatted(nodeId));
+      throw new CommandException(
+          "node %s is a voter, and a shard needs all three; give it another machine with replace-node"
+              .formatted(nodeId));
     }
-    directory.runReplacement(shard.shard(), () -> removeObserver(directory, changes, shard.shard()));
-    printResult(directory.hasBundles() ? "Removed observer " + nodeId + ". Stop its node." : "Removed observer " + nodeId + ".");
+    directory.runReplacement(
+        shard.shard(), () -> removeObserver(directory, changes, shard.shard()));
+    printResult(
+        directory.hasBundles()
+            ? "Removed observer " + nodeId + ". Stop its node."
+            : "Removed observer " + nodeId + ".");
   }
 
-  private void removeObserver(ClusterDirectory directory, TopologyChanges changes, int shard) throws IOException, InterruptedException {
-    changes.changeTopology(current -> {
-      Topology.Shard known = current.shards().get(shard);
-      return current.withShard(known.withObservers(known.observers().stream().filter(node -> !node.id().equals(nodeId)).toList()));
-    });
-    NodeSpec observer = directory.loadConfig().getNodes().stream().filter(node -> node.id().equals(nodeId)).findAny().orElse(null);
+  private void removeObserver(ClusterDirectory directory, TopologyChanges changes, int shard)
+      throws IOException, InterruptedException {
+    changes.changeTopology(
+        current -> {
+          Topology.Shard known = current.shards().get(shard);
+          return current.withShard(
+              known.withObservers(
+                  known.observers().stream().filter(node -> !node.id().equals(nodeId)).toList()));
+        });
+    NodeSpec observer =
+        directory.loadConfig().getNodes().stream()
+            .filter(node -> node.id().equals(nodeId))
+            .findAny()
+            .orElse(null);
     if (observer == null) {
       return;
     }
@@ -63,12 +83,15 @@ final class NodesRemoveCommand extends BaseCommand {
     DurableFiles.deleteRecursively(directory.getBundlesDirectory().resolve(nodeId));
   }
 
-  /** After a fork, it can hold the only version of a write. A later observer can have the same id. */
+  /**
+   * After a fork, it can hold the only version of a write. A later observer can have the same id.
+   */
   private void retireData(Path dataDirectory) throws IOException {
     if (Files.exists(dataDirectory)) {
       Path retiredDirectory = Path.of(dataDirectory + ".removed-" + System.currentTimeMillis());
       Files.move(dataDirectory, retiredDirectory);
-      printProgress("Moved its data to " + retiredDirectory + "; delete it when you no longer need it.");
+      printProgress(
+          "Moved its data to " + retiredDirectory + "; delete it when you no longer need it.");
     }
   }
 }

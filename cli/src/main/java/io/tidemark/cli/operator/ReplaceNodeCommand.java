@@ -66,7 +66,8 @@ public final class ReplaceNodeCommand extends BaseCommand {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     NodeSpec listed = directory.loadConfig().getNode(nodeId);
     if (!directory.loadConfig().shards().get(listed.shard()).isVoter(nodeId)) {
-      throw new CommandException("node " + nodeId + " is an observer; use 'nodes remove' and 'nodes add'");
+      throw new CommandException(
+          "node " + nodeId + " is an observer; use 'nodes remove' and 'nodes add'");
     }
     TopologyChanges changes = new TopologyChanges(clientConfig.loadSeeds());
     AdminClient client = new AdminClient(clientConfig.load());

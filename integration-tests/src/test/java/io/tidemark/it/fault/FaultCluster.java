@@ -1,8 +1,5 @@
 package io.tidemark.it.fault;
 
-import io.tidemark.server.config.ShardSpec;
-import java.time.Duration;
-
 import io.tidemark.client.ClientConfig;
 import io.tidemark.it.injection.LoopDisk;
 import io.tidemark.it.injection.ProxyNetwork;
@@ -12,9 +9,11 @@ import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.ShardSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +25,7 @@ final class FaultCluster implements AutoCloseable {
   static final String CLIENTS_ID = "clients";
 
   private static final Duration OBSERVER_ROUND_TRIP = Duration.ofMillis(80);
- private static final int DISK_SIZE_MIB = 3072;
+  private static final int DISK_SIZE_MIB = 3072;
 
   private final ProxyNetwork network = new ProxyNetwork();
   private final Map<String, LoopDisk> disks = new HashMap<>();
@@ -129,7 +128,8 @@ final class FaultCluster implements AutoCloseable {
       if (peer.shard() == node.shard() && !peer.equals(node)) {
         ShardSpec shard = config.shards().get(node.shard());
         boolean usesRaft = shard.isVoter(node.id()) && shard.isVoter(peer.id());
-        HostPort target = usesRaft ? node.getRaftAddressOf(peer) : new HostPort(peer.host(), peer.ports().http());
+        HostPort target =
+            usesRaft ? node.getRaftAddressOf(peer) : new HostPort(peer.host(), peer.ports().http());
         addresses.put(peer.id(), HostPort.parse(addProxy(node.id(), peer.id(), target.toString())));
         if (!usesRaft) {
           network.setRoundTrip(node.id(), peer.id(), OBSERVER_ROUND_TRIP);
@@ -150,7 +150,10 @@ final class FaultCluster implements AutoCloseable {
                 node.id(),
                 addProxy(sourceId, node.id(), node.address()),
                 node.httpUrl(),
-                addProxy(sourceId, node.id(), node.mysqlAddress()), null, 1, node.isObserver()));
+                addProxy(sourceId, node.id(), node.mysqlAddress()),
+                null,
+                1,
+                node.isObserver()));
       }
       shards.add(new ClientConfig.Shard(shard.shard(), nodes));
     }

@@ -1,7 +1,5 @@
 package io.tidemark.it.fault;
 
-import java.util.stream.Stream;
-
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.testkit.load.LoadSettings;
 import io.tidemark.testkit.workload.WorkloadKind;
@@ -9,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The faults, cluster settings and load of a campaign. docs/testing.md describes them. */
 enum FaultProfile {
@@ -19,8 +18,8 @@ enum FaultProfile {
   SQL,
   REPAIR,
   SLOW,
- /** Each shard has an observer at a round trip of 80 ms. */
- OBSERVERS;
+  /** Each shard has an observer at a round trip of 80 ms. */
+  OBSERVERS;
   private static final int SHARD_COUNT = 2;
   private static final int RATE_PER_SECOND = 200;
   private static final double PRODUCTION_RATE_PER_SECOND = 1458;
@@ -38,7 +37,9 @@ enum FaultProfile {
       return Scenarios.listSlowMachines();
     }
     if (this == OBSERVERS) {
-      return new ArrayList<>(Stream.concat(ObserverScenarios.listAll().stream(), Scenarios.listAll().stream()).toList());
+      return new ArrayList<>(
+          Stream.concat(ObserverScenarios.listAll().stream(), Scenarios.listAll().stream())
+              .toList());
     }
     List<Scenario> scenarios = new ArrayList<>();
     if (this != CLIENTS) {

@@ -149,7 +149,9 @@ final class FaultRun {
     LOGGER.info("{}{}", summary, formatOutcomes(outcomes));
     assertThat(verdict.wrongCount()).as(summary).isZero();
     assertThat(report.hasPassed()).as(summary).isTrue();
-    assertThat(report.counts().comparedCopies()).as(summary).isEqualTo(cluster.getConfig().getNodes().size());
+    assertThat(report.counts().comparedCopies())
+        .as(summary)
+        .isEqualTo(cluster.getConfig().getNodes().size());
     outcomes.forEach(outcome -> checkMoveTime(outcome.impact()));
     checkCopies();
     Files.delete(historyFile);
@@ -333,7 +335,8 @@ final class FaultRun {
         "shard " + shard + " has recovered",
         () -> {
           statuses.clear();
-          statuses.addAll(cluster.getLocalCluster().getAdminClient().fetchStatusesWithObservers(shard));
+          statuses.addAll(
+              cluster.getLocalCluster().getAdminClient().fetchStatusesWithObservers(shard));
           if (!StatusReport.isHealthy(statuses)) {
             servingPosition.set(Long.MAX_VALUE);
             return false;
@@ -348,7 +351,7 @@ final class FaultRun {
                           && status.visiblePosition() > servingPosition.get());
         });
     statuses.removeIf(status -> !status.isVoter());
- Collections.shuffle(statuses, random);
+    Collections.shuffle(statuses, random);
     List<FaultNode> nodes =
         statuses.stream()
             .sorted(Comparator.comparing(status -> status.role() != NodeRole.PRIMARY))

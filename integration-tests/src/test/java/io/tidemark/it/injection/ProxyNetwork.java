@@ -1,10 +1,9 @@
 package io.tidemark.it.injection;
 
-import java.time.Duration;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,11 +31,12 @@ public final class ProxyNetwork implements AutoCloseable {
 
   /** Delays both directions of the connections that {@code sourceId} opens to {@code targetId}. */
   public synchronized void setRoundTrip(String sourceId, String targetId, Duration roundTrip) {
-    linksByProxy.forEach((proxy, link) -> {
-      if (link.equals(new Link(sourceId, targetId))) {
-        proxy.setDelays(roundTrip.dividedBy(2), roundTrip.dividedBy(2));
-      }
-    });
+    linksByProxy.forEach(
+        (proxy, link) -> {
+          if (link.equals(new Link(sourceId, targetId))) {
+            proxy.setDelays(roundTrip.dividedBy(2), roundTrip.dividedBy(2));
+          }
+        });
   }
 
   /** Blocks every byte from {@code sourceId} to {@code targetId}, whichever of them connected. */

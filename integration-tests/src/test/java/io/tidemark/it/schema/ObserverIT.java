@@ -1,37 +1,38 @@
 package io.tidemark.it.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Order;
+
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
+import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.admin.TopologyClient;
+import io.tidemark.server.topology.TopologyNode;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
-import java.sql.Connection;
-import io.tidemark.client.Subscription;
-import io.tidemark.protocol.Token;
-import io.tidemark.it.support.Launcher;
-import org.junit.jupiter.api.AfterAll;
-import io.tidemark.protocol.NodeStatus;
-import io.tidemark.protocol.row.Key;
-import io.tidemark.protocol.json.Json;
-import java.util.List;
-import io.tidemark.protocol.NodeRole;
-import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.topology.TopologyNode;
-import io.tidemark.protocol.ErrorCode;
-import java.nio.file.Files;
-import io.tidemark.it.support.TestCluster;
-import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.ClientConfig;
-import io.tidemark.server.admin.AdminClient;
-import io.tidemark.mysql.testing.TestPorts;
-import io.tidemark.protocol.row.TableName;
-import io.tidemark.protocol.ChangeEvent;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.Objects;
-import io.tidemark.client.SubscriptionRequest;
-import io.tidemark.server.admin.TopologyClient;
 
 /** One observer through its life: the tests share a cluster, and run in order. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -51,10 +52,18 @@ class ObserverIT {
 
   @BeforeAll
   static void addObserver() throws Exception {
-    cluster = TestCluster.builder().setting("consensus.segment_bytes", "256KiB").setting("consensus.retention_bytes", "2MiB").start();
+    cluster =
+        TestCluster.builder()
+            .setting("consensus.segment_bytes", "256KiB")
+            .setting("consensus.retention_bytes", "2MiB")
+            .start();
     repairs = new RepairCluster(cluster);
-    cluster.executeSql(0, "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY, status VARCHAR(20))",
-        "CREATE TABLE shop.padding (id INT PRIMARY KEY, body MEDIUMTEXT)", "INSERT INTO shop.padding VALUES (1, '')",
+    cluster.executeSql(
+        0,
+        "CREATE DATABASE shop",
+        "CREATE TABLE shop.orders (id INT PRIMARY KEY, status VARCHAR(20))",
+        "CREATE TABLE shop.padding (id INT PRIMARY KEY, body MEDIUMTEXT)",
+        "INSERT INTO shop.padding VALUES (1, '')",
         "INSERT INTO shop.orders VALUES (1, 'new'), (2, 'new')");
     client = cluster.connectClient();
     exceedRetention();
@@ -75,17 +84,40 @@ class ObserverIT {
     assertThat(Files.readString(cluster.getLogFile(OBSERVER_ID))).contains("cloning s0-");
     assertThat(readStatus(1)).isEqualTo("new");
 
-    String json = Launcher.runProcess(Launcher.createProcessBuilder("cluster", "status", "--json", "--data-dir=" + cluster.getDirectory())).assertSuccess().stdout();
-    assertThat(Json.MAPPER.readTree(json).at("/shards/0/nodes").findValuesAsText("is_voter")).containsExactly("true", "true", "true", "false");
-    assertThat(cluster.sendHttpRequest(cluster.newHttpRequest("s0-a", "/v1/topology/prometheus")).body()).contains(OBSERVER_ID);
+    String json =
+        Launcher.runProcess(
+                Launcher.createProcessBuilder(
+                    "cluster", "status", "--json", "--data-dir=" + cluster.getDirectory()))
+            .assertSuccess()
+            .stdout();
+    assertThat(Json.MAPPER.readTree(json).at("/shards/0/nodes").findValuesAsText("is_voter"))
+        .containsExactly("true", "true", "true", "false");
+    assertThat(
+            cluster
+                .sendHttpRequest(cluster.newHttpRequest("s0-a", "/v1/topology/prometheus"))
+                .body())
+        .contains(OBSERVER_ID);
 
-    // A client of the observer's zone finds it from the original seeds.
-    ClientConfig seeds = cluster.getClientConfig();
-    var zoned = new ClientConfig(seeds.apiKey(), null, null, seeds.caCertificate(), seeds.shards(), List.of(), "remote", false);
-    try (TidemarkClient zonedClient = TidemarkClient.connect(zoned)) {
-      Token token = repairs.getToken();
-      cluster.waitUntil("the observer answers a read", () -> zonedClient.read(token, TableName.parse(TABLE), List.of(Key.of(1))).nodeId().equals(OBSERVER_ID));
+    // The client has the original seeds, and the primary serves only what no replica can.
+    Token token = repairs.getToken();
+    List<NodeStatus> replicas = cluster.getReplicas(0);
+    for (NodeStatus replica : replicas) {
+      cluster.signalNode(replica.id(), "STOP");
     }
+    try {
+      cluster.waitUntil(
+          "the observer answers a read",
+          () ->
+              client
+                  .read(token, TableName.parse(TABLE), List.of(Key.of(1)))
+                  .nodeId()
+                  .equals(OBSERVER_ID));
+    } finally {
+      for (NodeStatus replica : replicas) {
+        cluster.signalNode(replica.id(), "CONT");
+      }
+    }
+    cluster.waitUntilHealthy();
   }
 
   @Test
@@ -93,13 +125,18 @@ class ObserverIT {
   void refusesInvalidChanges() throws Exception {
     String config = Files.readString(cluster.getLocalCluster().getDirectory().getConfigFile());
 
-    assertThat(repairs.runCommand("nodes", "add", "--shard=1").stderr()).contains("--shard=1 is not in the range");
-    assertThat(repairs.runCommand("nodes", "add", "--shard=0", "--zone=a b").stderr()).contains("a b");
+    assertThat(repairs.runCommand("nodes", "add", "--shard=1").stderr())
+        .contains("--shard=1 is not in the range");
+    assertThat(repairs.runCommand("nodes", "add", "--shard=0", "--zone=a b").stderr())
+        .contains("a b");
     assertThat(repairs.runCommand("nodes", "remove", "s0-a").stderr()).contains("is a voter");
     assertThat(repairs.runCommand("nodes", "remove", "s0-x").stderr()).contains("no node 's0-x'");
-    assertThat(repairs.runCommand("replace-node", "--node-id=" + OBSERVER_ID).stderr()).contains("is an observer");
-    assertThat(repairs.runCommand("nodes", "promote", OBSERVER_ID, "--accept-data-loss").stderr()).contains("a voter still runs");
-    assertThat(repairs.runCommand("switchover", "--shard=0", "--to=" + OBSERVER_ID).stderr()).contains(OBSERVER_ID);
+    assertThat(repairs.runCommand("replace-node", "--node-id=" + OBSERVER_ID).stderr())
+        .contains("is an observer");
+    assertThat(repairs.runCommand("nodes", "promote", OBSERVER_ID, "--accept-data-loss").stderr())
+        .contains("a voter still runs");
+    assertThat(repairs.runCommand("switchover", "--shard=0", "--to=" + OBSERVER_ID).stderr())
+        .contains(OBSERVER_ID);
 
     assertThat(cluster.getLocalCluster().getDirectory().getConfigFile()).hasContent(config);
     assertThat(getObserverStatus().role()).isEqualTo(NodeRole.REPLICA);
@@ -114,7 +151,9 @@ class ObserverIT {
     assertThat(repairs.runCommand("check").stdout()).contains(TABLE);
     repairs.waitUntilUndecided(TABLE);
 
-    cluster.waitUntil("the observer has quarantined the table", () -> getObserverStatus().quarantinedTables().contains(TABLE));
+    cluster.waitUntil(
+        "the observer has quarantined the table",
+        () -> getObserverStatus().quarantinedTables().contains(TABLE));
     assertThat(repairs.runCommand("check").stdout()).contains(TABLE);
     assertThat(getObserverStatus().quarantinedTables()).containsExactly(TABLE);
 
@@ -122,7 +161,9 @@ class ObserverIT {
     repairs.repairTable(TABLE, cluster.getReplicas(0).get(0).id());
     waitUntilObserverIsEqual();
     assertThat(readStatus(2)).isEqualTo("new");
-    assertThat(getObserverStatus().mysqlPid()).as("the voters' repair needs no clone of the observer").isEqualTo(mysqlPid);
+    assertThat(getObserverStatus().mysqlPid())
+        .as("the voters' repair needs no clone of the observer")
+        .isEqualTo(mysqlPid);
   }
 
   @Test
@@ -136,7 +177,9 @@ class ObserverIT {
 
     waitUntilObserverIsEqual();
     assertThat(readStatus(1)).isEqualTo("new");
-    assertThat(repairs.getToken()).as("the voters commit nothing for an observer's difference").isEqualTo(token);
+    assertThat(repairs.getToken())
+        .as("the voters commit nothing for an observer's difference")
+        .isEqualTo(token);
   }
 
   @Test
@@ -166,15 +209,18 @@ class ObserverIT {
     cluster.killNode(OBSERVER_ID);
     cluster.executeSql(0, "INSERT INTO shop.orders VALUES (3, 'lost')");
     Token lost = repairs.getToken();
-    cluster.waitUntil("s0-e has the write", () -> admin.fetchStatus("s0-e").durablePosition() == lost.position());
+    cluster.waitUntil(
+        "s0-e has the write", () -> admin.fetchStatus("s0-e").durablePosition() == lost.position());
     for (String voterId : VOTER_IDS) {
       cluster.killNode(voterId);
     }
     cluster.startNode(OBSERVER_ID);
     cluster.waitUntil("the observer runs", () -> getObserverStatus().role() != NodeRole.DOWN);
-    assertThat(repairs.runCommand("nodes", "promote", OBSERVER_ID, "--accept-data-loss").stderr()).contains("observer s0-e has later writes");
+    assertThat(repairs.runCommand("nodes", "promote", OBSERVER_ID, "--accept-data-loss").stderr())
+        .contains("observer s0-e has later writes");
     cluster.killNode("s0-e");
-    assertThat(repairs.runCommand("nodes", "promote", OBSERVER_ID).stderr()).contains("--accept-data-loss");
+    assertThat(repairs.runCommand("nodes", "promote", OBSERVER_ID).stderr())
+        .contains("--accept-data-loss");
 
     cluster.runCommand("nodes", "promote", OBSERVER_ID, "--accept-data-loss").assertSuccess();
 
@@ -182,32 +228,46 @@ class ObserverIT {
     try (Connection connection = cluster.openConnection(admin.getPrimary(0).mysqlAddress())) {
       connection.createStatement().execute("INSERT INTO shop.orders VALUES (4, 'forked')");
     }
-    try (Subscription subscription = client.subscribe(SubscriptionRequest.builder().table(TABLE).from(kept).build())) {
+    try (Subscription subscription =
+        client.subscribe(SubscriptionRequest.builder().table(TABLE).from(kept).build())) {
       ChangeEvent event = subscription.poll(TestCluster.TIMEOUT).get(0);
       assertThat(event.key()).isEqualTo(Key.of(4));
       assertThat(event.token().historyId()).isNotEqualTo(kept.historyId());
-      assertThat(client.readRow(event.token(), TABLE, Key.of(1)).getString("status")).isEqualTo("paid");
+      assertThat(client.readRow(event.token(), TABLE, Key.of(1)).getString("status"))
+          .isEqualTo("paid");
     }
-    assertThatThrownBy(() -> client.readRow(lost, TABLE, Key.of(3))).isInstanceOfSatisfying(TidemarkException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_TOKEN));
-    cluster.waitUntil("the topology lists only s0-e as an observer", () -> listObserverIds().equals(List.of("s0-e")));
+    assertThatThrownBy(() -> client.readRow(lost, TABLE, Key.of(3)))
+        .isInstanceOfSatisfying(
+            TidemarkException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_TOKEN));
+    cluster.waitUntil(
+        "the topology lists only s0-e as an observer",
+        () -> listObserverIds().equals(List.of("s0-e")));
   }
 
   @Test
   @Order(7)
   void stopsWithDiscardedWritesAndKeepsThemAfterItsRemoval() throws Exception {
     cluster.startNode("s0-e");
-    cluster.waitUntil("s0-e has stopped", () -> admin.fetchStatus("s0-e").detail().contains("the shard has discarded committed entry"));
+    cluster.waitUntil(
+        "s0-e has stopped",
+        () ->
+            admin.fetchStatus("s0-e").detail().contains("the shard has discarded committed entry"));
     assertThat(admin.fetchStatus("s0-e").role()).isEqualTo(NodeRole.RECOVERING);
 
     cluster.runCommand("nodes", "remove", "s0-e").assertSuccess();
 
     cluster.waitUntil("the topology has no observer", () -> listObserverIds().isEmpty());
     assertThat(cluster.getLocalCluster().findProcess("s0-e")).isEmpty();
-    assertThat(cluster.getDirectory().resolve("data")).isDirectoryContaining("glob:**/s0-e.removed-*");
+    assertThat(cluster.getDirectory().resolve("data"))
+        .isDirectoryContaining("glob:**/s0-e.removed-*");
   }
 
   private static List<String> listObserverIds() throws InterruptedException {
-    return new TopologyClient(admin).fetchTopology().orElseThrow().shards().get(0).observers().stream().map(TopologyNode::id).toList();
+    return new TopologyClient(admin)
+        .fetchTopology().orElseThrow().shards().get(0).observers().stream()
+            .map(TopologyNode::id)
+            .toList();
   }
 
   private static NodeStatus getObserverStatus() {
@@ -230,11 +290,18 @@ class ObserverIT {
     ClientConfig config = admin.getConfig();
     var shard = new ClientConfig.Shard(0, List.of(admin.getNode(OBSERVER_ID)));
     Token token = repairs.getToken();
-    cluster.waitUntil("the observer has applied the log", () -> {
-      NodeStatus status = getObserverStatus();
-      return status.role().isServing() && Objects.requireNonNullElse(status.visiblePosition(), -1L) >= token.position();
-    });
-    try (TidemarkClient reader = TidemarkClient.connect(new ClientConfig(config.apiKey(), null, null, config.caCertificate(), List.of(shard), List.of()).withFixedAddresses())) {
+    cluster.waitUntil(
+        "the observer has applied the log",
+        () -> {
+          NodeStatus status = getObserverStatus();
+          return status.role().isServing()
+              && Objects.requireNonNullElse(status.visiblePosition(), -1L) >= token.position();
+        });
+    try (TidemarkClient reader =
+        TidemarkClient.connect(
+            new ClientConfig(
+                    config.apiKey(), null, null, config.caCertificate(), List.of(shard), List.of())
+                .withFixedAddresses())) {
       return reader.readRow(token, TABLE, Key.of(orderId)).getString("status");
     }
   }
@@ -245,10 +312,14 @@ class ObserverIT {
   }
 
   private static void waitUntilObserverIsEqual() throws Exception {
-    cluster.waitUntil("the observer serves without a quarantine", () -> {
-      NodeStatus status = getObserverStatus();
-      return status.role().isServing() && status.quarantinedTables().isEmpty() && !status.needsClone();
-    });
+    cluster.waitUntil(
+        "the observer serves without a quarantine",
+        () -> {
+          NodeStatus status = getObserverStatus();
+          return status.role().isServing()
+              && status.quarantinedTables().isEmpty()
+              && !status.needsClone();
+        });
     repairs.waitUntilEqual();
   }
 }

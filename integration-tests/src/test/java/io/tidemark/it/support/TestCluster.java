@@ -1,7 +1,5 @@
 package io.tidemark.it.support;
 
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
@@ -40,6 +38,7 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A temporary cluster of real node and MySQL processes. Closing it kills them, copies their logs to
@@ -303,7 +302,8 @@ public final class TestCluster implements AutoCloseable {
       Path logDirectory =
           Files.createDirectories(
               Path.of("target", "cluster-logs").resolve(getDirectory().getFileName()));
-      try (Stream<Path> logFiles = Files.list(Files.createDirectories(getDirectory().resolve("logs")))) {
+      try (Stream<Path> logFiles =
+          Files.list(Files.createDirectories(getDirectory().resolve("logs")))) {
         for (Path logFile : logFiles.toList()) {
           Files.copy(logFile, logDirectory.resolve(logFile.getFileName()));
         }

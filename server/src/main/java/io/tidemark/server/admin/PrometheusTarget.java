@@ -5,6 +5,7 @@ import io.tidemark.client.RegisteredGateway;
 import io.tidemark.server.topology.Topology;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,7 +20,11 @@ public record PrometheusTarget(List<String> targets, Map<String, String> labels)
     List<PrometheusTarget> targets = new ArrayList<>();
     for (ClientConfig.Shard shard : topology.listClientShards()) {
       for (ClientConfig.Node node : shard.nodes()) {
-        var labels = Map.of("shard", Integer.toString(shard.shard()), "node", node.id());
+        var labels =
+            new HashMap<>(Map.of("shard", Integer.toString(shard.shard()), "node", node.id()));
+        if (node.isObserver()) {
+          labels.put("is_voter", "false");
+        }
         targets.add(of(node.httpUrl(), node.zone(), labels));
       }
     }

@@ -1,7 +1,5 @@
 package io.tidemark.server.config;
 
-import java.util.stream.Stream;
-
 import io.tidemark.mysql.control.MysqlOptions;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Zones;
@@ -16,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Reads and writes {@code cluster.yaml}. An instance handles one file once, on one thread. */
 final class ClusterConfigFile {
@@ -100,10 +99,15 @@ final class ClusterConfigFile {
       throw value.get("shard").createError("expected " + shard + ": list shards in order from 0");
     }
     List<ConfigValue> nodeValues = value.get("nodes").asList();
-    List<ConfigValue> observerValues = value.get("observers").isPresent() ? value.get("observers").asList() : List.of();
-    List<String> shardNodeIds = Stream.concat(nodeValues.stream(), observerValues.stream()).map(node -> node.get("id").asString()).toList();
+    List<ConfigValue> observerValues =
+        value.get("observers").isPresent() ? value.get("observers").asList() : List.of();
+    List<String> shardNodeIds =
+        Stream.concat(nodeValues.stream(), observerValues.stream())
+            .map(node -> node.get("id").asString())
+            .toList();
     List<NodeSpec> nodes = new ArrayList<>();
-    for (ConfigValue nodeValue : Stream.concat(nodeValues.stream(), observerValues.stream()).toList()) {
+    for (ConfigValue nodeValue :
+        Stream.concat(nodeValues.stream(), observerValues.stream()).toList()) {
       nodeValue.get("raft_addresses").checkKeys(shardNodeIds);
       NodeSpec node = readNode(nodeValue, shard);
       checkConflicts(node, nodeValue, markerDirectory);

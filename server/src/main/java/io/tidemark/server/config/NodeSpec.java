@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param host the address that clients and peers connect to
  * @param bindHost the address that the listeners bind
  * @param dataDirectory all persistent state of the node, on its own machine
- * @param raftAddresses by peer id, the address that this node dials instead of the peer's own; between a voter and an observer, that of the HTTP listener
+ * @param raftAddresses by peer id, the address that this node dials instead of the peer's own;
+ *     between a voter and an observer, that of the HTTP listener
  * @param generation counts the machines that have had this id; peers accept only a certificate of
  *     this generation, which fences a replaced machine
  * @param zone the machine's failure domain, or null if the file names none
@@ -132,7 +133,8 @@ public record NodeSpec(
   }
 
   public NodeSpec withDataDirectory(Path newDataDirectory) {
-    return new NodeSpec(id, shard, host, bindHost, ports, newDataDirectory, raftAddresses, generation, zone);
+    return new NodeSpec(
+        id, shard, host, bindHost, ports, newDataDirectory, raftAddresses, generation, zone);
   }
 
   public NodeSpec withNextGeneration() {

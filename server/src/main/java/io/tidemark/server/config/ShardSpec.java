@@ -1,13 +1,12 @@
 package io.tidemark.server.config;
 
-import java.util.function.UnaryOperator;
-import java.util.HashMap;
-
 import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Zones;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -56,13 +55,20 @@ public record ShardSpec(
 
   /** Returns this shard without {@code observerId}, and without the addresses that dial it. */
   public ShardSpec removeObserver(String observerId) {
-    UnaryOperator<NodeSpec> removeAddress = node -> {
-      var addresses = new HashMap<>(node.raftAddresses());
-      addresses.remove(observerId);
-      return node.withRaftAddresses(addresses);
-    };
-    return new ShardSpec(shard, seedNodeId, nodes.stream().map(removeAddress).toList(),
-        observers.stream().filter(node -> !node.id().equals(observerId)).map(removeAddress).toList());
+    UnaryOperator<NodeSpec> removeAddress =
+        node -> {
+          var addresses = new HashMap<>(node.raftAddresses());
+          addresses.remove(observerId);
+          return node.withRaftAddresses(addresses);
+        };
+    return new ShardSpec(
+        shard,
+        seedNodeId,
+        nodes.stream().map(removeAddress).toList(),
+        observers.stream()
+            .filter(node -> !node.id().equals(observerId))
+            .map(removeAddress)
+            .toList());
   }
 
   /** Returns this shard with other voters, and without an observer whose machine one has taken. */

@@ -212,7 +212,8 @@ public final class Node implements AutoCloseable {
   private Membership startObserver(Map<String, ReplicatedState> states) throws IOException {
     ObserverConsensus consensus =
         addComponent(
-            ObserverConsensus.start(admin::getNodeConfig,
+            ObserverConsensus.start(
+                admin::getNodeConfig,
                 admin::getClientConfig,
                 settings.consensus(),
                 watermarks,

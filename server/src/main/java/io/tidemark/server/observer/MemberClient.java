@@ -1,33 +1,29 @@
 package io.tidemark.server.observer;
 
-import io.tidemark.server.config.NodeConfig;
-
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Map;
-import io.tidemark.protocol.HostPort;
-import java.net.URI;
-import io.tidemark.server.config.NodeSpec;
-
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.ServiceRegistry;
 import io.tidemark.server.http.ApiRequest;
 import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests between voters and observers. They use the HTTP listeners and the admin key, because
@@ -52,12 +48,13 @@ final class MemberClient {
   private final Supplier<ClientConfig> configs;
   private volatile @Nullable CachedClient cached;
 
-  /** {@code configs} gives the current addresses and authorities, as one instance until they change. */
+  /**
+   * {@code configs} gives the current addresses and authorities, as one instance until they change.
+   */
   MemberClient(Supplier<NodeConfig> nodeConfigs, Supplier<ClientConfig> configs) {
     nodeId = nodeConfigs.get().self().id();
- this.nodeConfigs = nodeConfigs;
+    this.nodeConfigs = nodeConfigs;
     this.configs = configs;
-    
   }
 
   /** Returns a client with the current addresses. */
@@ -66,9 +63,25 @@ final class MemberClient {
     ClientConfig config = configs.get();
     CachedClient current = cached;
     if (current == null || current.config() != config) {
-      List<ClientConfig.Shard> shards = config.shards().stream()
-          .map(shard -> new ClientConfig.Shard(shard.shard(), shard.nodes().stream().map(this::applyDialedAddress).toList())).toList();
-      current = new CachedClient(config, new AdminClient(new ClientConfig(config.apiKey(), config.adminKey(), null, config.caCertificate(), shards, List.of())));
+      List<ClientConfig.Shard> shards =
+          config.shards().stream()
+              .map(
+                  shard ->
+                      new ClientConfig.Shard(
+                          shard.shard(),
+                          shard.nodes().stream().map(this::applyDialedAddress).toList()))
+              .toList();
+      current =
+          new CachedClient(
+              config,
+              new AdminClient(
+                  new ClientConfig(
+                      config.apiKey(),
+                      config.adminKey(),
+                      null,
+                      config.caCertificate(),
+                      shards,
+                      List.of())));
       cached = current;
     }
     return current.client();
@@ -76,7 +89,13 @@ final class MemberClient {
 
   private ClientConfig.Node applyDialedAddress(ClientConfig.Node node) {
     HostPort address = nodeConfigs.get().self().raftAddresses().get(node.id());
-    return address == null ? node : new ClientConfig.Node(node.id(), node.address(), URI.create(node.httpUrl()).getScheme() + "://" + address, node.mysqlAddress());
+    return address == null
+        ? node
+        : new ClientConfig.Node(
+            node.id(),
+            node.address(),
+            URI.create(node.httpUrl()).getScheme() + "://" + address,
+            node.mysqlAddress());
   }
 
   /** Sends an observer's {@code report} to {@code voterId}, and returns the voter's. Blocks. */

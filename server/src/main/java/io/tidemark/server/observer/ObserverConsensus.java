@@ -74,14 +74,15 @@ public final class ObserverConsensus implements Consensus, AutoCloseable {
   private final GuardedScheduler executor =
       new GuardedScheduler("observer", ShardSpec.NODES_PER_SHARD + 2);
 
-  private ObserverConsensus(Supplier<NodeConfig> configs,
+  private ObserverConsensus(
+      Supplier<NodeConfig> configs,
       Supplier<ClientConfig> clientConfigs,
       ConsensusSettings settings,
       Watermarks watermarks,
       Map<String, ReplicatedState> states) {
     this.watermarks = watermarks;
     NodeConfig config = configs.get();
- self = config.self();
+    self = config.self();
     voterIds = orderSources(self, config.getPeers());
     Path directory = ConsensusConfig.of(config, settings).logDirectory();
     log = new PersistentLog(directory, settings.toLogSettings(), states, InstantSource.system());
@@ -113,7 +114,8 @@ public final class ObserverConsensus implements Consensus, AutoCloseable {
    * @param states the replicated states by name, which must be those of the voters
    * @throws UnsupportedFormatException if a later release has written the log
    */
-  public static ObserverConsensus start(Supplier<NodeConfig> configs,
+  public static ObserverConsensus start(
+      Supplier<NodeConfig> configs,
       Supplier<ClientConfig> clientConfigs,
       ConsensusSettings settings,
       Watermarks watermarks,

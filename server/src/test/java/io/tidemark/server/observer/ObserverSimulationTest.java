@@ -1,30 +1,31 @@
 package io.tidemark.server.observer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.Closeable;
-import java.util.Random;
-import io.tidemark.server.watermark.Watermarks;
-import java.time.InstantSource;
-import java.io.IOException;
-import java.util.List;
-import java.time.Duration;
+
+import io.tidemark.server.consensus.RetentionGuard;
 import io.tidemark.server.consensus.ShardMembers;
+import io.tidemark.server.consensus.StateTracker;
+import io.tidemark.server.fetch.LogFetcher;
+import io.tidemark.server.fetch.TestShardLog;
+import io.tidemark.server.log.EntryCodec;
+import io.tidemark.server.log.PersistentLog;
+import io.tidemark.server.log.TestTransactions;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.StoredEntry;
+import io.tidemark.server.watermark.Watermarks;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
-import io.tidemark.server.consensus.StateTracker;
-import io.tidemark.server.log.PersistentLog;
-import io.tidemark.server.fetch.TestShardLog;
-import java.util.Map;
-import java.util.HashMap;
-import io.tidemark.server.fetch.LogFetcher;
-import io.tidemark.server.consensus.RetentionGuard;
-import java.util.TreeMap;
-import io.tidemark.server.log.TestTransactions;
+import java.time.Duration;
 import java.time.Instant;
-import io.tidemark.server.log.EntryCodec;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs an observer's production follower, fetcher and log against three sources in virtual time,
@@ -56,19 +57,20 @@ class ObserverSimulationTest {
     /** The payload of every entry that was ever committed. */
     private final Map<EntryId, byte[]> payloadsById = new HashMap<>();
 
-    private final LogFetcher.Clock clock = new LogFetcher.Clock() {
-      private long timeNs;
+    private final LogFetcher.Clock clock =
+        new LogFetcher.Clock() {
+          private long timeNs;
 
-      @Override
-      public long getTimeNs() {
-        return timeNs;
-      }
+          @Override
+          public long getTimeNs() {
+            return timeNs;
+          }
 
-      @Override
-      public void sleep(Duration duration) {
-        timeNs += duration.toNanos();
-      }
-    };
+          @Override
+          public void sleep(Duration duration) {
+            timeNs += duration.toNanos();
+          }
+        };
 
     private PersistentLog log;
     private StateTracker tracker;
@@ -107,8 +109,11 @@ class ObserverSimulationTest {
         assertThat(tracker.getState().isRecovering()).isTrue();
         countCase("stopped");
       } else {
-        assertThat(log.getAppliedId()).as("seed %d catches up from position %d", seed, lastPosition).isEqualTo(shard.getLastId());
-        countCase(log.getCommittedLog().getLineage().forks().isEmpty() ? "caught up" : "followed fork");
+        assertThat(log.getAppliedId())
+            .as("seed %d catches up from position %d", seed, lastPosition)
+            .isEqualTo(shard.getLastId());
+        countCase(
+            log.getCommittedLog().getLineage().forks().isEmpty() ? "caught up" : "followed fork");
       }
     }
 
@@ -135,19 +140,26 @@ class ObserverSimulationTest {
       } else {
         recordEntries();
         int observerIndex = (int) log.getAppliedId().index();
-        int keptIndex = random.nextBoolean() ? shard.entries.size() : Math.max(2, Math.min(shard.entries.size(), observerIndex - random.nextInt(5)));
+        int keptIndex =
+            random.nextBoolean()
+                ? shard.entries.size()
+                : Math.max(2, Math.min(shard.entries.size(), observerIndex - random.nextInt(5)));
         shard.forkLog(keptIndex, TestShardLog.NODE_IDS);
       }
     }
 
     private void startObserver() throws IOException {
       Path logDirectory = runDirectory.resolve("observer-" + diskCount);
-      log = new PersistentLog(logDirectory, TestShardLog.SETTINGS, Map.of(), InstantSource.fixed(Instant.EPOCH));
+      log =
+          new PersistentLog(
+              logDirectory, TestShardLog.SETTINGS, Map.of(), InstantSource.fixed(Instant.EPOCH));
       tracker = new StateTracker("d");
       watermarks = new Watermarks();
       var fetcher = new LogFetcher(TestShardLog.NODE_IDS, shard, clock, Duration.ofSeconds(2));
       var retention = new RetentionGuard(logDirectory, () -> new ShardMembers(List.of()));
-      follower = new LogFollower(new LogFollower.Context(0, log, retention, tracker, watermarks, fetcher, clock));
+      follower =
+          new LogFollower(
+              new LogFollower.Context(0, log, retention, tracker, watermarks, fetcher, clock));
       follower.openLog();
     }
 
@@ -163,27 +175,39 @@ class ObserverSimulationTest {
         countCase("checkpoint");
       }
       if (hasDiscardedWrite) {
-        assertThat(log.getAppliedId()).as("seed %d keeps a discarded write", seed).isEqualTo(previousId);
+        assertThat(log.getAppliedId())
+            .as("seed %d keeps a discarded write", seed)
+            .isEqualTo(previousId);
       }
-      assertThat(tracker.getState().failure() == null || tracker.hasDiverged()).as("seed %d: %s", seed, tracker.getState()).isTrue();
+      assertThat(tracker.getState().failure() == null || tracker.hasDiverged())
+          .as("seed %d: %s", seed, tracker.getState())
+          .isTrue();
       assertThat(watermarks.primaryVisible().get()).isLessThanOrEqualTo(watermarks.durable().get());
       for (StoredEntry entry : readEntries()) {
-        assertThat(entry.payload()).as("seed %d, entry %s", seed, entry.getId()).isEqualTo(payloadsById.get(entry.getId()));
+        assertThat(entry.payload())
+            .as("seed %d, entry %s", seed, entry.getId())
+            .isEqualTo(payloadsById.get(entry.getId()));
       }
       watermarks.publishSynced(0, watermarks.durable().get());
       follower.maintainLog();
     }
 
     private boolean hasDiscardedTransaction() throws IOException {
-      return readEntries().stream().anyMatch(entry -> !isInShardLog(entry.getId()) && EntryCodec.completesTransaction(entry.payload()));
+      return readEntries().stream()
+          .anyMatch(
+              entry ->
+                  !isInShardLog(entry.getId()) && EntryCodec.completesTransaction(entry.payload()));
     }
 
     private List<StoredEntry> readEntries() throws IOException {
-      return log.getCommittedEntries().readEntries(log.getBaseId().index() + 1, log.getAppliedId().index(), Integer.MAX_VALUE);
+      return log.getCommittedEntries()
+          .readEntries(log.getBaseId().index() + 1, log.getAppliedId().index(), Integer.MAX_VALUE);
     }
 
     private boolean isInShardLog(EntryId id) {
-      return id.index() == 0 || (id.index() <= shard.entries.size() && shard.entries.get((int) id.index() - 1).getId().equals(id));
+      return id.index() == 0
+          || (id.index() <= shard.entries.size()
+              && shard.entries.get((int) id.index() - 1).getId().equals(id));
     }
 
     private void recordEntries() {

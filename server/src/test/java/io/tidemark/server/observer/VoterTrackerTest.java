@@ -1,17 +1,18 @@
 package io.tidemark.server.observer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import io.tidemark.server.consensus.StateTracker;
-import io.tidemark.server.consensus.LocalMemberState;
-import java.util.Set;
-import io.tidemark.server.consensus.PeerStatus;
+
 import io.tidemark.protocol.json.Json;
-import org.junit.jupiter.api.BeforeEach;
 import io.tidemark.server.consensus.ConsensusState;
+import io.tidemark.server.consensus.LocalMemberState;
+import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.consensus.StateTracker;
 import io.tidemark.server.log.store.EntryId;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class VoterTrackerTest {
   private static final long GENESIS_ID = 7;
@@ -19,7 +20,8 @@ class VoterTrackerTest {
 
   private final StateTracker tracker = new StateTracker("d");
   private long timeNs;
-  private final VoterTracker voters = new VoterTracker(List.of("a", "b", "c"), tracker, () -> GENESIS_ID, () -> timeNs);
+  private final VoterTracker voters =
+      new VoterTracker(List.of("a", "b", "c"), tracker, () -> GENESIS_ID, () -> timeNs);
 
   @BeforeEach
   void openLog() {
@@ -66,7 +68,19 @@ class VoterTrackerTest {
 
   private void recordReport(String nodeId, long term, String leaderId, long genesisId) {
     var state = new ConsensusState(term, leaderId, nodeId.equals(leaderId), false, true, null);
-    var report = new MemberReport(nodeId, "host:1", new LocalMemberState().getState(), state, genesisId, COMMIT_ID, true, 0, 0, Set.of(), 0);
+    var report =
+        new MemberReport(
+            nodeId,
+            "host:1",
+            new LocalMemberState().getState(),
+            state,
+            genesisId,
+            COMMIT_ID,
+            true,
+            0,
+            0,
+            Set.of(),
+            0);
     voters.recordReport(Json.fromBytes(Json.toBytes(report), MemberReport.class), timeNs);
   }
 }
